@@ -1,0 +1,1 @@
+//! Recording format, promise checks and metrics.

@@ -1,0 +1,1 @@
+//! Replicated state machine, host liveness and plan scheduling.

@@ -1,0 +1,1 @@
+//! Director replica: Raft, storage and the HTTP API.

@@ -1,0 +1,1 @@
+//! Publishing, forwarding, repair, delivery and edit decisions of a host.

@@ -1,0 +1,1 @@
+//! Host daemon: sockets, local API, ingest and output.

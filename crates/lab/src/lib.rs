@@ -1,0 +1,1 @@
+//! Scenarios, process launcher, network emulator and simulator.

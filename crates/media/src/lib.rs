@@ -1,0 +1,1 @@
+//! Media formats and synthetic frames.

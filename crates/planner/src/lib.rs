@@ -1,0 +1,1 @@
+//! Forwarding trees, backups, admission and plan validation.

@@ -1,0 +1,151 @@
+//! The control protocol between a host and any director replica.
+//!
+//! Each message is one binary WebSocket message at [`CONTROL_PATH`], encoded with
+//! [`crate::codec::encode_wire`]. The host sends `Hello` first and waits for `Welcome`.
+//!
+//! A replica forwards a host's reports to the leader without acknowledging them. The host
+//! therefore repeats each until its effect is committed, or until `ReportRequested` for the
+//! state that the leader keeps in memory only.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::edit::{Edit, Verdict};
+use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId};
+use crate::keys::{PublicKey, Secret};
+use crate::manifest::Manifest;
+use crate::measurement::HostMeasurement;
+use crate::operation::Operation;
+use crate::route::Route;
+use crate::time::{MonotonicTime, SessionTimestamp};
+
+/// The path contains the version of this protocol.
+pub const CONTROL_PATH: &str = "/v1/control";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HostMessage {
+    Hello(Box<Hello>),
+    /// Sent about once a second; the connected replica answers with `Pong`, leader or not.
+    Ping {
+        sent_at: MonotonicTime,
+    },
+    Report(HostReport),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub session: String,
+    /// Identifies the host within the session.
+    pub invitation: Secret,
+    pub public_key: PublicKey,
+    /// See [`crate::keys::PrivateKey::derive_key_proof`].
+    pub key_proof: Secret,
+    pub intent: HelloIntent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HelloIntent {
+    /// Commits a new incarnation. A repeated join with the same `nonce` returns the same one.
+    Join { nonce: u64, addresses: Vec<SocketAddr> },
+    /// Continues an incarnation after `revision`. Needs no leader.
+    Resume { incarnation: Incarnation, revision: u64 },
+}
+
+/// A message for the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HostReport {
+    /// Replaces the host's previous measurement. Sent every few seconds, and at once when
+    /// reachability or the uplink estimate changes.
+    Measurement(HostMeasurement),
+    /// The host has applied every route of its own streams up to this ID, and stamps none of
+    /// their predecessors on another frame. Repeated with each periodic measurement.
+    RoutesAdopted { through: RouteId },
+    /// The publisher's decision, repeated until a verdict is committed.
+    EditDecided { edit: EditId, verdict: Verdict },
+    /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
+    EditObserved { edit: EditId, verdict: Verdict },
+    /// The host's UDP addresses, repeated until its `Peer` entry lists them.
+    AddressesChanged(Vec<SocketAddr>),
+    /// The host has handed over its children and exits.
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DirectorMessage {
+    /// Followed by a `Snapshot` after a join, and by updates or a `Snapshot` after a resume.
+    Welcome {
+        host: HostId,
+        incarnation: Incarnation,
+        timestamp: SessionTimestamp,
+    },
+    /// The replica closes the connection after this message.
+    Rejected(Rejection),
+    Snapshot(Box<HostSnapshot>),
+    /// `revision` increases, and skips the updates that do not concern this host.
+    Update {
+        revision: u64,
+        update: SessionUpdate,
+    },
+    Pong {
+        sent_at: MonotonicTime,
+        timestamp: SessionTimestamp,
+    },
+    /// A new leader asks for the host's `Measurement` and `RoutesAdopted`.
+    ReportRequested,
+    /// Asks a subscriber what it saw of an edit whose publisher does not answer.
+    EditQuery(Edit),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The only rejection after which the host reconnects, to another replica.
+    #[error("replica is unavailable: {0}")]
+    Unavailable(String),
+    #[error("host is not authorized: {0}")]
+    Unauthorized(String),
+    #[error("another process joined as this host with incarnation={0}")]
+    Fenced(Incarnation),
+    #[error("the host was removed from the session, or the session ended")]
+    Removed,
+}
+
+/// The committed state of a session that concerns one host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostSnapshot {
+    /// Counts the committed updates of the session.
+    pub revision: u64,
+    pub manifest: Arc<Manifest>,
+    /// This host, and each joined host to which it may link.
+    pub peers: BTreeMap<HostId, Peer>,
+    /// The current routes of the streams that this host publishes.
+    pub routes: Vec<Arc<Route>>,
+    /// The edits of this host's tracks that are pending or in force, in order of ID. An edit
+    /// and the `clear` that ends it are omitted together, some time after the clear's target.
+    pub edits: Vec<Edit>,
+}
+
+/// How to reach and authenticate a joined host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub incarnation: Incarnation,
+    pub public_key: PublicKey,
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// One committed update, with one revision.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SessionUpdate {
+    /// The operations that turn manifest `version - 1` into `version`. Sent to all hosts.
+    /// Peers, routes and edits of removed hosts and tracks end with them.
+    ManifestChanged { version: u64, operations: Arc<[Operation]> },
+    /// A host joined or changed its addresses; `None` if its invitation was revoked. Sent to
+    /// that host and those that may link to it.
+    PeerChanged { host: HostId, peer: Option<Peer> },
+    /// Sent to the publisher of the streams.
+    RoutesChanged { routes: Vec<Arc<Route>>, removed: Vec<StreamId> },
+    /// An edit became pending or received its verdict. Sent to the publisher.
+    EditChanged(Edit),
+}

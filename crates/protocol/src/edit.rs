@@ -1,0 +1,88 @@
+//! Timed edit commands and their verdicts.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ids::{EditId, Incarnation, TrackId};
+use crate::layout::Region;
+use crate::time::SessionTimestamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum EditOperation {
+    /// Covers a region of a video track.
+    Mask(Region),
+    /// Shows only a region of a video track.
+    Crop(Region),
+    /// Removes the payload of a video track at its publisher.
+    Blank,
+    /// Removes the payload of an audio track at its publisher.
+    Mute,
+    /// Changes the level of an audio track.
+    Gain { gain_db: f64 },
+    /// Ends an earlier edit of the same track.
+    Clear { edit_id: EditId },
+}
+
+impl EditOperation {
+    /// Returns whether the publisher sends the affected frames without their payload.
+    pub fn removes_payload(&self) -> bool {
+        matches!(self, Self::Blank | Self::Mute)
+    }
+}
+
+/// A committed edit command.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edit {
+    pub id: EditId,
+    pub track: TrackId,
+    /// The only incarnation of the publisher that may decide the command.
+    pub incarnation: Incarnation,
+    /// `None` targets the next frame, and the publisher chooses the timestamp.
+    pub target: Option<SessionTimestamp>,
+    pub operation: EditOperation,
+    pub verdict: Verdict,
+}
+
+/// The outcome of an edit command. Every value but `Pending` is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Pending,
+    /// Applies to exactly the frames at or after `target`.
+    Accepted {
+        target: SessionTimestamp,
+    },
+    /// Applies to no frame.
+    Refused(Refusal),
+    /// The publisher failed and no survivor saw a frame that shows its decision. The edit is in
+    /// force from `target`.
+    Indeterminate {
+        target: SessionTimestamp,
+    },
+}
+
+impl Verdict {
+    /// Returns the timestamp from which the edit is in force, if it is.
+    pub fn effective_target(&self) -> Option<SessionTimestamp> {
+        match *self {
+            Self::Accepted { target } | Self::Indeterminate { target } => Some(target),
+            Self::Pending | Self::Refused(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The publisher had sent a frame `late_by_us` after the target.
+    TooLate { late_by_us: u64 },
+    /// The command was never sent, because the publisher was down.
+    PublisherUnavailable,
+}
+
+/// An edit in force from `target_timestamp_us`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AppliedEdit {
+    pub id: EditId,
+    pub target_timestamp_us: SessionTimestamp,
+    pub operation: EditOperation,
+}

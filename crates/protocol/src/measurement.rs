@@ -1,0 +1,32 @@
+//! What hosts measure and report to the director. Measurements stay out of the replicated log.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{HostId, TrackId};
+
+/// One host's view of its uplink and links.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostMeasurement {
+    /// The configured limit, in IP bits per second.
+    pub uplink_limit_bps: u64,
+    /// The usable uplink; below the limit only after the host has detected congestion.
+    pub uplink_estimate_bps: u64,
+    /// IP bits per second sent since the previous report.
+    pub send_rate_bps: u64,
+    /// One entry for each peer with which a link has been established.
+    pub links: BTreeMap<HostId, LinkMeasurement>,
+    /// The host's tracks whose encoder currently exceeds the declared bitrate.
+    pub tracks_over_bitrate: Vec<TrackId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkMeasurement {
+    /// Whether datagrams currently pass in both directions.
+    pub reachable: bool,
+    /// Round-trip time without queueing.
+    pub round_trip_us: u32,
+    /// Share of the datagrams sent to the peer that were lost, in thousandths.
+    pub loss_permille: u16,
+}

@@ -1,0 +1,70 @@
+//! The operations of which a manifest change consists.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::layout::Layout;
+use crate::manifest::{HostRole, Rendition, Scene, TrackKind};
+
+/// One step of an atomic change. `track` is always a full name, `HOST/TRACK`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Operation {
+    AddHost {
+        host: String,
+        #[serde(default)]
+        role: HostRole,
+        #[serde(default)]
+        private: bool,
+    },
+    /// Also removes the host's tracks and subscriptions, and revokes its invitation.
+    RemoveHost {
+        host: String,
+    },
+    AddTrack {
+        track: String,
+        kind: TrackKind,
+        bitrate_bps: u64,
+        #[serde(default)]
+        renditions: Vec<Rendition>,
+    },
+    /// Replaces the declared bitrates of an existing track.
+    UpdateTrack {
+        track: String,
+        bitrate_bps: u64,
+        #[serde(default)]
+        renditions: Vec<Rendition>,
+    },
+    /// Also removes the track's subscriptions and empties the slots that show it.
+    RemoveTrack {
+        track: String,
+    },
+    /// Adds the subscription, or replaces its `priority` and `standby`.
+    Subscribe {
+        host: String,
+        track: String,
+        #[serde(default)]
+        priority: i32,
+        #[serde(default)]
+        standby: bool,
+    },
+    Unsubscribe {
+        host: String,
+        track: String,
+    },
+    SetLayout {
+        host: String,
+        layout: Layout,
+    },
+    /// Adds or replaces a named scene without taking it.
+    SetScene {
+        name: String,
+        scene: Scene,
+    },
+    RemoveScene {
+        name: String,
+    },
+    TakeScene {
+        name: String,
+    },
+}

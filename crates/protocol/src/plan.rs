@@ -1,0 +1,109 @@
+//! The committed routes of a session and the subscriptions that they do not fully serve.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ids::{HostId, RouteId, StreamId, TrackId};
+use crate::route::Route;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The number of deltas applied.
+    pub version: u64,
+    /// The manifest version of the latest planner run.
+    pub manifest_version: u64,
+    pub streams: BTreeMap<StreamId, StreamRoutes>,
+    /// Sorted by track and host. Lists every subscription that is not served, protected and at
+    /// full quality.
+    pub degradations: Vec<Degradation>,
+    pub next_route_id: RouteId,
+}
+
+/// The unretired routes of one stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamRoutes {
+    pub current: Arc<Route>,
+    /// The predecessor of `current`, while frames may still follow it.
+    pub previous: Option<Arc<Route>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Degradation {
+    pub track: TrackId,
+    pub host: HostId,
+    pub state: DegradationState,
+    pub cause: DegradationCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DegradationState {
+    /// Served without a feasible backup.
+    Unprotected,
+    /// Served with a lower rendition.
+    Downgraded,
+    /// Not served yet; it waits for an earlier route to retire.
+    Staged,
+    /// Not served, because its publisher or subscriber is down or has not joined.
+    Inactive,
+    /// Not served, although both hosts are up.
+    Shed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DegradationCause {
+    UplinkCapacity,
+    BackupCapacity,
+    DelayBudget,
+    NoLink,
+    RouteTransition,
+    PublisherDown,
+    SubscriberDown,
+}
+
+/// The result of one planner run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanDelta {
+    /// The `Plan::version` to which the delta applies.
+    pub base_version: u64,
+    pub manifest_version: u64,
+    /// Streams whose `previous` route retires. Applied before `routes`.
+    pub retired: Vec<StreamId>,
+    /// New current routes. The replaced route becomes `previous`, unless the stream still has
+    /// one: then `previous` stays, and the replaced route is dropped.
+    pub routes: Vec<Arc<Route>>,
+    /// Streams that leave the plan.
+    pub removed: Vec<StreamId>,
+    /// The new `Plan::degradations`, if it changed.
+    pub degradations: Option<Vec<Degradation>>,
+}
+
+impl Plan {
+    /// Applies `delta`, whose `base_version` must equal `self.version`.
+    pub fn apply_delta(&mut self, delta: &PlanDelta) {
+        assert_eq!(delta.base_version, self.version, "base_version must equal the plan version");
+        self.version += 1;
+        self.manifest_version = delta.manifest_version;
+        for stream in &delta.retired {
+            if let Some(routes) = self.streams.get_mut(stream) {
+                routes.previous = None;
+            }
+        }
+        for route in &delta.routes {
+            self.next_route_id = self.next_route_id.max(RouteId(route.id.0 + 1));
+            let previous =
+                self.streams.remove(&route.stream).map(|old| old.previous.unwrap_or(old.current));
+            self.streams.insert(route.stream, StreamRoutes { current: route.clone(), previous });
+        }
+        for stream in &delta.removed {
+            self.streams.remove(stream);
+        }
+        if let Some(degradations) = &delta.degradations {
+            self.degradations.clone_from(degradations);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! One stream's immutable forwarding tree with its backups.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{HostId, RouteId, StreamId};
+use crate::limits::MAX_HOSTS_PER_SESSION;
+use crate::manifest::TrackKind;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub id: RouteId,
+    pub stream: StreamId,
+    /// The manifest version from which the route was planned.
+    pub manifest_version: u64,
+    /// `HOST/TRACK`, so that a subscriber delivers without a current manifest.
+    pub track_name: String,
+    pub kind: TrackKind,
+    /// Declared payload bitrate of this rendition.
+    pub bitrate_bps: u64,
+    /// The publisher first. Each other node follows its parent and its backup, so no
+    /// combination of repairs forms a cycle. A route without subscribers has one node.
+    pub nodes: Vec<RouteNode>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteNode {
+    pub host: HostId,
+    /// Index in `Route::nodes`; `None` for the publisher.
+    pub parent: Option<u8>,
+    /// Index of the node that supplies this one if its parent fails. `None` if the node is
+    /// unprotected. A child of the publisher needs none, because the stream ends with it.
+    pub backup: Option<u8>,
+    /// Whether the host delivers the stream; false for the publisher and relay nodes.
+    pub subscriber: bool,
+}
+
+impl Route {
+    pub fn publisher(&self) -> HostId {
+        self.nodes[0].host
+    }
+
+    pub fn find_index(&self, host: HostId) -> Option<u8> {
+        self.nodes.iter().position(|node| node.host == host).map(|index| index as u8)
+    }
+
+    pub fn get_node(&self, index: u8) -> &RouteNode {
+        &self.nodes[usize::from(index)]
+    }
+
+    /// Returns the uplink bitrate that one copy of the stream takes.
+    pub fn wire_bitrate_bps(&self) -> u64 {
+        estimate_wire_bitrate_bps(self.kind, self.bitrate_bps)
+    }
+
+    /// Returns whether all indices refer to earlier nodes. Check this on every decoded route.
+    pub fn is_well_formed(&self) -> bool {
+        (1..=MAX_HOSTS_PER_SESSION).contains(&self.nodes.len())
+            && self.nodes.iter().enumerate().all(|(index, node)| {
+                let precedes = |other: u8| usize::from(other) < index;
+                node.parent.map_or(index == 0, precedes) && node.backup.is_none_or(precedes)
+            })
+    }
+}
+
+/// Returns the IP-level bitrate of one copy of a stream with the payload bitrate `bitrate_bps`.
+///
+/// Full datagrams add 5.5% of headers. Each frame also ends in a partly filled datagram, counted
+/// at 30 video or 50 audio frames a second.
+pub fn estimate_wire_bitrate_bps(kind: TrackKind, bitrate_bps: u64) -> u64 {
+    let frame_overhead_bps = match kind {
+        TrackKind::Audio => 24_000,
+        TrackKind::Video => 8_000,
+    };
+    bitrate_bps.saturating_add(bitrate_bps / 18).saturating_add(frame_overhead_bps)
+}

@@ -1,0 +1,1 @@
+//! Encrypted links, feedback, clock offsets and the uplink scheduler.
