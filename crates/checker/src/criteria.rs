@@ -1,0 +1,82 @@
+//! What a scenario requires of a run, beyond the promises.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::report::Metrics;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Criteria {
+    /// A subscription's frames are expected from this long after it was submitted. Its frames
+    /// may also keep arriving for this long, plus 2 s, after its removal was saved.
+    pub subscription_grace_ms: u32,
+    /// Whether subscriptions expect no frame while the plan reports them as shed.
+    pub exclude_shed: bool,
+    /// A run that misses one of these fails.
+    pub gates: Vec<Threshold>,
+    /// Reported, without effect on the verdict.
+    pub goals: Vec<Threshold>,
+}
+
+impl Default for Criteria {
+    fn default() -> Self {
+        Self { subscription_grace_ms: 1000, exclude_shed: false, gates: vec![], goals: vec![] }
+    }
+}
+
+/// Inclusive bounds on one metric. A metric that is infinite or was not measured misses them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Threshold {
+    /// A field of [`Metrics`], such as `max_freeze_ms` or `delay_p99_ms.video`.
+    pub metric: String,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum CriteriaError {
+    #[error("metric={0:?} is not a numeric field of the report; see docs/recording.md")]
+    UnknownMetric(String),
+    #[error("the threshold on metric={0:?} has neither min nor max")]
+    MissingBound(String),
+}
+
+impl Criteria {
+    pub fn validate(&self) -> Result<(), CriteriaError> {
+        let values = Metrics::default().to_values();
+        for Threshold { metric, min, max } in self.gates.iter().chain(&self.goals) {
+            if !values.contains_key(metric) {
+                return Err(CriteriaError::UnknownMetric(metric.clone()));
+            }
+            if min.is_none() && max.is_none() {
+                return Err(CriteriaError::MissingBound(metric.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Threshold {
+    pub fn at_most(metric: &str, max: f64) -> Self {
+        Self { metric: metric.to_owned(), min: None, max: Some(max) }
+    }
+
+    pub fn at_least(metric: &str, min: f64) -> Self {
+        Self { metric: metric.to_owned(), min: Some(min), max: None }
+    }
+
+    pub fn contains(&self, value: f64) -> bool {
+        self.min.is_none_or(|min| value >= min) && self.max.is_none_or(|max| value <= max)
+    }
+}
+
+impl fmt::Display for Threshold {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.metric)?;
+        self.min.map_or(Ok(()), |min| write!(formatter, " >= {min}"))?;
+        self.max.map_or(Ok(()), |max| write!(formatter, " <= {max}"))
+    }
+}

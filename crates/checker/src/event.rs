@@ -1,0 +1,303 @@
+//! The events of a recording: what clients sent and received, on the harness clock.
+//!
+//! The harness numbers sessions, hosts, tracks, changes, edit commands and faults from 0. Each
+//! index is unique in the whole run, across sessions and machines, and is unrelated to the
+//! product's identifiers. Records may be written in any order.
+
+use serde::{Deserialize, Serialize};
+
+pub type SessionIndex = u32;
+pub type HostIndex = u32;
+pub type TrackIndex = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Microseconds on the harness clock, from any origin.
+    pub time_us: i64,
+    pub event: Event,
+}
+
+/// The binary format stores variant and field positions. Append variants; any other change
+/// needs a new [`crate::FORMAT_VERSION`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    SessionDeclared {
+        session: SessionIndex,
+        name: String,
+    },
+    HostDeclared(Box<HostDeclaration>),
+    TrackDeclared(Box<TrackDeclaration>),
+    /// The warm-up ends.
+    MeasurementStarted,
+    /// No frame captured later is expected. Keep recording for at least 400 ms.
+    MeasurementEnded,
+    /// Adding `offset_us` to this file's times gives harness time, within `error_us`. The reader
+    /// interpolates between measurements, and takes 0 for a file without any.
+    ClockMeasured {
+        offset_us: i64,
+        error_us: u32,
+    },
+
+    /// At the scheduled capture time. Recorded once for all renditions, and also if the
+    /// publisher was down or refused the frame.
+    FramePublished(PublishedFrame),
+    /// When the reader had the whole frame. Keep one reader's records in their order.
+    FrameDelivered(DeliveredFrame),
+
+    /// Before each attempt; a retry with the same idempotency key repeats `change`. Changes
+    /// that set a session up are recorded too.
+    ChangeSubmitted(Box<Change>),
+    ChangeAnswered {
+        change: u32,
+        outcome: ChangeOutcome,
+    },
+    /// At the reply to `GET /manifest`.
+    ManifestRead(Box<ManifestRead>),
+    /// A host reported that it applied `version`, in this or an earlier process.
+    ManifestApplied {
+        host: HostIndex,
+        version: u64,
+    },
+
+    EditSubmitted(Box<EditCommand>),
+    /// Each reply or later lookup that shows the command's verdict.
+    EditAnswered {
+        command: u32,
+        edit_id: u64,
+        verdict: EditVerdict,
+    },
+
+    /// At the reply to `GET /plan`. May be omitted if equal to the previous one.
+    PlanObserved(Box<PlanObservation>),
+    FaultStarted(Box<Fault>),
+    /// The victim runs again, or the network is restored.
+    FaultEnded {
+        fault: u32,
+    },
+
+    /// IP bytes that `host` sent in the `interval_us` before this record, counted ahead of the
+    /// emulated cap and loss. Use intervals of 10 to 100 ms; empty ones may be omitted.
+    WireSent {
+        host: HostIndex,
+        interval_us: u32,
+        ip_bytes: u64,
+    },
+    /// From a host's trace: media packets that arrived a second time. `repair` is true if
+    /// either copy was a retransmission or came from a backup.
+    DuplicatesReceived {
+        host: HostIndex,
+        count: u32,
+        repair: bool,
+    },
+    /// From a host's trace: media of `track` arrived, delivered or not. May be sampled.
+    MediaReceived {
+        host: HostIndex,
+        track: TrackIndex,
+    },
+    /// `cpu_us` is user plus system time since the process started. Sample about once a second.
+    ResourceUsage {
+        process: Process,
+        cpu_us: u64,
+        rss_bytes: u64,
+    },
+    /// The harness saw something that invalidates the run, such as an unplanned process exit.
+    HarnessError {
+        message: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostDeclaration {
+    pub host: HostIndex,
+    pub session: SessionIndex,
+    pub name: String,
+    pub relay_node: bool,
+    /// False for a host that runs only the control protocol; it expects no frame.
+    pub carries_media: bool,
+    pub uplink_limit_bps: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrackDeclaration {
+    pub track: TrackIndex,
+    pub publisher: HostIndex,
+    /// `HOST/TRACK`.
+    pub name: String,
+    pub kind: MediaKind,
+    pub bitrate_bps: u64,
+    /// The longest scheduled time between two captures. A recording with a longer gap in the
+    /// published frames of a subscribed track is incomplete.
+    pub frame_interval_us: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MediaKind {
+    Audio,
+    Video,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublishedFrame {
+    pub track: TrackIndex,
+    /// The harness's frame number, which the payload carries. Increases over the whole run.
+    pub frame: u32,
+    /// The session timestamp given to the host; `None` if the frame never reached a host.
+    pub timestamp_us: Option<u64>,
+    pub keyframe: bool,
+    pub payload_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeliveredFrame {
+    pub host: HostIndex,
+    pub track: TrackIndex,
+    pub payload: Payload,
+    pub payload_bytes: u32,
+    // The remaining fields are copied from the frame's metadata.
+    pub incarnation: u32,
+    pub sequence: u64,
+    pub timestamp_us: u64,
+    pub keyframe: bool,
+    pub rendition: u8,
+    pub gap: bool,
+    pub edit_ids: Box<[u64]>,
+}
+
+/// What the reader found in a delivered payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Payload {
+    /// The checksum is valid, and the payload belongs to this track and `frame`.
+    Valid {
+        frame: u32,
+    },
+    /// No bytes, as after `blank` or `mute`. The timestamp identifies the frame.
+    Empty,
+    Corrupt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Subscription {
+    pub host: HostIndex,
+    pub track: TrackIndex,
+}
+
+/// A manifest change, reduced to its effect on subscriptions. The lists apply in field order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub change: u32,
+    pub session: SessionIndex,
+    /// Hosts that lose all their subscriptions, as in a scene change.
+    pub cleared_hosts: Vec<HostIndex>,
+    pub unsubscribed: Vec<Subscription>,
+    pub subscribed: Vec<Subscription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeOutcome {
+    Saved {
+        version: u64,
+    },
+    /// The director refused the change, so it must have no effect.
+    Rejected {
+        reason: String,
+    },
+    /// A timeout, connection error or 5xx reply: the change may or may not be saved.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ManifestRead {
+    pub session: SessionIndex,
+    /// Time from the request to this record.
+    pub latency_us: u32,
+    pub version: u64,
+    pub subscriptions: Vec<Subscription>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EditCommand {
+    pub command: u32,
+    pub track: TrackIndex,
+    /// `None` if the command names an offset or the next frame.
+    pub target_timestamp_us: Option<u64>,
+    pub effect: EditEffect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EditEffect {
+    /// `mask`, `crop` or `gain`.
+    Annotate,
+    /// `blank` or `mute`.
+    RemovePayload,
+    Clear {
+        edit_id: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EditVerdict {
+    Pending,
+    Accepted { target_timestamp_us: u64 },
+    Indeterminate { target_timestamp_us: u64 },
+    TooLate,
+    PublisherUnavailable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanObservation {
+    pub session: SessionIndex,
+    /// Current and unretired previous routes. Needed only in an observation just before each
+    /// host fault; leave it empty in the others.
+    pub routes: Vec<ObservedRoute>,
+    pub shed: Vec<Subscription>,
+    pub downgraded: Vec<Subscription>,
+    pub unprotected: Vec<Subscription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObservedRoute {
+    pub track: TrackIndex,
+    pub edges: Vec<RouteEdge>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteEdge {
+    pub parent: HostIndex,
+    pub child: HostIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    pub fault: u32,
+    /// For the report, such as `hang host-07`.
+    pub description: String,
+    pub scope: FaultScope,
+}
+
+/// What a fault excludes from the expected frames and the commit latency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultScope {
+    /// A crash, hang, pause, isolation, leave or late start. Excludes the host's tracks and
+    /// subscriptions.
+    Host(HostIndex),
+    /// The host's frame reader stalls. Excludes only its subscriptions.
+    Reader(HostIndex),
+    /// One or more director replicas fail. Changes that overlap it count from their reply.
+    Director,
+    /// A degraded link, uplink or clock. Excludes nothing.
+    Network,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Process {
+    Host(HostIndex),
+    Director(u32),
+}

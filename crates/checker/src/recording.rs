@@ -1,0 +1,191 @@
+//! Recording files: the binary writer, the directory reader and the JSON Lines export.
+//!
+//! A binary file is [`MAGIC`], a version byte, then postcard-encoded `Option<Record>` values.
+//! `None` ends the file, so a file without it is truncated.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use crate::event::{Event, Record};
+
+pub const FORMAT_VERSION: u8 = 1;
+const MAGIC: &[u8] = b"trackmesh-recording\n";
+const BINARY_EXTENSION: &str = "tmrec";
+const JSON_LINES_EXTENSION: &str = "jsonl";
+
+/// The merged records of one run, on the harness clock.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Recording {
+    pub records: Vec<Record>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecordingError {
+    #[error("cannot access path={path:?}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error("directory={0:?} contains no .{BINARY_EXTENSION} file")]
+    NoFiles(PathBuf),
+    #[error("file={path:?} is not a valid recording: {reason}")]
+    Malformed { path: PathBuf, reason: String },
+}
+
+fn describe_io_error(path: &Path) -> impl Fn(io::Error) -> RecordingError {
+    move |error| RecordingError::Io { path: path.to_owned(), error }
+}
+
+impl Recording {
+    pub fn push(&mut self, time_us: i64, event: Event) {
+        self.records.push(Record { time_us, event });
+    }
+
+    /// Reads every `.tmrec` file in or below the directory `path`, or the single `.tmrec` or
+    /// `.jsonl` file `path`. Corrects each file's clock and merges the records by time.
+    pub fn read(path: &Path) -> Result<Self, RecordingError> {
+        let files = if path.is_dir() { list_binary_files(path)? } else { vec![path.to_owned()] };
+        if files.is_empty() {
+            return Err(RecordingError::NoFiles(path.to_owned()));
+        }
+        let mut records = Vec::new();
+        for path in files {
+            let bytes = fs::read(&path).map_err(describe_io_error(&path))?;
+            let decoded = if has_extension(&path, JSON_LINES_EXTENSION) {
+                decode_json_lines(&bytes)
+            } else {
+                decode_binary(&bytes)
+            };
+            let mut decoded =
+                decoded.map_err(|reason| RecordingError::Malformed { path, reason })?;
+            correct_clock(&mut decoded);
+            records.append(&mut decoded);
+        }
+        records.sort_by_key(|record| record.time_us);
+        Ok(Self { records })
+    }
+
+    /// Writes all records to `directory/name.tmrec`.
+    pub fn write(&self, directory: &Path, name: &str) -> Result<(), RecordingError> {
+        let mut writer = RecordingWriter::create(directory, name)?;
+        self.records.iter().try_for_each(|record| writer.write_record(record))?;
+        writer.finish()
+    }
+
+    /// Writes one JSON object per record.
+    pub fn export_json_lines(&self, output: impl Write) -> io::Result<()> {
+        let mut output = BufWriter::new(output);
+        for record in &self.records {
+            serde_json::to_writer(&mut output, record)?;
+            output.write_all(b"\n")?;
+        }
+        output.flush()
+    }
+}
+
+/// Appends the records of one machine to a file.
+pub struct RecordingWriter {
+    path: PathBuf,
+    output: BufWriter<File>,
+}
+
+impl RecordingWriter {
+    /// Creates `directory` if it is missing, and creates or replaces `directory/name.tmrec`.
+    pub fn create(directory: &Path, name: &str) -> Result<Self, RecordingError> {
+        fs::create_dir_all(directory).map_err(describe_io_error(directory))?;
+        let path = directory.join(format!("{name}.{BINARY_EXTENSION}"));
+        let file = File::create(&path).map_err(describe_io_error(&path))?;
+        let mut writer = Self { path, output: BufWriter::with_capacity(1 << 16, file) };
+        writer.write_bytes(&[MAGIC, &[FORMAT_VERSION]].concat())?;
+        Ok(writer)
+    }
+
+    pub fn write_record(&mut self, record: &Record) -> Result<(), RecordingError> {
+        self.write_entry(Some(record))
+    }
+
+    /// Writes the end marker. The reader refuses a file without it as truncated.
+    pub fn finish(mut self) -> Result<(), RecordingError> {
+        self.write_entry(None)?;
+        self.output.flush().map_err(describe_io_error(&self.path))
+    }
+
+    fn write_entry(&mut self, entry: Option<&Record>) -> Result<(), RecordingError> {
+        self.write_bytes(&postcard::to_stdvec(&entry).expect("records serialize to postcard"))
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<(), RecordingError> {
+        self.output.write_all(bytes).map_err(describe_io_error(&self.path))
+    }
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|actual| actual == extension)
+}
+
+fn list_binary_files(directory: &Path) -> Result<Vec<PathBuf>, RecordingError> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory).map_err(describe_io_error(directory))? {
+        let path = entry.map_err(describe_io_error(directory))?.path();
+        if path.is_dir() {
+            files.extend(list_binary_files(&path)?);
+        } else if has_extension(&path, BINARY_EXTENSION) {
+            files.push(path);
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn decode_binary(bytes: &[u8]) -> Result<Vec<Record>, String> {
+    let (&version, mut remaining) = bytes
+        .strip_prefix(MAGIC)
+        .and_then(<[u8]>::split_first)
+        .ok_or("the file header is missing")?;
+    if version != FORMAT_VERSION {
+        return Err(format!("format_version={version}, expected {FORMAT_VERSION}"));
+    }
+    let mut records = Vec::new();
+    loop {
+        let offset = bytes.len() - remaining.len();
+        match postcard::take_from_bytes::<Option<Record>>(remaining) {
+            Ok((Some(record), rest)) => {
+                records.push(record);
+                remaining = rest;
+            }
+            Ok((None, [])) => return Ok(records),
+            Ok((None, _)) => return Err(format!("data follows the end marker at offset={offset}")),
+            Err(error) => return Err(format!("truncated or corrupt at offset={offset}: {error}")),
+        }
+    }
+}
+
+fn decode_json_lines(bytes: &[u8]) -> Result<Vec<Record>, String> {
+    let records = serde_json::Deserializer::from_slice(bytes).into_iter();
+    records.collect::<Result<_, _>>().map_err(|error| error.to_string())
+}
+
+/// Converts one file's times to harness time, and zeroes its offsets so that an export is not
+/// corrected a second time.
+fn correct_clock(records: &mut [Record]) {
+    let mut offsets = Vec::new();
+    for record in records.iter_mut() {
+        if let Event::ClockMeasured { offset_us, .. } = &mut record.event {
+            offsets.push((record.time_us, std::mem::take(offset_us)));
+        }
+    }
+    offsets.sort_unstable();
+    for record in records {
+        record.time_us += interpolate(&offsets, record.time_us).unwrap_or(0);
+    }
+}
+
+/// Evaluates at `x` the piecewise linear function through the sorted `points`, which is constant
+/// outside them. Returns `None` if `points` is empty.
+pub(crate) fn interpolate(points: &[(i64, i64)], x: i64) -> Option<i64> {
+    let index = points.partition_point(|point| point.0 <= x);
+    match (points[..index].last(), points.get(index)) {
+        (Some(&(x0, y0)), Some(&(x1, y1))) => {
+            Some(y0 + (i128::from(y1 - y0) * i128::from(x - x0) / i128::from(x1 - x0)) as i64)
+        }
+        (before, after) => before.or(after).map(|point| point.1),
+    }
+}
