@@ -1,12 +1,34 @@
 //! The `trackmesh` binary.
 
-use clap::Parser;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
 
 /// Peer network for live co-streams.
 #[derive(Parser)]
 #[command(name = "trackmesh", version)]
-struct Arguments {}
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: logging::LoggingArguments,
+}
 
-fn main() {
-    Arguments::parse();
+#[derive(Subcommand)]
+enum Command {}
+
+/// Each command builds the tokio runtime that suits it.
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {}
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    arguments.logging.install_subscriber();
+    run_command(arguments.command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
 }

@@ -1,10 +1,14 @@
 //! Identifiers, manifest, routes, edits and versioned wire formats.
 
+pub mod api;
 pub mod codec;
 pub mod control;
 pub mod edit;
 pub mod frame;
+#[cfg(feature = "axum")]
+pub mod http;
 pub mod ids;
+pub mod invitation;
 pub mod keys;
 pub mod layout;
 pub mod limits;
@@ -14,3 +18,4 @@ pub mod operation;
 pub mod plan;
 pub mod route;
 pub mod time;
+pub mod units;

@@ -1,0 +1,35 @@
+//! Logging to standard error.
+
+use std::io::{IsTerminal, stderr};
+
+use clap::{Args, ValueEnum};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(Args)]
+#[command(next_help_heading = "Logging")]
+pub struct LoggingArguments {
+    /// Format of the log on standard error
+    #[arg(long, global = true, env = "TRACKMESH_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// Log level, or levels per module such as `warn,trackmesh_host=debug`
+    #[arg(long, global = true, env = "TRACKMESH_LOG", default_value = "warn,trackmesh=info")]
+    log_filter: Targets,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl LoggingArguments {
+    pub fn install_subscriber(self) {
+        let registry = tracing_subscriber::registry().with(self.log_filter);
+        let layer = tracing_subscriber::fmt::layer().with_writer(stderr);
+        match self.log_format {
+            LogFormat::Text => registry.with(layer.with_ansi(stderr().is_terminal())).init(),
+            LogFormat::Json => registry.with(layer.json()).init(),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The event feed of a session.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Degradations, EditView, HistoryEntry, HostState};
+use crate::ids::Incarnation;
+
+/// The `data` of one server-sent event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum SessionEvent {
+    /// The first event, and the first after a reader has fallen behind the retained history.
+    /// Read the manifest and the status after it.
+    Synchronized {
+        manifest_version: u64,
+        plan_version: u64,
+    },
+    ManifestChanged(HistoryEntry),
+    /// Plan versions may be skipped.
+    PlanChanged {
+        version: u64,
+        manifest_version: u64,
+        #[serde(flatten)]
+        degradations: Degradations,
+    },
+    HostChanged {
+        host: String,
+        state: HostState,
+        incarnation: Option<Incarnation>,
+    },
+    EditChanged(EditView),
+    /// The last event.
+    SessionEnded,
+}

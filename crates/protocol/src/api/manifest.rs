@@ -1,0 +1,129 @@
+//! The manifest by name, changes to it and their history.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::PlanView;
+use crate::layout::Layout;
+use crate::manifest::{HostRole, Manifest, Rendition, Scene, TrackKind};
+use crate::operation::Operation;
+use crate::time::SessionTimestamp;
+
+/// The request header that makes a repeated write return the result of the first.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ManifestView {
+    pub version: u64,
+    pub hosts: Vec<HostView>,
+    pub tracks: Vec<TrackView>,
+    pub subscriptions: Vec<SubscriptionView>,
+    pub scenes: BTreeMap<String, Scene>,
+    pub current_scene: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HostView {
+    pub host: String,
+    pub role: HostRole,
+    pub private: bool,
+    pub layout: Layout,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TrackView {
+    /// `HOST/TRACK`.
+    pub track: String,
+    pub kind: TrackKind,
+    pub bitrate_bps: u64,
+    pub renditions: Vec<Rendition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SubscriptionView {
+    /// The subscriber.
+    pub host: String,
+    /// `HOST/TRACK`.
+    pub track: String,
+    pub priority: i32,
+    pub standby: bool,
+}
+
+impl From<&Manifest> for ManifestView {
+    fn from(manifest: &Manifest) -> Self {
+        let hosts = manifest.hosts.values().map(|host| HostView {
+            host: host.name.clone(),
+            role: host.role,
+            private: host.private,
+            layout: host.layout.clone(),
+        });
+        let tracks = manifest.tracks.values().map(|track| TrackView {
+            track: track.name.clone(),
+            kind: track.kind,
+            bitrate_bps: track.bitrate_bps,
+            renditions: track.renditions.clone(),
+        });
+        let subscriptions = manifest.tracks.values().flat_map(|track| {
+            track.subscriptions.iter().map(|(host, subscription)| SubscriptionView {
+                host: manifest.hosts[host].name.clone(),
+                track: track.name.clone(),
+                priority: subscription.priority,
+                standby: subscription.standby,
+            })
+        });
+        Self {
+            version: manifest.version,
+            hosts: hosts.collect(),
+            tracks: tracks.collect(),
+            subscriptions: subscriptions.collect(),
+            scenes: manifest.scenes.clone(),
+            current_scene: manifest.current_scene.clone(),
+        }
+    }
+}
+
+/// Operations that are saved together or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeRequest {
+    pub operations: Vec<Operation>,
+    /// The change is refused with 409 unless the manifest has this version.
+    #[serde(default)]
+    pub expected_version: Option<u64>,
+}
+
+impl From<Vec<Operation>> for ChangeRequest {
+    fn from(operations: Vec<Operation>) -> Self {
+        Self { operations, expected_version: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChangeResponse {
+    /// The saved version or, after a dry run, the unchanged current version.
+    pub version: u64,
+    /// Only after a dry run: whether no subscription would be shed or downgraded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fits: Option<bool>,
+    /// Only after a dry run: the plan that would result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<PlanView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// In order of increasing version.
+    pub changes: Vec<HistoryEntry>,
+}
+
+/// One saved change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryEntry {
+    pub version: u64,
+    pub timestamp_us: SessionTimestamp,
+    /// The name of the token that submitted the change.
+    pub author: String,
+    pub operations: Vec<Operation>,
+}

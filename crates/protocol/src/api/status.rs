@@ -1,0 +1,67 @@
+//! The live state of a session.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Degradations;
+use crate::ids::Incarnation;
+use crate::manifest::HostRole;
+use crate::time::SessionTimestamp;
+
+/// The session clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClockResponse {
+    pub timestamp_us: SessionTimestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SessionStatus {
+    pub session: String,
+    pub timestamp_us: SessionTimestamp,
+    pub manifest_version: u64,
+    pub plan_version: u64,
+    pub current_scene: Option<String>,
+    pub hosts: Vec<HostStatusView>,
+    #[serde(flatten)]
+    pub degradations: Degradations,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    NotJoined,
+    Up,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HostStatusView {
+    pub host: String,
+    pub role: HostRole,
+    pub state: HostState,
+    pub incarnation: Option<Incarnation>,
+    pub planned_bps: u64,
+    /// The most that the failure of one other host adds to `planned_bps`.
+    pub reserve_bps: u64,
+    /// Null until the current leader has a report from the host.
+    pub measurement: Option<MeasurementView>,
+}
+
+/// A host's latest report. Bitrates are IP bits per second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MeasurementView {
+    pub uplink_limit_bps: u64,
+    pub uplink_estimate_bps: u64,
+    pub send_rate_bps: u64,
+    pub links: Vec<LinkView>,
+    /// The host's tracks whose encoder exceeds the declared bitrate.
+    pub tracks_over_bitrate: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LinkView {
+    pub peer: String,
+    pub reachable: bool,
+    pub round_trip_us: u32,
+    pub loss_permille: u16,
+}

@@ -1,0 +1,125 @@
+//! Extractors and middleware with which an axum server reports every error as a [`Problem`].
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use crate::api::Problem;
+use crate::keys::Secret;
+use crate::limits::MAX_REQUEST_BYTES;
+
+const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+/// Bytes of an axum rejection's text that are kept as `Problem::detail`.
+const MAX_REJECTION_BYTES: usize = 4096;
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut response =
+            (status, [(header::CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], Json(self)).into_response();
+        let (name, value) = match status {
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                (header::RETRY_AFTER, "1")
+            }
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}
+
+/// A JSON request body. `Content-Type` is not checked, so `curl --data` works without it.
+pub struct ApiJson<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for ApiJson<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let body = Bytes::from_request(request, state).await.map_err(|rejection| {
+            if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
+                let detail = format!("request body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
+                Problem::new(413, "request_too_large", detail)
+            } else {
+                Problem::new(400, "invalid_body", rejection.body_text())
+            }
+        })?;
+        let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+        Json::from_bytes(text).map(|Json(value)| Self(value)).map_err(|rejection| {
+            Problem::new(rejection.status().as_u16(), "invalid_body", rejection.body_text())
+        })
+    }
+}
+
+/// Path parameters.
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(Problem))]
+pub struct ApiPath<T>(pub T);
+
+impl From<PathRejection> for Problem {
+    fn from(rejection: PathRejection) -> Self {
+        Self::new(rejection.status().as_u16(), "invalid_path", rejection.body_text())
+    }
+}
+
+/// Query parameters.
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(Problem))]
+pub struct ApiQuery<T>(pub T);
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::new(400, "invalid_query", rejection.body_text())
+    }
+}
+
+/// Returns the token of the `Authorization: Bearer TOKEN` header, or a 401 problem.
+pub fn get_bearer_token(headers: &HeaderMap) -> Result<Secret, Problem> {
+    headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, token)| Secret(token.trim().to_owned()))
+        .ok_or_else(|| {
+            Problem::new(401, "unauthorized", "header \"Authorization: Bearer TOKEN\" is missing")
+        })
+}
+
+/// Limits request bodies to [`MAX_REQUEST_BYTES`], and converts the error responses that axum
+/// generates (404, 405, a failed WebSocket upgrade) to problems. Call it after adding all routes.
+pub fn add_problem_responses<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Router<S> {
+    router
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(middleware::from_fn(convert_error_response))
+}
+
+async fn convert_error_response(request: Request, next: Next) -> Response {
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let response = next.run(request).await;
+    let status = response.status().as_u16();
+    let content_type = response.headers().get(header::CONTENT_TYPE);
+    if status < 400 || content_type.is_some_and(|value| value.as_bytes().ends_with(b"json")) {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let path = uri.path();
+    let problem = match status {
+        404 => Problem::new(404, "not_found", format!("no resource has path={path:?}")),
+        405 => {
+            let detail = format!("method={method} is not allowed for path={path:?}");
+            Problem::new(405, "method_not_allowed", detail)
+        }
+        _ => {
+            let text = axum::body::to_bytes(body, MAX_REJECTION_BYTES).await.unwrap_or_default();
+            Problem::new(status, "request_failed", String::from_utf8_lossy(&text))
+        }
+    };
+    parts.headers.remove(header::CONTENT_TYPE);
+    parts.headers.remove(header::CONTENT_LENGTH);
+    (parts.headers, problem).into_response()
+}

@@ -1,0 +1,60 @@
+//! Generation and storage of secrets.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use tempfile::NamedTempFile;
+use trackmesh_protocol::keys::Secret;
+
+use crate::read_text_file;
+
+/// Returns 32 random bytes as 64 hexadecimal digits.
+pub fn generate_secret() -> Secret {
+    Secret(hex::encode(rand::random::<[u8; 32]>()))
+}
+
+/// Reads a secret without its surrounding whitespace.
+pub fn read_secret_file(path: &Path) -> anyhow::Result<Secret> {
+    let secret = read_text_file(path)?.trim().to_owned();
+    ensure!(!secret.is_empty(), "{path:?} is empty");
+    Ok(Secret(secret))
+}
+
+/// Atomically creates or replaces `path` with mode 0600, and creates its parent directories.
+pub fn write_secret_file(path: &Path, contents: &str) -> anyhow::Result<()> {
+    write_durably(path, contents, |file| file.persist(path))
+        .with_context(|| format!("cannot write {path:?}"))
+}
+
+/// Reads the secret in `path`, after storing one from [`generate_secret`] if the file is missing.
+pub fn load_or_create_secret(path: &Path) -> anyhow::Result<Secret> {
+    if !path.exists() {
+        let contents = format!("{}\n", generate_secret().0);
+        match write_durably(path, &contents, |file| file.persist_noclobber(path)) {
+            // Another process created the file first.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => result.with_context(|| format!("cannot create {path:?}"))?,
+        }
+    }
+    read_secret_file(path)
+}
+
+/// Writes `contents` to a temporary file beside `path`, which `rename_file` moves to `path`.
+fn write_durably(
+    path: &Path,
+    contents: &str,
+    rename_file: impl FnOnce(NamedTempFile) -> Result<std::fs::File, tempfile::PersistError>,
+) -> io::Result<()> {
+    let absolute_path = std::path::absolute(path)?;
+    let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    std::fs::create_dir_all(directory)?;
+    // `tempfile` creates files with mode 0600.
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(contents.as_bytes())?;
+    file.as_file().sync_all()?;
+    rename_file(file)?;
+    #[cfg(unix)]
+    std::fs::File::open(directory)?.sync_all()?;
+    Ok(())
+}

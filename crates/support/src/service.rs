@@ -1,0 +1,43 @@
+//! Start-up and shutdown of a long-running process.
+
+use std::io;
+use std::net::SocketAddr;
+
+use anyhow::Context;
+use tokio::net::{TcpListener, TcpSocket};
+
+/// Large enough for all hosts of a failed replica to reconnect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Binds `address`. The error names it, for example when the port is in use.
+pub fn bind_tcp_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // On Windows, SO_REUSEADDR would allow binding a port that is in use.
+        socket.set_reuseaddr(cfg!(unix))?;
+        // Accepted connections inherit TCP_NODELAY.
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on TCP address {address}"))
+}
+
+/// Installs the handlers at once, and returns a future that completes on SIGINT or SIGTERM, or
+/// on Windows on Ctrl-C or when the console closes.
+pub fn wait_for_shutdown_signal() -> io::Result<impl Future<Output = ()> + Send + 'static> {
+    #[cfg(unix)]
+    let (mut interrupt, mut terminate) = {
+        use tokio::signal::unix::{SignalKind, signal};
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
+    };
+    #[cfg(windows)]
+    let (mut interrupt, mut terminate) =
+        (tokio::signal::windows::ctrl_c()?, tokio::signal::windows::ctrl_close()?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,45 @@
+use trackmesh_protocol::limits::MAX_REQUEST_BYTES;
+
+use super::*;
+
+fn decode_file(bytes: &[u8]) -> anyhow::Result<String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    read_text_file(file.path())
+}
+
+#[test]
+fn byte_order_marks_and_crlf_do_not_change_the_text() {
+    let windows_text = "\u{feff}さくら\r\nb\r\n";
+    let utf16: Vec<u8> = windows_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(decode_file(windows_text.as_bytes()).unwrap(), "さくら\nb\n");
+    assert_eq!(decode_file(&utf16).unwrap(), "さくら\nb\n");
+}
+
+#[test]
+fn other_encodings_and_oversized_files_are_refused() {
+    let (shift_jis, ..) = encoding_rs::SHIFT_JIS.encode("さくら");
+    assert!(decode_file(&shift_jis).unwrap_err().to_string().contains("save it as UTF-8"));
+    let oversized = vec![b' '; MAX_REQUEST_BYTES + 1];
+    assert!(decode_file(&oversized).unwrap_err().to_string().contains("exceeds the limit"));
+}
+
+#[test]
+fn a_secret_is_created_once_and_readable_only_by_its_owner() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("keys/token");
+    let secret = load_or_create_secret(&path).unwrap();
+    assert_eq!(secret.0.len(), 64);
+    assert_eq!(load_or_create_secret(&path).unwrap(), secret);
+    #[cfg(unix)]
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o777, 0o600);
+}
+
+#[tokio::test]
+async fn a_listener_disables_nagle_and_reports_a_port_in_use() {
+    let listener = bind_tcp_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _client = tokio::net::TcpStream::connect(address).await.unwrap();
+    assert!(listener.accept().await.unwrap().0.nodelay().unwrap());
+    assert!(bind_tcp_listener(address).unwrap_err().to_string().contains(&address.to_string()));
+}
