@@ -1,1 +1,3 @@
 //! Media formats and synthetic frames.
+
+pub mod synthetic;
