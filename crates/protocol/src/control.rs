@@ -110,6 +110,9 @@ pub enum Rejection {
     Fenced(Incarnation),
     #[error("the host was removed from the session, or the session ended")]
     Removed,
+    /// The host was down with an edit in flight. It may join again, as a new incarnation.
+    #[error("the incarnation expired while the host was unreachable")]
+    Expired,
 }
 
 /// The committed state of a session that concerns one host.
@@ -141,8 +144,8 @@ pub enum SessionUpdate {
     /// The operations that turn manifest `version - 1` into `version`. Sent to all hosts.
     /// Peers, routes and edits of removed hosts and tracks end with them.
     ManifestChanged { version: u64, operations: Arc<[Operation]> },
-    /// A host joined or changed its addresses; `None` if its invitation was revoked. Sent to
-    /// that host and those that may link to it.
+    /// A host joined or changed its addresses; `None` if it left, expired or was revoked. Sent
+    /// to that host and those that may link to it.
     PeerChanged { host: HostId, peer: Option<Peer> },
     /// Sent to the publisher of the streams.
     RoutesChanged { routes: Vec<Arc<Route>>, removed: Vec<StreamId> },

@@ -1,6 +1,7 @@
 //! Identifiers, manifest, routes, edits and versioned wire formats.
 
 pub mod api;
+pub mod change;
 pub mod codec;
 pub mod control;
 pub mod edit;
@@ -19,3 +20,4 @@ pub mod plan;
 pub mod route;
 pub mod time;
 pub mod units;
+pub mod validation;

@@ -1,0 +1,179 @@
+//! The entries of the replicated log and their results.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::change::ChangeError;
+use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::edit::{EditOperation, Verdict};
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
+use trackmesh_protocol::keys::{PublicKey, SecretHash};
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::plan::PlanDelta;
+use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::validation::InvalidValue;
+
+use crate::state::{CrewToken, EditRecord, SessionId, Uplink};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// The session clock of the proposing replica.
+    pub timestamp: SessionTimestamp,
+    pub action: Action,
+}
+
+/// The crew and hosts name a session; the leader uses its ID, which is never reused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    CreateSession {
+        session: String,
+    },
+    /// Also revokes the tokens of the session.
+    EndSession {
+        session: String,
+    },
+    CreateToken {
+        hash: SecretHash,
+        token: CrewToken,
+    },
+    RevokeToken {
+        name: String,
+    },
+    /// Also revokes the host's earlier invitation.
+    CreateInvitation {
+        session: String,
+        host: String,
+        hash: SecretHash,
+        expires_at: SessionTimestamp,
+    },
+    /// Also disconnects the host from its peers.
+    RevokeInvitation {
+        session: String,
+        host: String,
+    },
+    /// Responds with [`Response::Changed`].
+    ChangeManifest {
+        request: CrewRequest,
+        operations: Arc<[Operation]>,
+        expected_version: Option<u64>,
+    },
+    /// Responds with [`Response::Edit`].
+    SubmitEdit {
+        request: CrewRequest,
+        track: String,
+        target: EditTarget,
+        operation: EditOperation,
+    },
+    Join {
+        session: String,
+        credentials: HostCredentials,
+        nonce: u64,
+        addresses: Vec<SocketAddr>,
+    },
+    /// Updates of other incarnations than the current ones are ignored.
+    UpdateMembers {
+        session: SessionId,
+        updates: Vec<MemberUpdate>,
+    },
+    /// `uplinks` lists the planner's inputs that differ from `Member::uplink`.
+    CommitPlan {
+        session: SessionId,
+        delta: PlanDelta,
+        uplinks: BTreeMap<HostId, Uplink>,
+    },
+    /// Ignored unless the edit is pending.
+    SettleEdit {
+        session: SessionId,
+        edit: EditId,
+        verdict: Verdict,
+    },
+}
+
+/// The parameters that changes and edits have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrewRequest {
+    pub session: String,
+    pub author: String,
+    pub idempotency_key: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EditTarget {
+    Timestamp(SessionTimestamp),
+    /// Microseconds after `Command::timestamp`.
+    Offset(i64),
+    NextFrame,
+}
+
+/// The credentials of a `Hello`, without its secrets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostCredentials {
+    pub invitation_hash: SecretHash,
+    pub public_key: PublicKey,
+    pub key_proof_hash: SecretHash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberUpdate {
+    pub host: HostId,
+    pub incarnation: Incarnation,
+    pub change: MemberChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberChange {
+    Status(crate::state::MemberStatus),
+    Addresses(Vec<SocketAddr>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Changed {
+        version: u64,
+    },
+    /// The edit with its verdict at the time of the command.
+    Edit {
+        session: SessionId,
+        record: Arc<EditRecord>,
+    },
+}
+
+pub type CommandResult = Result<Response, CommandError>;
+
+/// The reason why a command had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    #[error("{parameter}={value:?} does not exist")]
+    NotFound { parameter: String, value: String },
+    #[error("{parameter}={value:?} already exists")]
+    AlreadyExists { parameter: String, value: String },
+    #[error(transparent)]
+    InvalidValue(#[from] InvalidValue),
+    #[error(transparent)]
+    InvalidChange(#[from] ChangeError),
+    #[error("expected_version={expected} differs from the current version={current}")]
+    VersionConflict { expected: u64, current: u64 },
+    #[error("idempotency_key={0:?} was already used with a different request body")]
+    IdempotencyConflict(String),
+    #[error(
+        "session={session:?} exceeds the limit of {limit_per_second} changes and edits per second"
+    )]
+    RateLimited { session: String, limit_per_second: u32 },
+    #[error("plan delta has base_version={base_version}, expected {current}")]
+    StalePlan { base_version: u64, current: u64 },
+    #[error(transparent)]
+    JoinRejected(#[from] Rejection),
+}
+
+impl CommandError {
+    pub fn not_found(parameter: &str, value: impl ToString) -> Self {
+        Self::NotFound { parameter: parameter.to_owned(), value: value.to_string() }
+    }
+
+    pub(crate) fn already_exists(parameter: &str, value: &str) -> Self {
+        Self::AlreadyExists { parameter: parameter.to_owned(), value: value.to_owned() }
+    }
+}

@@ -1,0 +1,188 @@
+//! Invitations, joins and the status of each joined host.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::control::{Peer, Rejection, SessionUpdate};
+use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::validation::InvalidValue;
+
+use super::{Audience, Session};
+use crate::command::{
+    CommandError, CommandResult, HostCredentials, MemberChange, MemberUpdate, Response,
+};
+
+/// Nonces retained per host, so that a delayed duplicate of an old join fences no later one.
+const MAX_JOIN_NONCES: usize = 8;
+
+/// A host's latest incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub peer: Peer,
+    pub status: MemberStatus,
+    /// The uplink for which the plan was computed. A new leader uses it until the host reports.
+    pub uplink: Option<Uplink>,
+    /// The last one belongs to the current incarnation.
+    pub(crate) join_nonces: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberStatus {
+    Up,
+    /// Most neighbors do not reach the host. The incarnation continues when they do.
+    Down,
+    /// The host exited on purpose.
+    Left,
+    /// The host stayed down with an edit in flight.
+    Expired,
+    /// The host's invitation was revoked or replaced.
+    Revoked,
+}
+
+impl MemberStatus {
+    /// Returns whether peers keep their links to the incarnation. Other statuses are final.
+    pub fn is_joined(self) -> bool {
+        matches!(self, Self::Up | Self::Down)
+    }
+}
+
+/// See `HostMeasurement`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uplink {
+    pub limit_bps: u64,
+    pub estimate_bps: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct StoredInvitation {
+    hash: SecretHash,
+    /// Applies until the first use.
+    expires_at: SessionTimestamp,
+    /// The credentials of the first use.
+    bound_to: Option<HostCredentials>,
+}
+
+impl Session {
+    /// Returns the member if `incarnation` is its current one and has not ended.
+    pub(crate) fn get_joined_member(
+        &self,
+        host: HostId,
+        incarnation: Incarnation,
+    ) -> Option<&Member> {
+        let member = self.members.get(&host)?;
+        (member.peer.incarnation == incarnation && member.status.is_joined()).then_some(member)
+    }
+
+    /// Returns `None` if the session has no such invitation.
+    pub(crate) fn authenticate_host(
+        &self,
+        now: SessionTimestamp,
+        credentials: &HostCredentials,
+    ) -> Option<Result<HostId, Rejection>> {
+        let mut invitations = self.invitations.iter();
+        let (host, invitation) =
+            invitations.find(|(_, invitation)| invitation.hash == credentials.invitation_hash)?;
+        let reason = match &invitation.bound_to {
+            Some(bound) if bound != credentials => {
+                "the invitation was already used with another host key".to_owned()
+            }
+            None if now >= invitation.expires_at => {
+                format!("the invitation expired at timestamp_us={}", invitation.expires_at)
+            }
+            _ => return Some(Ok(*host)),
+        };
+        Some(Err(Rejection::Unauthorized(reason)))
+    }
+
+    pub(super) fn create_invitation(
+        &mut self,
+        host_name: &str,
+        hash: SecretHash,
+        expires_at: SessionTimestamp,
+    ) -> CommandResult {
+        let host = self.resolve_host(host_name)?;
+        if expires_at <= self.updated_at {
+            let reason = format!("must be later than timestamp_us={}", self.updated_at);
+            return Err(InvalidValue::new("expires_at_us", expires_at.0, reason).into());
+        }
+        self.set_member_status(host, MemberStatus::Revoked);
+        let invitation = StoredInvitation { hash, expires_at, bound_to: None };
+        Arc::make_mut(&mut self.invitations).insert(host, invitation);
+        Ok(Response::Done)
+    }
+
+    pub(super) fn revoke_invitation(&mut self, host_name: &str) -> CommandResult {
+        let host = self.resolve_host(host_name)?;
+        Arc::make_mut(&mut self.invitations).remove(&host);
+        self.set_member_status(host, MemberStatus::Revoked);
+        Ok(Response::Done)
+    }
+
+    pub(super) fn join_host(
+        &mut self,
+        credentials: &HostCredentials,
+        nonce: u64,
+        addresses: &[SocketAddr],
+    ) -> CommandResult {
+        let host =
+            self.authenticate_host(self.updated_at, credentials).ok_or(Rejection::Removed)??;
+        let previous = self.members.get(&host);
+        let mut join_nonces = previous.map(|member| member.join_nonces.clone()).unwrap_or_default();
+        if join_nonces.contains(&nonce) {
+            return Ok(Response::Done);
+        }
+        join_nonces.push(nonce);
+        join_nonces.drain(..join_nonces.len().saturating_sub(MAX_JOIN_NONCES));
+        let peer = Peer {
+            incarnation: Incarnation(previous.map_or(1, |member| member.peer.incarnation.0 + 1)),
+            public_key: credentials.public_key,
+            addresses: addresses.to_vec(),
+        };
+        let uplink = previous.and_then(|member| member.uplink);
+        let member = Member { peer, status: MemberStatus::Up, uplink, join_nonces };
+        Arc::make_mut(&mut self.members).insert(host, member);
+        Arc::make_mut(&mut self.invitations)
+            .entry(host)
+            .and_modify(|invitation| invitation.bound_to = Some(*credentials));
+        self.announce_peer(host);
+        Ok(Response::Done)
+    }
+
+    pub(super) fn update_member(&mut self, update: &MemberUpdate) {
+        let Some(member) = self.get_joined_member(update.host, update.incarnation) else { return };
+        match &update.change {
+            MemberChange::Status(status) => self.set_member_status(update.host, *status),
+            MemberChange::Addresses(addresses) if *addresses != member.peer.addresses => {
+                Arc::make_mut(&mut self.members)
+                    .entry(update.host)
+                    .and_modify(|member| member.peer.addresses.clone_from(addresses));
+                self.announce_peer(update.host);
+            }
+            MemberChange::Addresses(_) => {}
+        }
+    }
+
+    fn resolve_host(&self, name: &str) -> Result<HostId, CommandError> {
+        self.manifest.find_host(name).ok_or_else(|| CommandError::not_found("host", name))
+    }
+
+    fn set_member_status(&mut self, host: HostId, status: MemberStatus) {
+        if let Some(member) = Arc::make_mut(&mut self.members).get_mut(&host)
+            && member.status.is_joined()
+        {
+            member.status = status;
+            if !status.is_joined() {
+                self.announce_peer(host);
+            }
+        }
+    }
+
+    fn announce_peer(&mut self, host: HostId) {
+        let member = &self.members[&host];
+        let peer = member.status.is_joined().then(|| member.peer.clone());
+        self.log_update(Audience::NeighborsOf(host), SessionUpdate::PeerChanged { host, peer });
+    }
+}

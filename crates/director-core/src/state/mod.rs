@@ -1,0 +1,207 @@
+//! The replicated state machine.
+//!
+//! All collections are persistent or behind an `Arc`, so a clone takes constant time and a reader
+//! or snapshot that holds one does not delay later commands.
+
+mod bounded_log;
+mod edit_store;
+mod edits;
+mod idempotency;
+mod membership;
+mod session;
+mod token;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::validation::{validate_name, validate_range};
+
+pub use self::bounded_log::BoundedLog;
+pub use self::edit_store::{EditRecord, EditStore};
+pub use self::membership::{Member, MemberStatus, Uplink};
+pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
+pub use self::token::{CrewToken, Role};
+use crate::command::{Action, Command, CommandError, CommandResult, Response};
+
+const MAX_SESSIONS: usize = 10_000;
+const MAX_TOKENS: usize = 100_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DirectorState {
+    sessions: OrdMap<SessionId, Arc<Session>>,
+    session_ids: OrdMap<Arc<str>, SessionId>,
+    next_session_id: SessionId,
+    tokens: OrdMap<SecretHash, CrewToken>,
+    clock_floor: SessionTimestamp,
+}
+
+/// A response, and the session that the command concerned.
+type Outcome = Result<(Response, Option<SessionId>), CommandError>;
+
+impl DirectorState {
+    pub fn get_session(&self, id: SessionId) -> Option<&Arc<Session>> {
+        self.sessions.get(&id)
+    }
+
+    pub fn find_session(&self, name: &str) -> Option<&Arc<Session>> {
+        self.get_session(*self.session_ids.get(name)?)
+    }
+
+    /// Lists the sessions in order of name.
+    pub fn list_sessions(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.session_ids.values().map(|id| &self.sessions[id])
+    }
+
+    pub fn find_token(&self, hash: &SecretHash) -> Option<&CrewToken> {
+        self.tokens.get(hash)
+    }
+
+    pub fn list_tokens(&self) -> impl Iterator<Item = &CrewToken> {
+        self.tokens.values()
+    }
+
+    /// Returns the greatest timestamp of any command. No replica's session clock is behind it.
+    pub fn get_clock_floor(&self) -> SessionTimestamp {
+        self.clock_floor
+    }
+
+    /// Returns the result and the session that the command created, changed or ended.
+    /// An error changes nothing but the clock floor.
+    pub fn apply_command(&mut self, command: &Command) -> (CommandResult, Option<SessionId>) {
+        self.clock_floor = self.clock_floor.max(command.timestamp);
+        match self.apply_action(self.clock_floor, command) {
+            Ok((response, session)) => (Ok(response), session),
+            Err(error) => (Err(error), None),
+        }
+    }
+
+    fn apply_action(&mut self, now: SessionTimestamp, command: &Command) -> Outcome {
+        match &command.action {
+            Action::CreateSession { session } => self.create_session(now, session),
+            Action::EndSession { session } => self.end_session(session),
+            Action::CreateToken { hash, token } => self.create_token(*hash, token),
+            Action::RevokeToken { name } => self.revoke_token(name),
+            Action::CreateInvitation { session, host, hash, expires_at } => self
+                .update_session(self.resolve_session(session)?, |session| {
+                    session.create_invitation(host, *hash, *expires_at)
+                }),
+            Action::RevokeInvitation { session, host } => self
+                .update_session(self.resolve_session(session)?, |session| {
+                    session.revoke_invitation(host)
+                }),
+            Action::ChangeManifest { request, operations, expected_version } => self
+                .update_session(self.resolve_session(&request.session)?, |session| {
+                    session.apply_once(request, &(operations, expected_version), |session| {
+                        session.change_manifest(&request.author, operations, *expected_version)
+                    })
+                }),
+            Action::SubmitEdit { request, track, target, operation } => {
+                self.update_session(self.resolve_session(&request.session)?, |session| {
+                    session.apply_once(request, &(track, target, operation), |session| {
+                        let target = edits::resolve_target(*target, command.timestamp)?;
+                        session.submit_edit(&request.author, track, target, *operation)
+                    })
+                })
+            }
+            Action::Join { session, credentials, nonce, addresses } => {
+                let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
+                self.update_session(id, |session| session.join_host(credentials, *nonce, addresses))
+            }
+            Action::UpdateMembers { session, updates } => {
+                self.update_session(*session, |session| {
+                    updates.iter().for_each(|update| session.update_member(update));
+                    Ok(Response::Done)
+                })
+            }
+            Action::CommitPlan { session, delta, uplinks } => {
+                self.update_session(*session, |session| session.commit_plan(delta, uplinks))
+            }
+            Action::SettleEdit { session, edit, verdict } => {
+                self.update_session(*session, |session| {
+                    session.settle_edit(*edit, *verdict);
+                    Ok(Response::Done)
+                })
+            }
+        }
+    }
+
+    fn resolve_session(&self, name: &str) -> Result<SessionId, CommandError> {
+        self.session_ids.get(name).copied().ok_or_else(|| CommandError::not_found("session", name))
+    }
+
+    /// Runs `update` on a copy of the session, and keeps the copy only on success.
+    fn update_session(
+        &mut self,
+        id: SessionId,
+        update: impl FnOnce(&mut Session) -> CommandResult,
+    ) -> Outcome {
+        let current =
+            self.get_session(id).ok_or_else(|| CommandError::not_found("session_id", id))?;
+        let mut session = Session::clone(current);
+        session.updated_at = self.clock_floor;
+        let response = update(&mut session)?;
+        self.sessions.insert(id, Arc::new(session));
+        Ok((response, Some(id)))
+    }
+
+    fn create_session(&mut self, now: SessionTimestamp, name: &str) -> Outcome {
+        validate_name("session", name)?;
+        if self.session_ids.contains_key(name) {
+            return Err(CommandError::already_exists("session", name));
+        }
+        validate_range("session_count", self.sessions.len() + 1, 1..=MAX_SESSIONS)?;
+        let id = self.next_session_id;
+        self.next_session_id.0 += 1;
+        let session = Session {
+            id,
+            name: name.into(),
+            created_at: now,
+            updated_at: now,
+            ..Session::default()
+        };
+        self.session_ids.insert(session.name.clone(), id);
+        self.sessions.insert(id, Arc::new(session));
+        Ok((Response::Done, Some(id)))
+    }
+
+    fn end_session(&mut self, name: &str) -> Outcome {
+        let id = self.resolve_session(name)?;
+        self.session_ids.remove(name);
+        self.sessions.remove(&id);
+        self.remove_tokens(|token| token.role.get_session() == Some(name));
+        Ok((Response::Done, Some(id)))
+    }
+
+    fn create_token(&mut self, hash: SecretHash, token: &CrewToken) -> Outcome {
+        validate_name("name", &token.name)?;
+        if let Some(session) = token.role.get_session() {
+            self.resolve_session(session)?;
+        }
+        if self.list_tokens().any(|other| other.name == token.name) {
+            return Err(CommandError::already_exists("token", &token.name));
+        }
+        validate_range("token_count", self.tokens.len() + 1, 1..=MAX_TOKENS)?;
+        self.tokens.insert(hash, token.clone());
+        Ok((Response::Done, None))
+    }
+
+    fn revoke_token(&mut self, name: &str) -> Outcome {
+        match self.remove_tokens(|token| token.name == name) {
+            0 => Err(CommandError::not_found("token", name)),
+            _ => Ok((Response::Done, None)),
+        }
+    }
+
+    /// Returns the number of tokens removed.
+    fn remove_tokens(&mut self, predicate: impl Fn(&CrewToken) -> bool) -> usize {
+        let tokens = self.tokens.clone();
+        for (hash, _) in tokens.iter().filter(|(_, token)| predicate(token)) {
+            self.tokens.remove(hash);
+        }
+        tokens.len() - self.tokens.len()
+    }
+}

@@ -1,0 +1,195 @@
+//! The committed state of one session, its manifest changes and its plan.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::plan::{Plan, PlanDelta};
+use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use super::idempotency::{IdempotencyTable, Receipt};
+use super::membership::StoredInvitation;
+use super::{BoundedLog, EditStore, Member, Uplink};
+use crate::command::{CommandError, CommandResult, Response};
+
+/// Changes plus their operations that the history retains.
+const MAX_HISTORY_WEIGHT: usize = 4096;
+/// Updates plus their operations and routes that a replica retains for hosts that lag or resume.
+const MAX_UPDATE_WEIGHT: usize = 4096;
+
+/// Identifies a session. Unlike its name, the value is never reused.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+)]
+#[serde(transparent)]
+pub struct SessionId(pub u64);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Session {
+    pub id: SessionId,
+    pub name: Arc<str>,
+    pub created_at: SessionTimestamp,
+    /// The time of the latest command, which is the current time while one is applied.
+    pub updated_at: SessionTimestamp,
+    pub manifest: Arc<Manifest>,
+    /// May refer to hosts and tracks that `manifest` no longer has, until the next planner run.
+    pub plan: Arc<Plan>,
+    /// The hosts of `manifest` that have joined at least once.
+    pub members: Arc<BTreeMap<HostId, Member>>,
+    pub edits: EditStore,
+    /// Indexed by manifest version.
+    pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
+    /// The index of the latest update.
+    pub revision: u64,
+    /// Indexed by revision. Not stored: a host that needs a missing update receives a snapshot.
+    #[serde(skip)]
+    pub updates: BoundedLog<LoggedUpdate, MAX_UPDATE_WEIGHT>,
+    pub(super) invitations: Arc<BTreeMap<HostId, StoredInvitation>>,
+    pub(super) idempotency: IdempotencyTable,
+}
+
+/// One saved change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChangeRecord {
+    pub version: u64,
+    pub timestamp: SessionTimestamp,
+    pub author: String,
+    pub operations: Arc<[Operation]>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoggedUpdate {
+    pub audience: Audience,
+    pub update: SessionUpdate,
+}
+
+/// The hosts that receive an update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    All,
+    Host(HostId),
+    /// The host and those that may link to it.
+    NeighborsOf(HostId),
+}
+
+impl Session {
+    pub fn find_publisher(&self, track: TrackId) -> Option<HostId> {
+        self.manifest.tracks.get(&track).map(|track| track.publisher)
+    }
+
+    /// Returns the manifest that a change would save.
+    pub fn derive_manifest(
+        &self,
+        operations: &[Operation],
+        expected_version: Option<u64>,
+    ) -> Result<Manifest, CommandError> {
+        let current = self.manifest.version;
+        match expected_version {
+            Some(expected) if expected != current => {
+                Err(CommandError::VersionConflict { expected, current })
+            }
+            _ => Ok(self.manifest.apply_operations(operations)?),
+        }
+    }
+
+    pub(crate) fn is_in_audience(&self, host: HostId, audience: Audience) -> bool {
+        match audience {
+            Audience::All => true,
+            Audience::Host(other) => host == other,
+            Audience::NeighborsOf(other) => host == other || self.may_link(host, other),
+        }
+    }
+
+    pub(crate) fn may_link(&self, first: HostId, second: HostId) -> bool {
+        let hosts = &self.manifest.hosts;
+        let pair = hosts.get(&first).zip(hosts.get(&second));
+        first != second && pair.is_some_and(|(first, second)| first.may_link_to(second))
+    }
+
+    pub(super) fn log_update(&mut self, audience: Audience, update: SessionUpdate) {
+        let element_count = match &update {
+            SessionUpdate::ManifestChanged { operations, .. } => operations.len(),
+            SessionUpdate::RoutesChanged { routes, .. } => routes.len(),
+            SessionUpdate::PeerChanged { .. } | SessionUpdate::EditChanged(_) => 0,
+        };
+        self.revision += 1;
+        self.updates.push(self.revision, LoggedUpdate { audience, update }, 1 + element_count);
+    }
+
+    pub(super) fn change_manifest(
+        &mut self,
+        author: &str,
+        operations: &Arc<[Operation]>,
+        expected_version: Option<u64>,
+    ) -> Result<Receipt, CommandError> {
+        let manifest = Arc::new(self.derive_manifest(operations, expected_version)?);
+        let version = manifest.version;
+        if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
+            Arc::make_mut(&mut self.members).retain(|id, _| manifest.hosts.contains_key(id));
+            Arc::make_mut(&mut self.invitations).retain(|id, _| manifest.hosts.contains_key(id));
+        }
+        self.edits.prune_removed_tracks(&manifest);
+        self.manifest = manifest;
+        let record = ChangeRecord {
+            version,
+            timestamp: self.updated_at,
+            author: author.to_owned(),
+            operations: operations.clone(),
+        };
+        self.history.push(version, record, 1 + operations.len());
+        let update = SessionUpdate::ManifestChanged { version, operations: operations.clone() };
+        self.log_update(Audience::All, update);
+        Ok(Receipt::Change { version })
+    }
+
+    /// Accepts a delta planned from an older manifest, because under continuous changes every
+    /// delta is. The leader plans again for the newer version.
+    pub(super) fn commit_plan(
+        &mut self,
+        delta: &PlanDelta,
+        uplinks: &BTreeMap<HostId, Uplink>,
+    ) -> CommandResult {
+        let (base_version, current) = (delta.base_version, self.plan.version);
+        if base_version != current {
+            return Err(CommandError::StalePlan { base_version, current });
+        }
+        Arc::make_mut(&mut self.plan).apply_delta(delta);
+        for (host, uplink) in uplinks {
+            if let Some(member) = Arc::make_mut(&mut self.members).get_mut(host) {
+                member.uplink = Some(*uplink);
+            }
+        }
+        let mut by_publisher = BTreeMap::<HostId, (Vec<Arc<Route>>, Vec<StreamId>)>::new();
+        for route in &delta.routes {
+            if let Some(publisher) = self.find_publisher(route.stream.track) {
+                by_publisher.entry(publisher).or_default().0.push(route.clone());
+            }
+        }
+        for stream in &delta.removed {
+            if let Some(publisher) = self.find_publisher(stream.track) {
+                by_publisher.entry(publisher).or_default().1.push(*stream);
+            }
+        }
+        for (publisher, (routes, removed)) in by_publisher {
+            let update = SessionUpdate::RoutesChanged { routes, removed };
+            self.log_update(Audience::Host(publisher), update);
+        }
+        Ok(Response::Done)
+    }
+}

@@ -1,0 +1,212 @@
+//! A manifest under change, and the operations on hosts, tracks and subscriptions.
+
+use std::collections::BTreeMap;
+
+use crate::ids::{HostId, TrackId};
+use crate::layout::Layout;
+use crate::limits::{MAX_HOSTS_PER_SESSION, MAX_RENDITIONS_PER_TRACK, MAX_TRACKS_PER_HOST};
+use crate::manifest::{Host, HostRole, Manifest, Rendition, Subscription, Track, TrackKind};
+use crate::operation::Operation;
+use crate::validation::{InvalidValue, validate_name, validate_range};
+
+const MAX_BITRATE_BPS: u64 = 1_000_000_000;
+
+pub(super) type Result<T = ()> = std::result::Result<T, InvalidValue>;
+
+/// The next version of a manifest, with its hosts and tracks indexed by name.
+pub(super) struct Draft<'a> {
+    pub manifest: Manifest,
+    host_ids: BTreeMap<&'a str, HostId>,
+    track_ids: BTreeMap<&'a str, TrackId>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(base: &'a Manifest) -> Self {
+        Self {
+            manifest: Manifest { version: base.version + 1, ..base.clone() },
+            host_ids: base.hosts.iter().map(|(id, host)| (&*host.name, *id)).collect(),
+            track_ids: base.tracks.iter().map(|(id, track)| (&*track.name, *id)).collect(),
+        }
+    }
+
+    pub fn apply_operation(&mut self, operation: &'a Operation) -> Result {
+        match operation {
+            Operation::AddHost { host, role, private } => self.add_host(host, *role, *private),
+            Operation::RemoveHost { host } => self.remove_host(host),
+            Operation::AddTrack { track, kind, bitrate_bps, renditions } => {
+                self.add_track(track, *kind)?;
+                self.set_bitrates(track, *bitrate_bps, renditions)
+            }
+            Operation::UpdateTrack { track, bitrate_bps, renditions } => {
+                self.set_bitrates(track, *bitrate_bps, renditions)
+            }
+            Operation::RemoveTrack { track } => self.remove_track(track),
+            Operation::Subscribe { host, track, priority, standby } => {
+                let (host, track) = self.resolve_subscription(host, track)?;
+                self.upsert_subscription(host, track, *priority, *standby);
+                Ok(())
+            }
+            Operation::Unsubscribe { host, track } => self.remove_subscription(host, track),
+            Operation::SetLayout { host, layout } => self.set_layout(host, layout),
+            Operation::SetScene { name, scene } => self.set_scene(name, scene),
+            Operation::RemoveScene { name } => self.remove_scene(name),
+            Operation::TakeScene { name } => self.take_scene(name),
+        }
+    }
+
+    pub fn resolve_host(&self, name: &str) -> Result<HostId> {
+        let id = self.host_ids.get(name).copied();
+        id.ok_or_else(|| InvalidValue::new("host", name, "is not a host of the session"))
+    }
+
+    pub fn resolve_track(&self, parameter: &str, name: &str) -> Result<TrackId> {
+        let id = self.track_ids.get(name).copied();
+        id.ok_or_else(|| InvalidValue::new(parameter, name, "is not a HOST/TRACK of the session"))
+    }
+
+    /// Checks that the host may subscribe to the track.
+    pub fn resolve_subscription(&self, host: &str, track: &str) -> Result<(HostId, TrackId)> {
+        let (host_id, track_id) = (self.resolve_host(host)?, self.resolve_track("track", track)?);
+        if self.manifest.hosts[&host_id].role == HostRole::Relay {
+            return Err(InvalidValue::new("host", host, "is a relay node, which cannot subscribe"));
+        }
+        if self.manifest.tracks[&track_id].publisher == host_id {
+            let reason = format!("is published by host={host:?}, which cannot subscribe to it");
+            return Err(InvalidValue::new("track", track, reason));
+        }
+        Ok((host_id, track_id))
+    }
+
+    pub fn upsert_subscription(
+        &mut self,
+        host: HostId,
+        track: TrackId,
+        priority: i32,
+        standby: bool,
+    ) {
+        let version = self.manifest.version;
+        let subscriptions = &mut self.get_track_mut(track).subscriptions;
+        let since_version = subscriptions.get(&host).map_or(version, |old| old.since_version);
+        subscriptions.insert(host, Subscription { priority, standby, since_version });
+    }
+
+    fn get_track_mut(&mut self, id: TrackId) -> &mut Track {
+        self.manifest.tracks.get_mut(&id).expect("track_ids lists existing tracks only")
+    }
+
+    fn add_host(&mut self, name: &'a str, role: HostRole, private: bool) -> Result {
+        validate_name("host", name)?;
+        let id = self.manifest.next_host_id;
+        if self.host_ids.insert(name, id).is_some() {
+            return Err(InvalidValue::new("host", name, "already exists"));
+        }
+        if self.manifest.hosts.len() >= MAX_HOSTS_PER_SESSION {
+            let reason = format!("exceeds the limit of {MAX_HOSTS_PER_SESSION} hosts per session");
+            return Err(InvalidValue::new("host", name, reason));
+        }
+        self.manifest.next_host_id.0 += 1;
+        let host = Host { name: name.to_owned(), role, private, layout: Layout::default() };
+        self.manifest.hosts.insert(id, host);
+        Ok(())
+    }
+
+    fn remove_host(&mut self, name: &str) -> Result {
+        let id = self.resolve_host(name)?;
+        let track_names: Vec<_> = self.list_tracks(id).map(|track| track.name.clone()).collect();
+        for track_name in track_names {
+            self.remove_track(&track_name)?;
+        }
+        for track in self.manifest.tracks.values_mut() {
+            track.subscriptions.remove(&id);
+        }
+        for scene in self.manifest.scenes.values_mut() {
+            scene.hosts.remove(name);
+        }
+        self.manifest.hosts.remove(&id);
+        self.host_ids.remove(name);
+        Ok(())
+    }
+
+    fn list_tracks(&self, publisher: HostId) -> impl Iterator<Item = &Track> {
+        self.manifest.tracks.values().filter(move |track| track.publisher == publisher)
+    }
+
+    fn add_track(&mut self, name: &'a str, kind: TrackKind) -> Result {
+        let reject = |reason: &str| InvalidValue::new("track", name, reason);
+        let (host_name, local_name) =
+            name.split_once('/').ok_or_else(|| reject("must have the form HOST/TRACK"))?;
+        let publisher = self
+            .resolve_host(host_name)
+            .map_err(|error| reject(&format!("has an unknown publisher: {error}")))?;
+        validate_name("TRACK", local_name)
+            .map_err(|error| reject(&format!("is not a valid HOST/TRACK: {error}")))?;
+        if self.manifest.hosts[&publisher].role == HostRole::Relay {
+            return Err(reject("belongs to a relay node, which cannot publish"));
+        }
+        let id = self.manifest.next_track_id;
+        if self.track_ids.insert(name, id).is_some() {
+            return Err(reject("already exists"));
+        }
+        if self.list_tracks(publisher).count() >= MAX_TRACKS_PER_HOST {
+            return Err(reject(&format!(
+                "exceeds the limit of {MAX_TRACKS_PER_HOST} tracks per host"
+            )));
+        }
+        self.manifest.next_track_id.0 += 1;
+        let track = Track {
+            name: name.to_owned(),
+            publisher,
+            kind,
+            bitrate_bps: 0,
+            renditions: Vec::new(),
+            subscriptions: BTreeMap::new(),
+        };
+        self.manifest.tracks.insert(id, track);
+        Ok(())
+    }
+
+    fn set_bitrates(&mut self, name: &str, bitrate_bps: u64, renditions: &[Rendition]) -> Result {
+        let track = self.get_track_mut(self.resolve_track("track", name)?);
+        validate_range("bitrate_bps", bitrate_bps, 1..=MAX_BITRATE_BPS)?;
+        if track.kind == TrackKind::Audio && !renditions.is_empty() {
+            return Err(InvalidValue::new("track", name, "is audio, which has no renditions"));
+        }
+        validate_range("renditions.length", renditions.len(), 0..=MAX_RENDITIONS_PER_TRACK)?;
+        for (index, rendition) in renditions.iter().enumerate() {
+            validate_rendition(rendition, &renditions[..index], bitrate_bps)
+                .map_err(|error| error.nest_in(format_args!("renditions[{index}]")))?;
+        }
+        track.bitrate_bps = bitrate_bps;
+        track.renditions = renditions.to_vec();
+        track.renditions.sort_by_key(|rendition| std::cmp::Reverse(rendition.bitrate_bps));
+        Ok(())
+    }
+
+    fn remove_track(&mut self, name: &str) -> Result {
+        self.manifest.tracks.remove(&self.resolve_track("track", name)?);
+        self.track_ids.remove(name);
+        self.remove_track_references(name);
+        Ok(())
+    }
+
+    fn remove_subscription(&mut self, host: &str, track: &str) -> Result {
+        let (host_id, track_id) = (self.resolve_host(host)?, self.resolve_track("track", track)?);
+        if self.get_track_mut(track_id).subscriptions.remove(&host_id).is_none() {
+            let reason = format!("has no subscription to track={track:?}");
+            return Err(InvalidValue::new("host", host, reason));
+        }
+        Ok(())
+    }
+}
+
+fn validate_rendition(
+    rendition: &Rendition,
+    earlier: &[Rendition],
+    full_bitrate_bps: u64,
+) -> Result {
+    validate_name("name", &rendition.name)?;
+    if earlier.iter().any(|other| other.name == rendition.name) {
+        return Err(InvalidValue::new("name", &rendition.name, "must be unique in the track"));
+    }
+    validate_range("bitrate_bps", rendition.bitrate_bps, 1..=full_bitrate_bps - 1)
+}

@@ -1,0 +1,38 @@
+//! Validates a change and applies it to a manifest.
+
+mod draft;
+mod scene;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+use self::draft::Draft;
+use crate::limits::MAX_OPERATIONS_PER_CHANGE;
+use crate::manifest::Manifest;
+use crate::operation::Operation;
+use crate::validation::InvalidValue;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ChangeError {
+    #[error("operations has {0} elements, expected 1 to {MAX_OPERATIONS_PER_CHANGE}")]
+    OperationCount(usize),
+    #[error("operations[{index}]: {cause}")]
+    InvalidOperation { index: usize, cause: InvalidValue },
+}
+
+impl Manifest {
+    /// Returns the next version. Each operation sees the effects of those before it.
+    pub fn apply_operations(&self, operations: &[Operation]) -> Result<Manifest, ChangeError> {
+        if !(1..=MAX_OPERATIONS_PER_CHANGE).contains(&operations.len()) {
+            return Err(ChangeError::OperationCount(operations.len()));
+        }
+        let mut draft = Draft::new(self);
+        for (index, operation) in operations.iter().enumerate() {
+            draft
+                .apply_operation(operation)
+                .map_err(|cause| ChangeError::InvalidOperation { index, cause })?;
+        }
+        Ok(draft.manifest)
+    }
+}

@@ -1,0 +1,145 @@
+//! The operations on layouts and scenes.
+//!
+//! Layouts and scenes refer to existing hosts and tracks only, so a stored scene can always be
+//! taken.
+
+use std::collections::BTreeSet;
+
+use super::draft::{Draft, Result};
+use crate::layout::{Layout, Slot};
+use crate::manifest::{Scene, SceneHost, TrackKind};
+use crate::validation::{
+    InvalidValue, validate_color, validate_name, validate_range, validate_region,
+};
+
+const MAX_SLOTS_PER_LAYOUT: usize = 128;
+const MAX_LABEL_BYTES: usize = 512;
+/// Scenes, their hosts, subscriptions and slots, counted together. Bounds the manifest's size.
+const MAX_SCENE_ENTRIES_PER_SESSION: usize = 100_000;
+
+impl Draft<'_> {
+    pub fn set_layout(&mut self, host: &str, layout: &Layout) -> Result {
+        let id = self.resolve_host(host)?;
+        self.validate_layout(layout)?;
+        self.manifest.hosts.entry(id).and_modify(|host| host.layout = layout.clone());
+        Ok(())
+    }
+
+    pub fn set_scene(&mut self, name: &str, scene: &Scene) -> Result {
+        validate_name("name", name)?;
+        for (host, scene_host) in &scene.hosts {
+            self.resolve_host(host).map_err(|error| error.nest_in("scene"))?;
+            self.validate_scene_host(host, scene_host)
+                .map_err(|error| error.nest_in(format_args!("scene.hosts[{host:?}]")))?;
+        }
+        self.manifest.scenes.insert(name.to_owned(), scene.clone());
+        let entry_count: usize = self.manifest.scenes.values().map(count_entries).sum();
+        if entry_count > MAX_SCENE_ENTRIES_PER_SESSION {
+            let reason = format!(
+                "raises the hosts, subscriptions and slots of all scenes to {entry_count}, \
+                 expected at most {MAX_SCENE_ENTRIES_PER_SESSION}"
+            );
+            return Err(InvalidValue::new("name", name, reason));
+        }
+        Ok(())
+    }
+
+    pub fn remove_scene(&mut self, name: &str) -> Result {
+        self.resolve_scene(name)?;
+        self.manifest.scenes.remove(name);
+        self.manifest.current_scene.take_if(|current| current == name);
+        Ok(())
+    }
+
+    /// A subscription that the scene keeps also keeps its `since_version`.
+    pub fn take_scene(&mut self, name: &str) -> Result {
+        for (host_name, scene_host) in self.resolve_scene(name)?.hosts.clone() {
+            let host = self.resolve_host(&host_name)?;
+            let mut scene_tracks = BTreeSet::new();
+            for subscription in &scene_host.subscriptions {
+                let track = self.resolve_track("track", &subscription.track)?;
+                self.upsert_subscription(host, track, subscription.priority, subscription.standby);
+                scene_tracks.insert(track);
+            }
+            for (id, track) in &mut self.manifest.tracks {
+                if !scene_tracks.contains(id) {
+                    track.subscriptions.remove(&host);
+                }
+            }
+            self.set_layout(&host_name, &scene_host.layout)?;
+        }
+        self.manifest.current_scene = Some(name.to_owned());
+        Ok(())
+    }
+
+    pub fn remove_track_references(&mut self, track: &str) {
+        let clear_slots = |layout: &mut Layout| {
+            for slot in &mut layout.slots {
+                slot.source.take_if(|source| source == track);
+            }
+        };
+        self.manifest.hosts.values_mut().for_each(|host| clear_slots(&mut host.layout));
+        for host in self.manifest.scenes.values_mut().flat_map(|scene| scene.hosts.values_mut()) {
+            host.subscriptions.retain(|subscription| subscription.track != track);
+            clear_slots(&mut host.layout);
+        }
+    }
+
+    fn resolve_scene(&self, name: &str) -> Result<&Scene> {
+        let scene = self.manifest.scenes.get(name);
+        scene.ok_or_else(|| InvalidValue::new("name", name, "is not a scene of the session"))
+    }
+
+    fn validate_scene_host(&self, host: &str, scene_host: &SceneHost) -> Result {
+        let mut tracks = BTreeSet::new();
+        for (index, subscription) in scene_host.subscriptions.iter().enumerate() {
+            let nest = |error: InvalidValue| error.nest_in(format_args!("subscriptions[{index}]"));
+            let (_, track) = self.resolve_subscription(host, &subscription.track).map_err(nest)?;
+            if !tracks.insert(track) {
+                return Err(nest(InvalidValue::new(
+                    "track",
+                    &subscription.track,
+                    "is listed twice",
+                )));
+            }
+        }
+        self.validate_layout(&scene_host.layout)
+    }
+
+    fn validate_layout(&self, layout: &Layout) -> Result {
+        validate_range("layout.slots.length", layout.slots.len(), 0..=MAX_SLOTS_PER_LAYOUT)?;
+        if let Some(background) = &layout.background {
+            validate_color("layout.background", background)?;
+        }
+        for (index, slot) in layout.slots.iter().enumerate() {
+            self.validate_slot(slot, &layout.slots[..index])
+                .map_err(|error| error.nest_in(format_args!("layout.slots[{index}]")))?;
+        }
+        Ok(())
+    }
+
+    fn validate_slot(&self, slot: &Slot, earlier_slots: &[Slot]) -> Result {
+        validate_name("name", &slot.name)?;
+        if earlier_slots.iter().any(|other| other.name == slot.name) {
+            return Err(InvalidValue::new("name", &slot.name, "must be unique in the layout"));
+        }
+        if let Some(source) = &slot.source
+            && self.manifest.tracks[&self.resolve_track("source", source)?].kind != TrackKind::Video
+        {
+            return Err(InvalidValue::new("source", source, "must be a video track"));
+        }
+        validate_region(&slot.region).map_err(|error| error.nest_in("region"))?;
+        slot.crop.iter().try_for_each(validate_region).map_err(|error| error.nest_in("crop"))?;
+        if let Some(chroma_key) = &slot.chroma_key {
+            validate_color("chroma_key.color", &chroma_key.color)?;
+            validate_range("chroma_key.tolerance", chroma_key.tolerance, 0.0..=1.0)?;
+        }
+        let label_bytes = slot.label.as_ref().map_or(0, String::len);
+        validate_range("label.length", label_bytes, 0..=MAX_LABEL_BYTES)
+    }
+}
+
+fn count_entries(scene: &Scene) -> usize {
+    let count_host = |host: &SceneHost| 1 + host.subscriptions.len() + host.layout.slots.len();
+    1 + scene.hosts.values().map(count_host).sum::<usize>()
+}
