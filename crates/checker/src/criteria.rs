@@ -14,6 +14,9 @@ pub struct Criteria {
     pub subscription_grace_ms: u32,
     /// Whether subscriptions expect no frame while the plan reports them as shed.
     pub exclude_shed: bool,
+    /// A delivery this long after the 400 ms deadline is a late replay, which breaks P2. The
+    /// default allows for a harness on a loaded machine.
+    pub late_delivery_tolerance_ms: u32,
     /// A run that misses one of these fails.
     pub gates: Vec<Threshold>,
     /// Reported, without effect on the verdict.
@@ -22,7 +25,7 @@ pub struct Criteria {
 
 impl Default for Criteria {
     fn default() -> Self {
-        Self { subscription_grace_ms: 1000, exclude_shed: false, gates: vec![], goals: vec![] }
+        Self { subscription_grace_ms: 1000, exclude_shed: false, late_delivery_tolerance_ms: 600, gates: vec![], goals: vec![] }
     }
 }
 

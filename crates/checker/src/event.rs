@@ -255,6 +255,8 @@ pub struct PlanObservation {
     /// Current and unretired previous routes. Needed only in an observation just before each
     /// host fault; leave it empty in the others.
     pub routes: Vec<ObservedRoute>,
+    /// Hosts that are a child in no current route, as after the plan has removed a failed host.
+    pub unrouted_hosts: Vec<HostIndex>,
     pub shed: Vec<Subscription>,
     pub downgraded: Vec<Subscription>,
     pub unprotected: Vec<Subscription>,

@@ -83,6 +83,8 @@ pub struct Metrics {
 
     pub expected_frames: u64,
     pub missed_frames: u64,
+    /// The missed frames that arrived after the deadline.
+    pub late_frames: u64,
     pub on_time_share: PerClass<Option<f64>>,
     /// The lowest value in `on_time_share`.
     pub min_on_time_share: Option<f64>,
