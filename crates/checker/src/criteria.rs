@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::interval::{MILLISECOND_US, RECOVERY_US};
 use crate::report::Metrics;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,7 +26,13 @@ pub struct Criteria {
 
 impl Default for Criteria {
     fn default() -> Self {
-        Self { subscription_grace_ms: 1000, exclude_shed: false, late_delivery_tolerance_ms: 600, gates: vec![], goals: vec![] }
+        Self {
+            subscription_grace_ms: 1000,
+            exclude_shed: false,
+            late_delivery_tolerance_ms: 600,
+            gates: vec![],
+            goals: vec![],
+        }
     }
 }
 
@@ -48,6 +55,15 @@ pub enum CriteriaError {
 }
 
 impl Criteria {
+    pub(crate) fn subscription_grace_us(&self) -> i64 {
+        i64::from(self.subscription_grace_ms) * MILLISECOND_US
+    }
+
+    /// Returns the time within which a saved change takes effect on every host without a fault.
+    pub(crate) fn propagation_limit_us(&self) -> i64 {
+        self.subscription_grace_us() + RECOVERY_US
+    }
+
     pub fn validate(&self) -> Result<(), CriteriaError> {
         let values = Metrics::default().to_values();
         for Threshold { metric, min, max } in self.gates.iter().chain(&self.goals) {

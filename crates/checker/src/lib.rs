@@ -2,12 +2,83 @@
 //!
 //! This crate depends on no other trackmesh crate, so it shares no logic with what it checks.
 
+mod changes;
+mod completeness;
 mod criteria;
+mod edits;
 mod event;
+mod expectation;
+mod findings;
+mod interval;
+mod metrics;
+mod outcome;
+mod promises;
 mod recording;
 mod report;
+mod run;
+mod text_report;
 
 pub use criteria::{Criteria, CriteriaError, Threshold};
 pub use event::*;
 pub use recording::{FORMAT_VERSION, Recording, RecordingError, RecordingWriter};
 pub use report::*;
+
+use changes::ChangeHistory;
+use edits::EditHistory;
+use findings::Findings;
+use outcome::SubscriptionOutcome;
+use run::Run;
+
+/// Everything that the promise checks and the metrics derive from a recording.
+struct Analysis<'a> {
+    run: &'a Run<'a>,
+    criteria: &'a Criteria,
+    changes: &'a ChangeHistory<'a>,
+    edits: &'a EditHistory<'a>,
+    outcomes: &'a [SubscriptionOutcome],
+}
+
+/// Checks `recording` against every promise and `criteria`, and computes its metrics.
+pub fn check(recording: &Recording, criteria: &Criteria) -> Report {
+    let mut findings = Findings::default();
+    let run = &Run::new(recording, &mut findings);
+    let changes = &ChangeHistory::new(run, &mut findings);
+    let edits = &EditHistory::new(run, &mut findings);
+    let outcomes: Vec<_> = expectation::compute_expectations(run, changes, criteria)
+        .into_iter()
+        .map(|expectation| SubscriptionOutcome::new(run, expectation))
+        .collect();
+    let analysis = Analysis { run, criteria, changes, edits, outcomes: &outcomes };
+
+    completeness::check_completeness(&analysis, &mut findings);
+    let mut metrics = metrics::compute_metrics(&analysis);
+    promises::check_promises(&analysis, &mut findings, &mut metrics);
+
+    let gates = evaluate_thresholds(&criteria.gates, &metrics);
+    for gate in &gates {
+        findings.require(Rule::Gate, gate.met, run.measurement.end_us, || {
+            format!("expected {}, measured {}", gate.threshold, text_report::Value(gate.value))
+        });
+    }
+    let violations = findings.list_violations(run);
+    Report {
+        passed: violations.is_empty(),
+        violations,
+        promises: findings.list_promise_results(),
+        gates,
+        goals: evaluate_thresholds(&criteria.goals, &metrics),
+        metrics,
+        worst_freezes: metrics::list_worst_freezes(&analysis),
+        faults: metrics::summarize_faults(&analysis),
+    }
+}
+
+fn evaluate_thresholds(thresholds: &[Threshold], metrics: &Metrics) -> Vec<ThresholdResult> {
+    let values = metrics.to_values();
+    let evaluate_threshold = |threshold: &Threshold| {
+        let value = values.get(&threshold.metric).copied().flatten();
+        let met = value.is_some_and(|value| threshold.contains(value));
+        ThresholdResult { threshold: threshold.clone(), value, met }
+    };
+    thresholds.iter().map(evaluate_threshold).collect()
+}

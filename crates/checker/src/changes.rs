@@ -1,0 +1,181 @@
+//! The manifest changes of a run, and the subscription lifetimes that follow from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::event::*;
+use crate::findings::Findings;
+use crate::interval::{INFINITY_US, Interval, SECOND_US};
+use crate::run::Run;
+
+/// A director outage lasts until the replicas serve again, at most this long after their restart.
+const DIRECTOR_RECOVERY_US: i64 = 5 * SECOND_US;
+
+pub struct ChangeHistory<'a> {
+    /// The saved and unresolved changes of each session, in the order in which they apply.
+    pub sessions: BTreeMap<SessionIndex, Vec<ChangeResult<'a>>>,
+    pub rejected_count: u64,
+}
+
+/// A change with the replies to all its attempts.
+pub struct ChangeResult<'a> {
+    pub change: &'a Change,
+    pub timing: ChangeTiming,
+    /// The version in each successful reply. Empty if the change is unresolved.
+    pub versions: Vec<u64>,
+    /// Attempts that were not rejected.
+    open_attempt_count: u32,
+}
+
+#[derive(Clone, Copy)]
+pub struct ChangeTiming {
+    /// The first attempt.
+    pub submitted_us: i64,
+    /// The first successful reply, or [`INFINITY_US`].
+    pub saved_us: i64,
+    pub met_director_fault: bool,
+}
+
+/// The changes that added and removed one subscription.
+#[derive(Clone, Copy)]
+pub struct Lifetime {
+    pub added: ChangeTiming,
+    pub removed: Option<ChangeTiming>,
+}
+
+/// Which effects of an unresolved change a replay applies.
+#[derive(Clone, Copy, PartialEq)]
+pub enum UnresolvedEffects {
+    All,
+    AdditionsOnly,
+}
+
+impl ChangeResult<'_> {
+    pub fn version(&self) -> Option<u64> {
+        self.versions.first().copied()
+    }
+}
+
+impl Change {
+    /// Returns the members of `active` that this change removes.
+    pub(crate) fn find_removals(&self, active: &BTreeSet<Subscription>) -> BTreeSet<Subscription> {
+        let cleared = self.cleared_hosts.iter().flat_map(|&host| {
+            active.range(Subscription { host, track: 0 }..=Subscription { host, track: u32::MAX })
+        });
+        let unsubscribed = self.unsubscribed.iter().filter(|entry| active.contains(entry));
+        let mut removals: BTreeSet<_> = cleared.chain(unsubscribed).copied().collect();
+        for subscription in &self.subscribed {
+            removals.remove(subscription);
+        }
+        removals
+    }
+
+    pub(crate) fn affects(&self, subscription: &Subscription) -> bool {
+        self.cleared_hosts.contains(&subscription.host)
+            || self.unsubscribed.contains(subscription)
+            || self.subscribed.contains(subscription)
+    }
+}
+
+impl<'a> ChangeHistory<'a> {
+    pub fn new(run: &Run<'a>, findings: &mut Findings) -> Self {
+        let (mut results, rejected): (Vec<_>, Vec<_>) = collect_results(run, findings)
+            .into_values()
+            .partition(|result| result.open_attempt_count > 0 || result.version().is_some());
+        mark_director_faults(run, &mut results);
+        let mut sessions = BTreeMap::<_, Vec<_>>::new();
+        for result in results {
+            sessions.entry(result.change.session).or_default().push(result);
+        }
+        sessions.values_mut().for_each(|results| sort_by_application(results));
+        Self { sessions, rejected_count: rejected.len() as u64 }
+    }
+
+    pub fn timings(&self) -> impl Iterator<Item = ChangeTiming> {
+        self.sessions.values().flatten().map(|result| result.timing)
+    }
+
+    /// Replays all changes and returns each subscription's lifetimes, in order.
+    pub fn compute_lifetimes(
+        &self,
+        unresolved: UnresolvedEffects,
+    ) -> BTreeMap<Subscription, Vec<Lifetime>> {
+        let mut lifetimes = BTreeMap::<_, Vec<Lifetime>>::new();
+        let mut active = BTreeSet::new();
+        for result in self.sessions.values().flatten() {
+            if result.version().is_some() || unresolved == UnresolvedEffects::All {
+                for subscription in result.change.find_removals(&active) {
+                    active.remove(&subscription);
+                    let current = lifetimes.entry(subscription).or_default().last_mut();
+                    current.expect("an active subscription has a lifetime").removed =
+                        Some(result.timing);
+                }
+            }
+            for &subscription in &result.change.subscribed {
+                if active.insert(subscription) {
+                    let lifetime = Lifetime { added: result.timing, removed: None };
+                    lifetimes.entry(subscription).or_default().push(lifetime);
+                }
+            }
+        }
+        lifetimes
+    }
+}
+
+fn collect_results<'a>(run: &Run<'a>, findings: &mut Findings) -> BTreeMap<u32, ChangeResult<'a>> {
+    let mut results = BTreeMap::new();
+    for (time_us, event) in run.events() {
+        let Event::ChangeSubmitted(change) = event else { continue };
+        let timing = ChangeTiming {
+            submitted_us: time_us,
+            saved_us: INFINITY_US,
+            met_director_fault: false,
+        };
+        let result = ChangeResult { change, timing, versions: vec![], open_attempt_count: 0 };
+        results.entry(change.change).or_insert(result).open_attempt_count += 1;
+    }
+    for (time_us, event) in run.events() {
+        let Event::ChangeAnswered { change, outcome } = event else { continue };
+        let Some(result) = results.get_mut(change) else {
+            findings.reject_recording(time_us, || format!("change={change} was never submitted"));
+            continue;
+        };
+        match outcome {
+            ChangeOutcome::Saved { version } => {
+                result.timing.saved_us = result.timing.saved_us.min(time_us);
+                result.versions.push(*version);
+            }
+            ChangeOutcome::Rejected { .. } => {
+                result.open_attempt_count = result.open_attempt_count.saturating_sub(1);
+            }
+            ChangeOutcome::Unknown => {}
+        }
+    }
+    results
+}
+
+fn mark_director_faults(run: &Run, results: &mut [ChangeResult]) {
+    for fault in run.find_faults(FaultScope::Director) {
+        let saves = results.iter().map(|result| result.timing.saved_us);
+        let resumed_us = saves
+            .filter(|saved_us| *saved_us >= fault.end_us)
+            .fold(fault.end_us + DIRECTOR_RECOVERY_US, i64::min);
+        let outage = Interval::new(fault.start_us, resumed_us);
+        for ChangeResult { timing, .. } in results.iter_mut() {
+            timing.met_director_fault |=
+                outage.overlaps(Interval::new(timing.submitted_us, timing.saved_us));
+        }
+    }
+}
+
+/// Sorts saved changes by version, and each unresolved one after those submitted before it.
+fn sort_by_application(results: &mut [ChangeResult]) {
+    results.sort_by_key(|result| result.timing.submitted_us);
+    let mut keys = BTreeMap::new();
+    let mut max_version = None;
+    for result in results.iter() {
+        let version = result.version();
+        max_version = max_version.max(version);
+        keys.insert(result.change.change, (version.or(max_version), version.is_none()));
+    }
+    results.sort_by_key(|result| keys[&result.change.change]);
+}

@@ -1,0 +1,59 @@
+//! The edit commands of a run, joined with their replies.
+
+use std::collections::BTreeMap;
+
+use crate::event::{EditCommand, EditVerdict, Event};
+use crate::findings::Findings;
+use crate::run::Run;
+
+pub struct EditHistory<'a> {
+    pub results: Vec<EditResult<'a>>,
+}
+
+pub struct EditResult<'a> {
+    pub command: &'a EditCommand,
+    pub submitted_us: i64,
+    /// In order of time.
+    pub replies: Vec<EditReply>,
+}
+
+#[derive(Clone, Copy)]
+pub struct EditReply {
+    pub time_us: i64,
+    pub edit_id: u64,
+    pub verdict: EditVerdict,
+}
+
+impl EditResult<'_> {
+    pub fn edit_id(&self) -> Option<u64> {
+        self.replies.first().map(|reply| reply.edit_id)
+    }
+
+    /// Returns the first final verdict, or `Pending`.
+    pub fn verdict(&self) -> EditVerdict {
+        let mut verdicts = self.replies.iter().map(|reply| reply.verdict);
+        verdicts.find(|verdict| *verdict != EditVerdict::Pending).unwrap_or(EditVerdict::Pending)
+    }
+}
+
+impl<'a> EditHistory<'a> {
+    pub fn new(run: &Run<'a>, findings: &mut Findings) -> Self {
+        let mut results = BTreeMap::new();
+        for (submitted_us, event) in run.events() {
+            if let Event::EditSubmitted(command) = event {
+                let result = EditResult { command, submitted_us, replies: vec![] };
+                results.entry(command.command).or_insert(result);
+            }
+        }
+        for (time_us, event) in run.events() {
+            let Event::EditAnswered { command, edit_id, verdict } = *event else { continue };
+            match results.get_mut(&command) {
+                Some(result) => result.replies.push(EditReply { time_us, edit_id, verdict }),
+                None => findings.reject_recording(time_us, || {
+                    format!("edit command={command} was never submitted")
+                }),
+            }
+        }
+        Self { results: results.into_values().collect() }
+    }
+}

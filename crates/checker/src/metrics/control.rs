@@ -1,0 +1,109 @@
+//! Latencies and outcomes of manifest changes and edit commands.
+
+use super::{compute_percentile_ms, compute_ratio};
+use crate::Analysis;
+use crate::edits::EditResult;
+use crate::event::{EditVerdict, FaultScope};
+use crate::interval::{
+    INFINITY_US, Interval, MILLISECOND_US, to_finite_milliseconds, to_milliseconds,
+};
+use crate::report::Metrics;
+use crate::run::Run;
+
+const REFERENCE_EDIT_LEAD_US: i64 = 100 * MILLISECOND_US;
+
+pub fn measure_subscribe_latency(analysis: &Analysis, metrics: &mut Metrics) {
+    let run = analysis.run;
+    let mut latencies = Vec::new();
+    for expectation in analysis.outcomes.iter().map(|outcome| &outcome.expectation) {
+        let deliveries = run.get_deliveries(expectation.subscription);
+        for lifetime in &expectation.lifetimes {
+            let requested = lifetime.requested_interval();
+            let window = lifetime.compute_window(run, analysis.criteria);
+            let startup = Interval::new(requested.start_us, window.start_us);
+            if !run.measurement.contains(requested.start_us)
+                || window.is_empty()
+                || lifetime.added.met_director_fault
+                || expectation.exclusions.iter().any(|exclusion| exclusion.overlaps(startup))
+            {
+                continue;
+            }
+            let index =
+                deliveries.partition_point(|delivery| delivery.time_us < requested.start_us);
+            let first = deliveries.get(index).filter(|first| requested.contains(first.time_us));
+            latencies.push(first.map_or(INFINITY_US, |first| first.time_us - requested.start_us));
+        }
+    }
+    metrics.subscribe_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
+    metrics.subscribe_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
+}
+
+pub fn measure_changes(analysis: &Analysis, metrics: &mut Metrics) {
+    let (run, changes) = (analysis.run, analysis.changes);
+    let (mut latencies, mut fault_latencies, mut saved_count) = (vec![], vec![], 0);
+    for timing in changes.timings().filter(|timing| run.measurement.contains(timing.submitted_us)) {
+        let list = if timing.met_director_fault { &mut fault_latencies } else { &mut latencies };
+        list.push(timing.saved_us - timing.submitted_us);
+        saved_count += u32::from(timing.saved_us != INFINITY_US);
+    }
+    metrics.commit_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
+    metrics.commit_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
+    metrics.director_fault_commit_latency_max_ms = compute_percentile_ms(&mut fault_latencies, 100);
+    metrics.changes_per_second =
+        compute_ratio(saved_count.into(), metrics.duration_s).unwrap_or(0.0);
+    metrics.rejected_changes = changes.rejected_count;
+
+    let faults = || run.find_faults(FaultScope::Director);
+    let after_fault = faults().map(|fault| measure_resume_time(analysis, fault, fault.start_us));
+    metrics.changes_resume_after_fault_ms = after_fault.max().and_then(to_finite_milliseconds);
+    let ended = faults().filter(|fault| fault.end_us != INFINITY_US);
+    let after_restart = ended.map(|fault| measure_resume_time(analysis, fault, fault.end_us));
+    metrics.changes_resume_after_restart_ms = after_restart.max().and_then(to_finite_milliseconds);
+}
+
+/// Returns the time from `from_us` until a change submitted after the start of `fault` is saved.
+fn measure_resume_time(analysis: &Analysis, fault: Interval, from_us: i64) -> i64 {
+    let timings = analysis.changes.timings();
+    let later = timings
+        .filter(|timing| timing.submitted_us >= fault.start_us && timing.saved_us >= from_us);
+    later.map(|timing| timing.saved_us - from_us).min().unwrap_or(INFINITY_US)
+}
+
+pub fn measure_edits(analysis: &Analysis, metrics: &mut Metrics) {
+    let (mut early_count, mut early_accepted_count) = (0, 0);
+    let mut max_refused_lead_us = None;
+    for result in &analysis.edits.results {
+        let (verdict, lead_us) = (result.verdict(), compute_edit_lead(analysis.run, result));
+        match verdict {
+            EditVerdict::Accepted { .. } => metrics.accepted_edits += 1,
+            EditVerdict::TooLate | EditVerdict::PublisherUnavailable => metrics.refused_edits += 1,
+            EditVerdict::Pending | EditVerdict::Indeterminate { .. } => {
+                metrics.unsettled_edits += 1
+            }
+        }
+        if verdict == EditVerdict::TooLate {
+            max_refused_lead_us = max_refused_lead_us.max(lead_us);
+        }
+        if lead_us >= Some(REFERENCE_EDIT_LEAD_US) {
+            early_count += 1;
+            early_accepted_count += u32::from(matches!(verdict, EditVerdict::Accepted { .. }));
+        }
+    }
+    metrics.max_refused_edit_lead_ms = max_refused_lead_us.map(to_milliseconds);
+    metrics.edit_accepted_share_at_100ms_lead =
+        compute_ratio(early_accepted_count.into(), early_count.into());
+}
+
+/// Returns the time from submitting the command to the capture time of its target, or `None` if
+/// it has no absolute target or its publisher was down.
+fn compute_edit_lead(run: &Run, result: &EditResult) -> Option<i64> {
+    let track = &run.tracks[&result.command.track];
+    let mut outages = run.find_faults(FaultScope::Host(track.declaration.publisher));
+    if outages.any(|outage| outage.contains(result.submitted_us)) {
+        return None;
+    }
+    let capture = track.captures.get(track.find_capture_index(result.submitted_us))?;
+    let offset_us =
+        result.command.target_timestamp_us?.checked_signed_diff(capture.frame.timestamp_us?)?;
+    offset_us.checked_add(capture.time_us - result.submitted_us)
+}

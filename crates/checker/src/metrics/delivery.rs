@@ -1,0 +1,86 @@
+//! Delay, missed frames and freezes.
+
+use std::cmp::Reverse;
+
+use super::{compute_percentile_ms, compute_ratio};
+use crate::Analysis;
+use crate::event::MediaKind;
+use crate::interval::{DEADLINE_US, to_milliseconds};
+use crate::outcome::FreezePeriod;
+use crate::report::{Freeze, Metrics, PerClass};
+
+const LISTED_FREEZE_COUNT: usize = 10;
+
+type Delays = PerClass<Vec<i64>>;
+
+fn summarize_classes<T>(delays: &mut Delays, summarize: impl Fn(&mut [i64]) -> T) -> PerClass<T> {
+    PerClass {
+        audio: summarize(&mut delays.audio),
+        video: summarize(&mut delays.video),
+        keyframe: summarize(&mut delays.keyframe),
+    }
+}
+
+pub fn measure_frames(analysis: &Analysis, metrics: &mut Metrics) {
+    let delays = &mut Delays::default();
+    for outcome in analysis.outcomes {
+        for frame in &outcome.frames {
+            metrics.expected_frames += 1;
+            metrics.missed_frames += u64::from(frame.is_missed());
+            metrics.late_frames += u64::from(frame.is_missed() && frame.delivered_us().is_some());
+            match outcome.kind {
+                MediaKind::Audio => delays.audio.push(frame.delay_us),
+                MediaKind::Video => {
+                    delays.video.push(frame.delay_us);
+                    delays.keyframe.extend(frame.keyframe.then_some(frame.delay_us));
+                }
+            }
+        }
+    }
+    let shares = summarize_classes(delays, |delays| {
+        let on_time_count = delays.iter().filter(|delay_us| **delay_us <= DEADLINE_US).count();
+        compute_ratio(on_time_count as f64, delays.len() as f64)
+    });
+    metrics.on_time_share = shares;
+    metrics.min_on_time_share =
+        [shares.audio, shares.video, shares.keyframe].into_iter().flatten().reduce(f64::min);
+    let on_time_count = metrics.expected_frames - metrics.missed_frames;
+    metrics.total_on_time_share =
+        compute_ratio(on_time_count as f64, metrics.expected_frames as f64);
+    metrics.delay_p50_ms = summarize_classes(delays, |delays| compute_percentile_ms(delays, 50));
+    metrics.delay_p99_ms = summarize_classes(delays, |delays| compute_percentile_ms(delays, 99));
+    metrics.delay_max_ms = summarize_classes(delays, |delays| compute_percentile_ms(delays, 100));
+}
+
+pub fn find_max_freeze_ms<'a>(freezes: impl Iterator<Item = &'a FreezePeriod>) -> f64 {
+    to_milliseconds(freezes.map(|freeze| freeze.interval.duration_us()).max().unwrap_or(0))
+}
+
+pub fn measure_freezes(analysis: &Analysis, metrics: &mut Metrics) {
+    let outcomes = || analysis.outcomes.iter();
+    metrics.max_freeze_ms = find_max_freeze_ms(outcomes().flat_map(|outcome| &outcome.freezes));
+    metrics.max_decodable_freeze_ms =
+        find_max_freeze_ms(outcomes().flat_map(|outcome| &outcome.decodable_freezes));
+    let max_gap_us = outcomes().map(|outcome| outcome.max_delivery_gap_us).max();
+    metrics.max_delivery_gap_ms = to_milliseconds(max_gap_us.unwrap_or(0));
+}
+
+pub fn list_worst_freezes(analysis: &Analysis) -> Vec<Freeze> {
+    let run = analysis.run;
+    let mut freezes = Vec::new();
+    for outcome in analysis.outcomes {
+        freezes.extend(
+            outcome.freezes.iter().map(|freeze| (outcome.expectation.subscription, freeze)),
+        );
+    }
+    freezes.sort_by_key(|(_, freeze)| Reverse(freeze.interval.duration_us()));
+    let worst =
+        freezes.into_iter().take(LISTED_FREEZE_COUNT).map(|(subscription, freeze)| Freeze {
+            host: run.hosts[&subscription.host].name.clone(),
+            track: run.get_track_declaration(subscription.track).name.clone(),
+            start_s: run.to_report_time(freeze.interval.start_us),
+            duration_ms: to_milliseconds(freeze.interval.duration_us()),
+            missed_frames: freeze.frame_count,
+        });
+    worst.collect()
+}

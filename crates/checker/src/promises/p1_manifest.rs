@@ -1,0 +1,170 @@
+//! P1: saved changes are never lost, reads are linearizable, and hosts never revert.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::versions::{Observation, Observations, Source};
+use crate::Analysis;
+use crate::changes::ChangeResult;
+use crate::findings::Findings;
+use crate::report::Rule;
+use crate::run::Run;
+
+struct Session<'a> {
+    run: &'a Run<'a>,
+    observations: &'a [Observation<'a>],
+    /// In order of version.
+    saved: Vec<(u64, &'a ChangeResult<'a>)>,
+    unresolved: Vec<&'a ChangeResult<'a>>,
+}
+
+pub fn check_manifest(analysis: &Analysis, observations: &Observations, findings: &mut Findings) {
+    for (index, observations) in observations {
+        let results = || analysis.changes.sessions.get(index).into_iter().flatten();
+        let session = Session {
+            run: analysis.run,
+            observations,
+            saved: results().filter_map(|result| Some((result.version()?, result))).collect(),
+            unresolved: results().filter(|result| result.version().is_none()).collect(),
+        };
+        session.check_unique_versions(findings);
+        session.check_version_origins(findings);
+        session.check_real_time_order(findings);
+        session.check_read_contents(findings);
+        session.check_hosts(analysis.criteria.propagation_limit_us(), findings);
+    }
+}
+
+impl Session<'_> {
+    /// One change has one version, however often it is retried, and one version has one change.
+    fn check_unique_versions(&self, findings: &mut Findings) {
+        let mut previous_version = None;
+        for &(version, result) in &self.saved {
+            let (change, saved_us) = (result.change.change, result.timing.saved_us);
+            let is_idempotent = result.versions.iter().all(|other| *other == version);
+            findings.require(Rule::P1, is_idempotent, saved_us, || {
+                format!("retries of change={change} returned versions={:?}", result.versions)
+            });
+            findings.require(Rule::P1, previous_version != Some(version), saved_us, || {
+                format!("change={change} and another change were both saved as version={version}")
+            });
+            previous_version = Some(version);
+        }
+    }
+
+    /// Counts the versions after the first saved one, up to `version`, that no reply named.
+    fn count_unattributed_versions(&self, version: u64) -> u64 {
+        let saved_count = self.saved.partition_point(|(saved, _)| *saved <= version) as u64;
+        match self.saved.first() {
+            Some((first, _)) if saved_count > 0 => {
+                (version - first).saturating_sub(saved_count - 1)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Versions are consecutive: each results from a change submitted before it was observed.
+    fn check_version_origins(&self, findings: &mut Findings) {
+        for observation in self.observations {
+            let latest_us = observation.completed_us + self.run.clock_error_us;
+            let was_submitted = |result: &ChangeResult| result.timing.submitted_us <= latest_us;
+            let origin = self.saved.binary_search_by_key(&observation.version, |saved| saved.0);
+            let unresolved_count =
+                self.unresolved.iter().filter(|result| was_submitted(result)).count();
+            let has_origin = origin.ok().is_none_or(|index| was_submitted(self.saved[index].1))
+                && self.count_unattributed_versions(observation.version) <= unresolved_count as u64;
+            findings.require(Rule::P1, has_origin, observation.completed_us, || {
+                format!(
+                    "{}, but too few changes were submitted to reach it",
+                    observation.describe(self.run)
+                )
+            });
+        }
+    }
+
+    /// A change or read reflects every version that any client saw before it started.
+    fn check_real_time_order(&self, findings: &mut Findings) {
+        let mut max_versions = vec![None];
+        for observation in self.observations {
+            max_versions.push(max_versions[max_versions.len() - 1].max(Some(observation.version)));
+        }
+        for observation in self.observations.iter().filter(|entry| entry.host().is_none()) {
+            let started_us = observation.started_us - self.run.clock_error_us;
+            let earlier_count =
+                self.observations.partition_point(|earlier| earlier.completed_us < started_us);
+            let Some(earlier) = max_versions[earlier_count] else { continue };
+            findings.require(
+                Rule::P1,
+                observation.may_follow(earlier),
+                observation.completed_us,
+                || {
+                    format!(
+                        "{} after version={earlier} was observed",
+                        observation.describe(self.run)
+                    )
+                },
+            );
+        }
+    }
+
+    /// A read lists exactly the subscriptions that the changes up to its version produce.
+    fn check_read_contents(&self, findings: &mut Findings) {
+        let mut observations: Vec<_> = self.observations.iter().collect();
+        observations.sort_by_key(|observation| observation.version);
+        let mut saved = self.saved.iter().peekable();
+        let mut expected = BTreeSet::new();
+        for observation in observations {
+            let Source::Read(read) = observation.source else { continue };
+            while let Some((_, result)) = saved.next_if(|(version, _)| *version <= read.version) {
+                expected = &expected - &result.change.find_removals(&expected);
+                expected.extend(&result.change.subscribed);
+            }
+            let may_include_unresolved = self.count_unattributed_versions(read.version) > 0;
+            let actual = read.subscriptions.iter().copied().collect();
+            let mismatches: Vec<_> = expected
+                .symmetric_difference(&actual)
+                .filter(|subscription| {
+                    let mut unresolved = self.unresolved.iter();
+                    !(may_include_unresolved
+                        && unresolved.any(|result| result.change.affects(subscription)))
+                })
+                .collect();
+            findings.require(Rule::P1, mismatches.is_empty(), observation.completed_us, || {
+                format!(
+                    "{} with {} subscriptions that differ from the saved changes, such as {}",
+                    observation.describe(self.run),
+                    mismatches.len(),
+                    self.run.describe_subscription(*mismatches[0])
+                )
+            });
+        }
+    }
+
+    /// A host that reports its versions never reverts, and applies every saved change unless a
+    /// fault or the end of the run comes within `propagation_limit_us`.
+    fn check_hosts(&self, propagation_limit_us: i64, findings: &mut Findings) {
+        let mut applied_versions = BTreeMap::new();
+        for observation in self.observations {
+            let Some(host) = observation.host() else { continue };
+            let previous = applied_versions.insert(host, observation.version).unwrap_or(0);
+            findings.require(
+                Rule::P1,
+                observation.may_follow(previous),
+                observation.completed_us,
+                || format!("{} after version={previous}", observation.describe(self.run)),
+            );
+        }
+
+        let mut final_period = self.run.measurement;
+        final_period.start_us = final_period.end_us - propagation_limit_us;
+        let mut saved = self.saved.iter();
+        let due = saved.rfind(|(_, result)| result.timing.saved_us <= final_period.start_us);
+        let Some(&(due_version, _)) = due else { return };
+        applied_versions.retain(|host, _| !self.run.may_miss_updates(*host, final_period));
+        for (host, version) in applied_versions {
+            findings.require(Rule::P1, version >= due_version, final_period.end_us, || {
+                let name = &self.run.hosts[&host].name;
+                format!("host={name:?} stopped at version={version}, expected {due_version}")
+            });
+        }
+    }
+}

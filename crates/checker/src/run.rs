@@ -1,0 +1,245 @@
+//! A recording indexed by host, track and subscription.
+//!
+//! Records that refer to an undeclared host or track are reported and omitted, so every index in
+//! a [`Run`] is valid.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::event::*;
+use crate::findings::Findings;
+use crate::interval::{INFINITY_US, Interval, to_seconds};
+use crate::recording::Recording;
+
+#[derive(Default)]
+pub struct Run<'a> {
+    pub hosts: BTreeMap<HostIndex, &'a HostDeclaration>,
+    pub tracks: BTreeMap<TrackIndex, Track<'a>>,
+    /// In order of time.
+    pub deliveries: BTreeMap<Subscription, Vec<Delivery<'a>>>,
+    /// All records other than frames, in order of time.
+    records: Vec<&'a Record>,
+    pub measurement: Interval,
+    /// In order of start.
+    pub faults: Vec<FaultPeriod<'a>>,
+    /// Bounds the error of the difference between two recorded times.
+    pub clock_error_us: i64,
+}
+
+pub struct Track<'a> {
+    pub declaration: &'a TrackDeclaration,
+    /// In order of time.
+    pub captures: Vec<Capture>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Capture {
+    pub time_us: i64,
+    pub frame: PublishedFrame,
+}
+
+pub struct Delivery<'a> {
+    pub time_us: i64,
+    pub frame: &'a DeliveredFrame,
+    /// Index in `Track::captures`; `None` if the frame is corrupt or was never published.
+    pub capture_index: Option<usize>,
+}
+
+pub struct FaultPeriod<'a> {
+    pub fault: &'a Fault,
+    pub interval: Interval,
+}
+
+impl FaultPeriod<'_> {
+    pub fn end_us(&self) -> Option<i64> {
+        Some(self.interval.end_us).filter(|end_us| *end_us != INFINITY_US)
+    }
+}
+
+impl Track<'_> {
+    /// Returns the index of the first capture at or after `time_us`.
+    pub fn find_capture_index(&self, time_us: i64) -> usize {
+        self.captures.partition_point(|capture| capture.time_us < time_us)
+    }
+}
+
+impl<'a> Run<'a> {
+    pub fn new(recording: &'a Recording, findings: &mut Findings) -> Self {
+        let mut run = Self::default();
+        run.index_declarations(recording);
+        for record in &recording.records {
+            if run.has_valid_indices(&record.event) {
+                run.add_record(record);
+            } else {
+                findings.reject_recording(record.time_us, || {
+                    format!("undeclared host or track in {:.300}", format!("{:?}", record.event))
+                });
+            }
+        }
+        run.records.sort_by_key(|record| record.time_us);
+        run.index_periods();
+        run.match_deliveries();
+        run
+    }
+
+    /// Iterates over all events other than frames, with their times, in order of time.
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = (i64, &'a Event)> {
+        self.records.iter().map(|record| (record.time_us, &record.event))
+    }
+
+    pub fn plans(&self) -> impl DoubleEndedIterator<Item = (i64, &'a PlanObservation)> {
+        self.events().filter_map(|(time_us, event)| match event {
+            Event::PlanObserved(plan) => Some((time_us, &**plan)),
+            _ => None,
+        })
+    }
+
+    /// Iterates over the victim and the interval of each host fault.
+    pub fn host_faults(&self) -> impl Iterator<Item = (HostIndex, Interval)> {
+        self.faults.iter().filter_map(|period| match period.fault.scope {
+            FaultScope::Host(host) => Some((host, period.interval)),
+            _ => None,
+        })
+    }
+
+    pub fn find_faults(&self, scope: FaultScope) -> impl Iterator<Item = Interval> {
+        let matching = self.faults.iter().filter(move |period| period.fault.scope == scope);
+        matching.map(|period| period.interval)
+    }
+
+    pub fn overlaps_fault(&self, scope: FaultScope, interval: Interval) -> bool {
+        self.find_faults(scope).any(|fault| fault.overlaps(interval))
+    }
+
+    /// Returns whether a fault during `interval` may have kept director updates from `host`.
+    pub fn may_miss_updates(&self, host: HostIndex, interval: Interval) -> bool {
+        [FaultScope::Director, FaultScope::Network, FaultScope::Host(host)]
+            .into_iter()
+            .any(|scope| self.overlaps_fault(scope, interval))
+    }
+
+    pub fn get_deliveries(&self, subscription: Subscription) -> &[Delivery<'a>] {
+        self.deliveries.get(&subscription).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_track_declaration(&self, track: TrackIndex) -> &'a TrackDeclaration {
+        self.tracks[&track].declaration
+    }
+
+    pub fn describe_subscription(&self, Subscription { host, track }: Subscription) -> String {
+        let track = self.get_track_declaration(track);
+        format!("host={:?} track={:?}", self.hosts[&host].name, track.name)
+    }
+
+    pub fn to_report_time(&self, time_us: i64) -> f64 {
+        to_seconds(time_us - self.measurement.start_us)
+    }
+
+    fn index_declarations(&mut self, recording: &'a Recording) {
+        for record in &recording.records {
+            match &record.event {
+                Event::HostDeclared(declaration) => {
+                    self.hosts.insert(declaration.host, declaration);
+                }
+                Event::TrackDeclared(declaration) => {
+                    self.tracks.insert(declaration.track, Track { declaration, captures: vec![] });
+                }
+                _ => {}
+            }
+        }
+        self.tracks.retain(|_, track| self.hosts.contains_key(&track.declaration.publisher));
+    }
+
+    fn has_valid_indices(&self, event: &Event) -> bool {
+        let has_host = |host: &HostIndex| self.hosts.contains_key(host);
+        let has_track = |track: &TrackIndex| self.tracks.contains_key(track);
+        let has_all = |subscriptions: &[Subscription]| {
+            subscriptions.iter().all(|entry| has_host(&entry.host) && has_track(&entry.track))
+        };
+        match event {
+            Event::TrackDeclared(declaration) => has_host(&declaration.publisher),
+            Event::FramePublished(frame) => has_track(&frame.track),
+            Event::FrameDelivered(DeliveredFrame { host, track, .. })
+            | Event::MediaReceived { host, track } => has_host(host) && has_track(track),
+            Event::ChangeSubmitted(change) => has_all(&change.subscribed),
+            Event::ManifestRead(read) => has_all(&read.subscriptions),
+            Event::EditSubmitted(command) => has_track(&command.track),
+            Event::PlanObserved(plan) => {
+                has_all(&plan.shed) && plan.routes.iter().all(|route| has_track(&route.track))
+            }
+            Event::FaultStarted(fault) => match &fault.scope {
+                FaultScope::Host(host) | FaultScope::Reader(host) => has_host(host),
+                FaultScope::Director | FaultScope::Network => true,
+            },
+            Event::ManifestApplied { host, .. } | Event::WireSent { host, .. } => has_host(host),
+            _ => true,
+        }
+    }
+
+    fn add_record(&mut self, record: &'a Record) {
+        let time_us = record.time_us;
+        match &record.event {
+            Event::FramePublished(frame) => {
+                let track = self.tracks.get_mut(&frame.track).expect("the track is declared");
+                track.captures.push(Capture { time_us, frame: *frame });
+            }
+            Event::FrameDelivered(frame) => {
+                let subscription = Subscription { host: frame.host, track: frame.track };
+                let delivery = Delivery { time_us, frame, capture_index: None };
+                self.deliveries.entry(subscription).or_default().push(delivery);
+            }
+            _ => self.records.push(record),
+        }
+    }
+
+    fn index_periods(&mut self) {
+        let (mut start_us, mut end_us) = (None, None);
+        for &&Record { time_us, ref event } in &self.records {
+            match event {
+                Event::MeasurementStarted => start_us = start_us.or(Some(time_us)),
+                Event::MeasurementEnded => end_us = Some(time_us),
+                Event::ClockMeasured { error_us, .. } => {
+                    self.clock_error_us = self.clock_error_us.max(2 * i64::from(*error_us));
+                }
+                Event::FaultStarted(fault) => {
+                    let interval = Interval::new(time_us, INFINITY_US);
+                    self.faults.push(FaultPeriod { fault, interval });
+                }
+                Event::FaultEnded { fault } => {
+                    let periods = self.faults.iter_mut();
+                    for period in periods.filter(|period| period.fault.fault == *fault) {
+                        period.interval.end_us = period.interval.end_us.min(time_us);
+                    }
+                }
+                _ => {}
+            }
+        }
+        let start_us = start_us.unwrap_or(0);
+        self.measurement = Interval::new(start_us, end_us.unwrap_or(start_us));
+    }
+
+    fn match_deliveries(&mut self) {
+        let mut timestamp_indices = HashMap::new();
+        for (&index, track) in &mut self.tracks {
+            track.captures.sort_by_key(|capture| capture.time_us);
+            for (capture_index, capture) in track.captures.iter().enumerate() {
+                timestamp_indices.insert((index, capture.frame.timestamp_us), capture_index);
+            }
+        }
+        for (subscription, deliveries) in &mut self.deliveries {
+            let captures = &self.tracks[&subscription.track].captures;
+            deliveries.sort_by_key(|delivery| delivery.time_us);
+            for delivery in deliveries {
+                delivery.capture_index = match delivery.frame.payload {
+                    Payload::Valid { frame } => {
+                        captures.binary_search_by_key(&frame, |capture| capture.frame.frame).ok()
+                    }
+                    Payload::Empty => {
+                        let key = (subscription.track, Some(delivery.frame.timestamp_us));
+                        timestamp_indices.get(&key).copied()
+                    }
+                    Payload::Corrupt => None,
+                };
+            }
+        }
+    }
+}
