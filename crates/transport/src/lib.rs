@@ -1,1 +1,32 @@
-//! Encrypted links, feedback, clock offsets and the uplink scheduler.
+//! Deadline-limited, reliable, unordered, prioritized messages between the hosts of a session.
+//!
+//! [`Endpoint`] owns the encrypted links of one UDP socket and the scheduler of its uplink. It
+//! performs no I/O and reads no clock, so one seed gives one trace. `docs/wire-format.md`
+//! specifies the datagrams.
+
+mod clock;
+mod connection;
+mod endpoint;
+mod estimator;
+mod frame;
+mod handshake;
+mod key_store;
+mod link;
+mod liveness;
+mod loss_detector;
+mod pacer;
+mod packet;
+mod reassembly;
+mod receive_history;
+mod scheduler;
+mod send_history;
+mod send_queue;
+mod types;
+
+pub use endpoint::Endpoint;
+pub use frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES};
+pub use packet::MAX_DATAGRAM_BYTES;
+pub use types::{
+    DatagramError, EndpointConfig, InboundMessage, LinkStatus, MessageClass, OutboundMessage,
+    Transmit, TransportCounters, TransportEvent,
+};

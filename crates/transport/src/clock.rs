@@ -1,0 +1,114 @@
+//! The clock offset, round-trip time and queueing delay of one link.
+//!
+//! A *transit time* is a packet's arrival time on the receiver's clock minus its send time on the
+//! sender's: the one-way delay plus or minus the clock offset. The minimum of each direction is
+//! tracked separately, so the offset needs no round trip that met no queue in both directions.
+//! All values are microseconds.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::frame::TIMESTAMP_BITS;
+use crate::packet::expand_truncated;
+
+/// The unit of times on the wire.
+pub const TICK_MICROSECONDS: i64 = 128;
+/// How fast a minimum may rise, and so the largest relative clock drift that is tracked.
+const MAX_DRIFT_PPM: i64 = 1000;
+/// Caps the rise per sample, so datagrams buffered during a long pause cannot move the offset.
+const MAX_SAMPLE_INTERVAL: i64 = 1_000_000;
+/// A minimum round trip below this cannot come from rounding, so one of the clocks has stepped.
+const STEP_THRESHOLD: i64 = -2000;
+
+pub fn to_ticks(time: MonotonicTime) -> i64 {
+    time.0.div_euclid(TICK_MICROSECONDS)
+}
+
+fn to_duration(microseconds: i64) -> Duration {
+    Duration::from_micros(microseconds.max(0) as u64)
+}
+
+struct MinimumTransit {
+    value: i64,
+    updated_at: MonotonicTime,
+}
+
+impl MinimumTransit {
+    /// Records `transit` and returns its excess over the minimum. A clock step, as after a system
+    /// suspend, lowers one direction and raises `opposite` by the same amount.
+    fn record_sample(&mut self, now: MonotonicTime, transit: i64, opposite: &mut Self) -> Duration {
+        if transit + opposite.value < STEP_THRESHOLD {
+            opposite.value = (self.value + opposite.value).max(0) - transit;
+        }
+        let elapsed = (now.0 - self.updated_at.0).clamp(0, MAX_SAMPLE_INTERVAL);
+        let rise = elapsed * MAX_DRIFT_PPM / 1_000_000;
+        if rise > 0 {
+            self.updated_at = now;
+        }
+        self.value = transit.min(self.value + rise);
+        to_duration(transit - self.value)
+    }
+}
+
+pub struct LinkClock {
+    inbound: MinimumTransit,
+    outbound: MinimumTransit,
+    latest_inbound_transit: i64,
+    /// `None` before the first feedback: a handshake's round trip includes key agreement.
+    smoothed_round_trip: Option<i64>,
+}
+
+impl LinkClock {
+    pub fn new(now: MonotonicTime, inbound_transit: i64, round_trip: i64) -> Self {
+        Self {
+            inbound: MinimumTransit { value: inbound_transit, updated_at: now },
+            outbound: MinimumTransit { value: round_trip - inbound_transit, updated_at: now },
+            latest_inbound_transit: inbound_transit,
+            smoothed_round_trip: None,
+        }
+    }
+
+    /// Returns the time on the peer's clock that the truncated `timestamp` denotes.
+    pub fn expand_timestamp(&self, now: MonotonicTime, timestamp: u32) -> i64 {
+        let expected = to_ticks(MonotonicTime(now.0 - self.inbound.value));
+        expand_truncated(timestamp, TIMESTAMP_BITS, expected) * TICK_MICROSECONDS
+    }
+
+    /// Records a packet that arrived at `now` and returns its queueing delay.
+    pub fn record_inbound(&mut self, now: MonotonicTime, peer_send_time: i64) -> Duration {
+        self.latest_inbound_transit = now.0 - peer_send_time;
+        self.inbound.record_sample(now, self.latest_inbound_transit, &mut self.outbound)
+    }
+
+    /// Records the `transit` that the latest inbound packet reported; returns its queueing delay.
+    pub fn record_outbound(&mut self, now: MonotonicTime, transit: i64) -> Duration {
+        let queue_delay = self.outbound.record_sample(now, transit, &mut self.inbound);
+        let smoothed = self.smoothed_round_trip.unwrap_or(self.sum_minimums());
+        // The clamp bounds the effect of a sample that spans a pause of either process.
+        let sample = (transit + self.latest_inbound_transit).clamp(0, smoothed + 50_000);
+        self.smoothed_round_trip = Some(smoothed + (sample - smoothed) / 8);
+        queue_delay
+    }
+
+    pub fn to_local_time(&self, peer_time: i64) -> MonotonicTime {
+        MonotonicTime(peer_time + self.inbound.value - self.sum_minimums() / 2)
+    }
+
+    /// Returns the earliest arrival time of a packet sent at `now`.
+    pub fn predict_arrival(&self, now: MonotonicTime) -> MonotonicTime {
+        MonotonicTime(now.0 + self.sum_minimums() / 2)
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        to_duration(self.smoothed_round_trip.unwrap_or(0).max(self.sum_minimums()))
+    }
+
+    pub fn get_min_round_trip(&self) -> Duration {
+        to_duration(self.sum_minimums())
+    }
+
+    fn sum_minimums(&self) -> i64 {
+        (self.inbound.value + self.outbound.value).max(0)
+    }
+}

@@ -1,0 +1,319 @@
+//! One packet number space with one peer process: what goes into and comes out of plaintexts.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::clock::{LinkClock, TICK_MICROSECONDS, to_ticks};
+use crate::endpoint::Context;
+use crate::estimator::DelayReport;
+use crate::frame::{
+    FEEDBACK_BYTES, Feedback, Fragment, Frame, MAX_FRAGMENT_BYTES, MessageFrame, NACK_ACK_BYTES,
+    Preamble, decode_plaintext, get_free_bytes,
+};
+use crate::handshake::Identity;
+use crate::liveness::Liveness;
+use crate::loss_detector::LossDetector;
+use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, expand_truncated};
+use crate::reassembly::Reassembler;
+use crate::receive_history::ReceiveHistory;
+use crate::send_history::SendHistory;
+use crate::send_queue::{QueuedMessage, SendQueue};
+use crate::{
+    DatagramError, InboundMessage, LinkStatus, MessageClass, OutboundMessage, TransportEvent,
+};
+
+/// Further NACKs stay unacknowledged, so the peer repeats them.
+const MAX_PENDING_NACK_ACKS: usize = 128;
+
+pub struct Connection {
+    peer: HostId,
+    pub identity: Identity,
+    pub address: SocketAddr,
+    pub clock: LinkClock,
+    pub liveness: Liveness,
+    pub queue: SendQueue,
+    pub sent: SendHistory,
+    /// Whether a packet that requests feedback must be sent at once.
+    pub requests_feedback: bool,
+    received: ReceiveHistory,
+    loss_detector: LossDetector,
+    reassembler: Reassembler,
+    pending_nack_acks: Vec<u32>,
+    next_message_id: u32,
+}
+
+impl Connection {
+    pub fn new(
+        now: MonotonicTime,
+        peer: HostId,
+        identity: Identity,
+        address: SocketAddr,
+        clock: LinkClock,
+    ) -> Self {
+        Self {
+            peer,
+            identity,
+            address,
+            clock,
+            liveness: Liveness::new(now),
+            queue: SendQueue::default(),
+            sent: SendHistory::new(now),
+            requests_feedback: true,
+            received: ReceiveHistory::new(now),
+            loss_detector: LossDetector::default(),
+            reassembler: Reassembler::default(),
+            pending_nack_acks: Vec::new(),
+            next_message_id: 0,
+        }
+    }
+
+    pub fn get_status(&self) -> LinkStatus {
+        LinkStatus {
+            suspected: self.liveness.is_suspected(),
+            fast_heartbeats: self.liveness.receives_fast_heartbeats,
+            last_received_at: self.liveness.last_received_at,
+            round_trip: self.clock.get_round_trip(),
+            min_round_trip: self.clock.get_min_round_trip(),
+            loss_permille: self.sent.get_loss_permille(),
+        }
+    }
+
+    pub fn enqueue_message(&mut self, mut message: OutboundMessage, next_sequence: &mut u64) {
+        let mut push_part = |message, fragment| {
+            *next_sequence += 1;
+            let sequence = *next_sequence;
+            self.queue.push_message(QueuedMessage {
+                message,
+                fragment,
+                sequence,
+                retransmitted: false,
+            });
+        };
+        if message.class != MessageClass::Control {
+            return push_part(message, None);
+        }
+        let message_id = self.next_message_id;
+        self.next_message_id = message_id.wrapping_add(1);
+        let count = message.body.len().div_ceil(MAX_FRAGMENT_BYTES).max(1) as u8;
+        for index in 0..count {
+            let body = message.body.split_to(message.body.len().min(MAX_FRAGMENT_BYTES));
+            push_part(
+                OutboundMessage { body, ..message },
+                Some(Fragment { message_id, index, count }),
+            );
+        }
+    }
+
+    pub fn start_probe(&mut self, now: MonotonicTime) {
+        self.requests_feedback |= !self.liveness.needs_feedback();
+        self.liveness.start_probe(now, self.sent.next_number, self.clock.get_round_trip());
+    }
+
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.liveness.handle_timeout(now);
+        if self.liveness.silent {
+            self.start_probe(now);
+        }
+    }
+
+    /// Returns when a packet must be sent even if no reliable message is queued.
+    pub fn get_signaling_time(&self) -> MonotonicTime {
+        if self.requests_feedback || self.received.feedback_required {
+            return MonotonicTime::MIN;
+        }
+        (self.liveness.get_heartbeat_time())
+            .min(self.loss_detector.get_nack_time())
+            .min(self.queue.get_advisory_deadline())
+    }
+
+    pub fn expand_received_number(&self, truncated_number: u32) -> i64 {
+        expand_truncated(truncated_number, COUNTER_BITS, self.received.next_number)
+    }
+
+    /// Processes an authenticated packet and returns whether it is the peer's newest.
+    pub fn handle_plaintext(
+        &mut self,
+        now: MonotonicTime,
+        number: i64,
+        plaintext: &Bytes,
+        context: &mut Context,
+    ) -> Result<bool, DatagramError> {
+        let (preamble, frames) = decode_plaintext(plaintext)?;
+        let expected_number = self.received.next_number;
+        if !self.received.insert_packet(now, number, plaintext.len() + DATA_OVERHEAD_BYTES) {
+            return Err(DatagramError::Replayed { host: self.peer });
+        }
+        let peer_time = self.clock.expand_timestamp(now, preamble.timestamp);
+        self.received.record_queue_delay(now, self.clock.record_inbound(now, peer_time));
+        self.received.feedback_required |= preamble.feedback_requested;
+        let is_newest = number >= expected_number;
+        if is_newest {
+            self.loss_detector.record_gap(now, expected_number..number);
+            self.liveness.record_received(now, preamble.fast_heartbeats);
+        } else {
+            self.loss_detector.record_late_packet(now, number);
+        }
+        for frame in frames {
+            match frame {
+                Frame::Message(message) => {
+                    self.deliver_message(peer_time, message, plaintext, context)
+                }
+                Frame::Feedback(feedback) => {
+                    self.handle_feedback(now, peer_time, feedback, context)
+                }
+                Frame::Nack { first_number, count } => {
+                    self.handle_nack(now, first_number, count, context)
+                }
+                Frame::NackAck { first_number } => {
+                    self.loss_detector.handle_nack_ack(self.expand_received_number(first_number));
+                }
+            }
+        }
+        // The flag may predate the end of a local stall, so only a failed probe causes suspicion.
+        if is_newest && preamble.receiver_silent {
+            self.start_probe(now);
+        }
+        Ok(is_newest)
+    }
+
+    fn deliver_message(
+        &mut self,
+        peer_time: i64,
+        frame: MessageFrame,
+        plaintext: &Bytes,
+        context: &mut Context,
+    ) {
+        let body = match frame.fragment {
+            Some(fragment) => self.reassembler.insert_fragment(fragment, frame.body),
+            None => Some(plaintext.slice_ref(frame.body)),
+        };
+        let Some(body) = body else { return };
+        let sent_at = self.clock.to_local_time(peer_time);
+        context.events.push_back(TransportEvent::Message(InboundMessage {
+            peer: self.peer,
+            body,
+            retransmitted: frame.retransmitted,
+            origin_time: MonotonicTime(sent_at.0 - frame.age_ticks * TICK_MICROSECONDS),
+            sent_at,
+        }));
+    }
+
+    fn handle_feedback(
+        &mut self,
+        now: MonotonicTime,
+        peer_time: i64,
+        feedback: Feedback,
+        context: &mut Context,
+    ) {
+        let number = self.sent.expand_number(feedback.highest_number);
+        if number >= self.sent.next_number {
+            return;
+        }
+        self.liveness.record_acknowledgement(number);
+        if let Some(interval) = self.sent.acknowledge_packet(number, feedback.received_bytes)
+            && feedback.hold_ticks < u16::MAX
+        {
+            let arrival_time = peer_time - i64::from(feedback.hold_ticks) * TICK_MICROSECONDS;
+            let transit = arrival_time - interval.last_packet.sent_at.0;
+            let queue_delay = self.clock.record_outbound(now, transit);
+            context
+                .estimator
+                .handle_report(now, DelayReport { peer: self.peer, queue_delay, interval });
+        }
+    }
+
+    fn handle_nack(
+        &mut self,
+        now: MonotonicTime,
+        first_number: u32,
+        count: u16,
+        context: &mut Context,
+    ) {
+        if self.liveness.is_suspected() {
+            return;
+        }
+        let start = self.sent.expand_number(first_number);
+        let numbers = start..start + i64::from(count);
+        let arrival_time = self.clock.predict_arrival(now);
+        self.sent.requeue_messages(numbers, arrival_time, &mut self.queue, &mut context.counters);
+        if self.pending_nack_acks.len() < MAX_PENDING_NACK_ACKS
+            && !self.pending_nack_acks.contains(&first_number)
+        {
+            self.pending_nack_acks.push(first_number);
+        }
+    }
+
+    /// Fills `context.plaintext` with due signaling and the queued messages up to `max_class`.
+    pub fn write_plaintext(
+        &mut self,
+        now: MonotonicTime,
+        max_class: MessageClass,
+        context: &mut Context,
+    ) {
+        context.plaintext.clear();
+        let preamble = Preamble {
+            fast_heartbeats: self.liveness.sends_fast_heartbeats,
+            feedback_requested: std::mem::take(&mut self.requests_feedback)
+                || self.liveness.needs_feedback(),
+            receiver_silent: self.liveness.silent,
+            timestamp: to_ticks(now) as u32,
+        };
+        preamble.encode(&mut context.plaintext);
+        if self.received.feedback_required {
+            self.write_feedback(now, &mut context.plaintext);
+        }
+        context.counters.sent_nacks += self.loss_detector.write_nacks(now, &mut context.plaintext);
+        let mut has_advisory = self.queue.get_advisory_deadline() <= now
+            && self.queue.write_advisory(now, &mut context.plaintext);
+        let has_reliable = self.write_reliable(now, max_class, context);
+
+        let plaintext = &mut context.plaintext;
+        has_advisory |= self.queue.write_advisory(now, plaintext);
+        self.write_feedback(now, plaintext);
+        while get_free_bytes(plaintext) >= NACK_ACK_BYTES
+            && let Some(first_number) = self.pending_nack_acks.pop()
+        {
+            Frame::NackAck { first_number }.encode(plaintext);
+        }
+        self.liveness.record_sent(now, has_reliable);
+        context.counters.sent_bare_datagrams += u64::from(!has_reliable && !has_advisory);
+    }
+
+    fn write_feedback(&mut self, now: MonotonicTime, plaintext: &mut Vec<u8>) {
+        if get_free_bytes(plaintext) >= FEEDBACK_BYTES
+            && let Some(feedback) = self.received.take_feedback(now)
+        {
+            Frame::Feedback(feedback).encode(plaintext);
+        }
+    }
+
+    fn write_reliable(
+        &mut self,
+        now: MonotonicTime,
+        max_class: MessageClass,
+        context: &mut Context,
+    ) -> bool {
+        let mut has_message = false;
+        loop {
+            self.drop_expired(now, context);
+            let is_written = self.queue.peek_reliable().is_some_and(|queued| {
+                queued.message.class <= max_class && queued.write_frame(now, &mut context.plaintext)
+            });
+            if !is_written {
+                return has_message;
+            }
+            self.sent.record_message(self.queue.pop_reliable().expect("the queue is not empty"));
+            has_message = true;
+        }
+    }
+
+    /// Drops the leading messages that cannot arrive in time; returns whether there was one.
+    pub fn drop_expired(&mut self, now: MonotonicTime, context: &mut Context) -> bool {
+        let dropped_count = self.queue.drop_expired(self.clock.predict_arrival(now));
+        context.counters.expired_messages += dropped_count;
+        dropped_count > 0
+    }
+}

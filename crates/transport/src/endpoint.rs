@@ -1,0 +1,323 @@
+//! The public state machine over all links of one socket.
+
+mod transmit;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use trackmesh_protocol::control::Peer;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::keys::PublicKey;
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::connection::Connection;
+use crate::estimator::{Evaluation, PEER_QUORUM, UplinkEstimator};
+use crate::link::Link;
+use crate::pacer::Pacer;
+use crate::packet::{Header, LinkId, compute_ip_bytes};
+use crate::scheduler::Scheduler;
+use crate::{
+    DatagramError, EndpointConfig, LinkStatus, MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES,
+    MessageClass, OutboundMessage, TransportCounters, TransportEvent,
+};
+
+/// A timer this late indicates a local stall. It exceeds the 15.6 ms timer period of Windows.
+const STALL_THRESHOLD: Duration = Duration::from_millis(18);
+const MAX_QUEUED_HANDSHAKES: usize = 2048;
+/// Each class may queue one second of the uplink limit, and at least this much.
+const MIN_QUEUE_CAPACITY_BYTES: u64 = 1 << 20;
+
+/// The state that all links share.
+pub(crate) struct Context {
+    pub config: EndpointConfig,
+    pub public_key: PublicKey,
+    pub rng: ChaCha20Rng,
+    pub events: VecDeque<TransportEvent>,
+    pub counters: TransportCounters,
+    pub estimator: UplinkEstimator,
+    /// The packet under construction.
+    pub plaintext: Vec<u8>,
+    pub receive_block: BytesMut,
+    handshakes: VecDeque<(SocketAddr, Vec<u8>)>,
+}
+
+impl Context {
+    /// Drops `datagram` if the queue is full. The initiator retries.
+    pub fn enqueue_handshake(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
+        if self.handshakes.len() < MAX_QUEUED_HANDSHAKES {
+            self.handshakes.push_back((destination, datagram));
+        }
+    }
+}
+
+/// The links of one host and the scheduler of its uplink.
+///
+/// After each batch of input, drain [`poll_event`](Self::poll_event) and
+/// [`poll_transmit`](Self::poll_transmit), and arm a timer for
+/// [`poll_timeout`](Self::poll_timeout). When it fires, pass in the datagrams waiting in the socket
+/// before calling [`handle_timeout`](Self::handle_timeout). A `now` that decreases is read as the
+/// greatest value so far.
+pub struct Endpoint {
+    context: Context,
+    /// Indexed by the link index of a [`LinkId`].
+    links: Vec<Option<Link>>,
+    link_indexes: BTreeMap<HostId, usize>,
+    scheduler: Scheduler,
+    pacer: Pacer,
+    /// The links that carry the padding of the current capacity probe, in turn.
+    padding_links: VecDeque<usize>,
+    next_sequence: u64,
+    now: MonotonicTime,
+}
+
+impl Endpoint {
+    pub fn new(config: EndpointConfig, now: MonotonicTime) -> Self {
+        Self {
+            pacer: Pacer::new(now, config.uplink_limit_bps),
+            context: Context {
+                public_key: config.private_key.derive_public_key(),
+                rng: ChaCha20Rng::from_seed(config.seed),
+                events: VecDeque::new(),
+                counters: TransportCounters::default(),
+                estimator: UplinkEstimator::new(config.uplink_limit_bps),
+                plaintext: Vec::new(),
+                receive_block: BytesMut::new(),
+                handshakes: VecDeque::new(),
+                config,
+            },
+            links: Vec::new(),
+            link_indexes: BTreeMap::new(),
+            scheduler: Scheduler::default(),
+            padding_links: VecDeque::new(),
+            next_sequence: 0,
+            now,
+        }
+    }
+
+    /// Authorizes `host` and opens a link to it. Ignores the local host, an incarnation that is
+    /// already fenced, and peers beyond the first 1,024.
+    pub fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {
+        let now = self.advance_clock(now);
+        if let Some(&index) = self.link_indexes.get(&host) {
+            self.modify_link(index, |link, context| link.update_peer(now, index, peer, context));
+            return;
+        }
+        let index = self.links.iter().position(Option::is_none).unwrap_or(self.links.len());
+        if host == self.context.config.host || index == LinkId::LINK_COUNT {
+            return;
+        }
+        if index == self.links.len() {
+            self.links.push(None);
+        }
+        self.links[index] = Some(Link::new(now, host, index, peer, &mut self.context));
+        self.link_indexes.insert(host, index);
+        self.reschedule_link(index);
+    }
+
+    /// Discards the keys and queued messages of `host` and rejects its datagrams.
+    pub fn remove_peer(&mut self, host: HostId) {
+        if let Some(index) = self.link_indexes.remove(&host) {
+            self.links[index] = None;
+            self.reschedule_link(index);
+        }
+    }
+
+    /// Promises `peer` a datagram at least every 24 ms, so that it suspects this host after 65 ms
+    /// of silence instead of 700 ms. The setting persists across restarts of `peer`.
+    pub fn set_fast_heartbeats(&mut self, now: MonotonicTime, peer: HostId, enabled: bool) {
+        self.advance_clock(now);
+        if let Some(&index) = self.link_indexes.get(&peer) {
+            self.modify_link(index, |link, _| link.set_fast_heartbeats(enabled));
+        }
+    }
+
+    /// Requests replies from `peer`, and suspects it after one round trip plus 60 ms without any.
+    pub fn probe_peer(&mut self, now: MonotonicTime, peer: HostId) {
+        let now = self.advance_clock(now);
+        if let Some(&index) = self.link_indexes.get(&peer) {
+            self.modify_connection(index, |connection| connection.start_probe(now));
+        }
+    }
+
+    /// Queues `message`. Counts it in `rejected_messages` instead if the link is not established,
+    /// the body exceeds the limit of its class, or the queue of its class is full.
+    pub fn send_message(&mut self, now: MonotonicTime, peer: HostId, message: OutboundMessage) {
+        self.advance_clock(now);
+        if self.can_admit(&message)
+            && let Some(&index) = self.link_indexes.get(&peer)
+            && let Some(Link { connection: Some(connection), .. }) = &mut self.links[index]
+        {
+            connection.enqueue_message(message, &mut self.next_sequence);
+            self.reschedule_link(index);
+        } else {
+            self.context.counters.rejected_messages += 1;
+        }
+    }
+
+    /// Processes one UDP payload. Errors are normal after restarts and on duplicating networks.
+    pub fn handle_datagram(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        let now = self.advance_clock(now);
+        let result = self.dispatch_datagram(now, source, datagram);
+        let counters = &mut self.context.counters;
+        counters.received_datagrams += 1;
+        counters.received_ip_bytes += compute_ip_bytes(source, datagram.len()) as u64;
+        counters.rejected_datagrams += u64::from(result.is_err());
+        result
+    }
+
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        let now = self.advance_clock(now);
+        while let Some(index) = self.scheduler.pop_expired_timer(now) {
+            self.modify_link(index, |link, context| link.handle_timeout(now, context));
+        }
+        while now >= self.context.estimator.poll_timeout() {
+            self.run_estimator(now);
+        }
+    }
+
+    /// Returns when to call `handle_timeout` and `poll_transmit` next.
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let timeout = self.scheduler.get_next_timer().min(self.context.estimator.poll_timeout());
+        if self.context.handshakes.is_empty() && self.select_link().is_none() {
+            return timeout;
+        }
+        timeout.min(self.pacer.get_next_send_time())
+    }
+
+    pub fn poll_event(&mut self) -> Option<TransportEvent> {
+        self.context.events.pop_front()
+    }
+
+    /// Returns `None` until a link with the peer's current incarnation is established.
+    pub fn get_link_status(&self, peer: HostId) -> Option<LinkStatus> {
+        self.find_connection(*self.link_indexes.get(&peer)?).map(Connection::get_status)
+    }
+
+    /// Returns the IP rate that the uplink sustains: the configured limit, or less if measured.
+    pub fn uplink_estimate_bps(&self) -> u64 {
+        self.context.estimator.estimate_bps
+    }
+
+    /// Returns the time needed to send all queued messages.
+    pub fn queue_delay(&self) -> Duration {
+        let queued_bits = 8 * self.scheduler.queued_bytes.iter().sum::<usize>() as u64;
+        let rate_bps =
+            self.context.estimator.get_pacing_rate_bps(self.now).min(self.uplink_estimate_bps());
+        Duration::from_micros(queued_bits * 1_000_000 / rate_bps.max(1))
+    }
+
+    pub fn counters(&self) -> TransportCounters {
+        self.context.counters
+    }
+
+    fn dispatch_datagram(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        let (header, body) = Header::decode(datagram)?;
+        let (index, unknown) = match header {
+            Header::Initiation { sender } => (
+                self.link_indexes.get(&sender).copied(),
+                DatagramError::UnknownPeer { host: sender },
+            ),
+            Header::Response { link_id } | Header::Data { link_id, .. } => {
+                (Some(link_id.get_link_index()), DatagramError::UnknownLink { link_id: link_id.0 })
+            }
+        };
+        let handle_body = |link: &mut Link, context: &mut Context| match header {
+            Header::Initiation { .. } => (link.keys.accept_initiation(now, body, context))
+                .map(|response| context.enqueue_handshake(source, response)),
+            Header::Response { link_id } => {
+                link.handle_response(now, source, link_id, body, context)
+            }
+            Header::Data { link_id, truncated_number } => {
+                link.handle_data(now, source, link_id, truncated_number, body, context)
+            }
+        };
+        index.and_then(|index| self.modify_link(index, handle_body)).unwrap_or(Err(unknown))
+    }
+
+    fn can_admit(&self, message: &OutboundMessage) -> bool {
+        let is_control = message.class == MessageClass::Control;
+        let max_bytes =
+            if is_control { MAX_CONTROL_MESSAGE_BYTES } else { MAX_MEDIA_MESSAGE_BYTES };
+        let capacity_bytes = MIN_QUEUE_CAPACITY_BYTES.max(self.context.config.uplink_limit_bps / 8);
+        let queued_bytes = self.scheduler.queued_bytes.get(message.class as usize);
+        message.body.len() <= max_bytes
+            && queued_bytes.is_none_or(|&bytes| (bytes as u64) < capacity_bytes)
+    }
+
+    /// Returns the current time. If the process missed a timer, excludes the stall from timeouts.
+    fn advance_clock(&mut self, now: MonotonicTime) -> MonotonicTime {
+        let previous = self.now;
+        self.now = previous.max(now);
+        if now > previous + STALL_THRESHOLD
+            && now > self.scheduler.get_next_timer() + STALL_THRESHOLD
+        {
+            self.context.counters.local_stalls += 1;
+            // A part stays counted, so that timeouts expire even on a host that is always late.
+            let duration = now - previous - STALL_THRESHOLD / 2;
+            for index in 0..self.links.len() {
+                self.modify_connection(index, |connection| {
+                    connection.liveness.discount_stall(now, duration)
+                });
+            }
+        }
+        self.now
+    }
+
+    fn run_estimator(&mut self, now: MonotonicTime) {
+        let mut reachable: Vec<(Duration, usize)> = (0..self.links.len())
+            .filter_map(|index| Some((self.find_connection(index)?.get_status(), index)))
+            .filter(|(status, _)| !status.suspected)
+            .map(|(status, index)| (status.round_trip, index))
+            .collect();
+        let Context { estimator, counters, .. } = &mut self.context;
+        let evaluation = estimator.handle_timeout(now, counters.sent_ip_bytes, reachable.len());
+        counters.uplink_estimate_decreases += u64::from(evaluation == Evaluation::Decreased);
+        reachable.sort_unstable();
+        let nearest = reachable.iter().take(PEER_QUORUM + 1).map(|&(_, index)| index);
+        self.padding_links.clear();
+        if estimator.needs_padding() {
+            self.padding_links.extend(nearest.clone());
+        }
+        if evaluation == Evaluation::FeedbackNeeded {
+            for index in nearest {
+                self.modify_connection(index, |connection| connection.requests_feedback = true);
+            }
+        }
+    }
+
+    fn find_connection(&self, index: usize) -> Option<&Connection> {
+        self.links[index].as_ref()?.connection.as_ref()
+    }
+
+    fn modify_link<T>(
+        &mut self,
+        index: usize,
+        modify: impl FnOnce(&mut Link, &mut Context) -> T,
+    ) -> Option<T> {
+        let result = modify(self.links.get_mut(index)?.as_mut()?, &mut self.context);
+        self.reschedule_link(index);
+        Some(result)
+    }
+
+    fn modify_connection(&mut self, index: usize, modify: impl FnOnce(&mut Connection)) {
+        self.modify_link(index, |link, _| link.connection.as_mut().map(modify));
+    }
+
+    fn reschedule_link(&mut self, index: usize) {
+        self.scheduler.update_link(self.now, index, self.links[index].as_ref());
+    }
+}

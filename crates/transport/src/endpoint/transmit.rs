@@ -1,0 +1,122 @@
+//! Builds the next run of datagrams that the pacer permits.
+
+use std::net::SocketAddr;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::Endpoint;
+use crate::frame::{get_free_bytes, pad_plaintext};
+use crate::link::Link;
+use crate::pacer::Pacer;
+use crate::packet::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
+use crate::{MessageClass, Transmit, TransportCounters};
+
+/// Keeps a run below the 64 KiB limit of UDP segmentation offload.
+const MAX_RUN_BYTES: usize = 48 * MAX_DATAGRAM_BYTES;
+
+/// Why a link is selected to send.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SendReason {
+    Signaling,
+    Message(MessageClass, MonotonicTime),
+    Padding,
+}
+
+impl Endpoint {
+    /// Appends the next datagrams for one destination to `buffer`.
+    pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let now = self.advance_clock(now);
+        self.pacer.refill_tokens(now, self.context.estimator.get_pacing_rate_bps(now));
+        while self.pacer.can_send() {
+            if self.scheduler.peek_signaling().is_none()
+                && let Some((destination, datagram)) = self.context.handshakes.pop_front()
+            {
+                let range = buffer.len()..buffer.len() + datagram.len();
+                buffer.extend_from_slice(&datagram);
+                charge_datagram(
+                    &mut self.pacer,
+                    &mut self.context.counters,
+                    destination,
+                    datagram.len(),
+                );
+                return Some(Transmit { destination, range, segment_size: datagram.len() });
+            }
+            let (index, reason) = self.select_link()?;
+            let transmit = self.write_run(now, index, reason, buffer);
+            self.reschedule_link(index);
+            if reason == SendReason::Padding {
+                self.padding_links.pop_front();
+                self.padding_links.extend(transmit.is_some().then_some(index));
+            }
+            if transmit.is_some() {
+                return transmit;
+            }
+        }
+        None
+    }
+
+    pub(super) fn select_link(&self) -> Option<(usize, SendReason)> {
+        let signaling = self.scheduler.peek_signaling();
+        if let Some(((class, origin_time, _), index)) = self.scheduler.peek_message()
+            && signaling.is_none_or(|other| other == index)
+        {
+            return Some((index, SendReason::Message(class, origin_time)));
+        }
+        (signaling.map(|index| (index, SendReason::Signaling)))
+            .or_else(|| Some((*self.padding_links.front()?, SendReason::Padding)))
+    }
+
+    /// Returns `None` if the selection is outdated: its message expired or its connection closed.
+    fn write_run(
+        &mut self,
+        now: MonotonicTime,
+        index: usize,
+        reason: SendReason,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let Link { keys, connection, .. } = self.links[index].as_mut()?;
+        let (connection, context) = (connection.as_mut()?, &mut self.context);
+        let key = keys.get_send_key().expect("a connection has a confirmed key");
+        if connection.drop_expired(now, context) {
+            return None;
+        }
+        // Video in heartbeats would overtake the audio of other links.
+        let max_class =
+            if reason == SendReason::Signaling { MessageClass::Audio } else { MessageClass::Video };
+        let (start, destination) = (buffer.len(), connection.address);
+        loop {
+            connection.write_plaintext(now, max_class, context);
+            if reason == SendReason::Padding {
+                context.counters.sent_padding_bytes += get_free_bytes(&context.plaintext) as u64;
+                pad_plaintext(&mut context.plaintext);
+            }
+            let offset = buffer.len();
+            key.encrypt_packet(connection.sent.next_number, &context.plaintext, buffer);
+            let datagram_bytes = buffer.len() - offset;
+            charge_datagram(&mut self.pacer, &mut context.counters, destination, datagram_bytes);
+            connection.sent.record_packet(now, datagram_bytes, context.counters.sent_ip_bytes);
+
+            let has_equal_priority = connection.queue.peek_reliable().is_some_and(|queued| {
+                reason == SendReason::Message(queued.message.class, queued.message.origin_time)
+            });
+            let range = start..buffer.len();
+            let is_extensible = datagram_bytes == MAX_DATAGRAM_BYTES && range.len() < MAX_RUN_BYTES;
+            if !(has_equal_priority && is_extensible && self.pacer.can_send()) {
+                let segment_size = range.len().min(MAX_DATAGRAM_BYTES);
+                return Some(Transmit { destination, range, segment_size });
+            }
+        }
+    }
+}
+
+fn charge_datagram(
+    pacer: &mut Pacer,
+    counters: &mut TransportCounters,
+    destination: SocketAddr,
+    datagram_bytes: usize,
+) {
+    let ip_bytes = compute_ip_bytes(destination, datagram_bytes);
+    pacer.consume_tokens(ip_bytes);
+    counters.sent_ip_bytes += ip_bytes as u64;
+    counters.sent_datagrams += 1;
+}

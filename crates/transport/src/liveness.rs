@@ -1,0 +1,166 @@
+//! When to send heartbeats, and when to suspect the peer.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+/// Slightly over the 20 ms period of audio, so that a link with one audio track needs few.
+const FAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(24);
+/// Follows a heartbeat, so that three datagrams are due within the shortest silence timeout.
+const REPEAT_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(16);
+const SLOW_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const SUSPECTED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
+/// Fast heartbeats after a message or the end of the promise. They reveal tail loss.
+const TRAILING_HEARTBEAT_COUNT: u8 = 3;
+
+const MIN_FAST_TIMEOUT: Duration = Duration::from_millis(65);
+const MAX_FAST_TIMEOUT: Duration = Duration::from_millis(160);
+/// The fast timeout decreases by 1 ms per this many milliseconds of reception.
+const TIMEOUT_DECAY_DIVISOR: u32 = 250;
+/// After this silence on a slow link, feedback is requested, so loss alone causes no suspicion.
+const SLOW_QUERY_DELAY: Duration = Duration::from_millis(320);
+const SLOW_TIMEOUT: Duration = Duration::from_millis(700);
+/// A probe fails after one round trip plus this margin.
+const PROBE_MARGIN: Duration = Duration::from_millis(60);
+
+struct Probe {
+    /// Feedback for this packet number or a later one completes the probe.
+    first_number: i64,
+    deadline: MonotonicTime,
+    failed: bool,
+}
+
+pub struct Liveness {
+    pub sends_fast_heartbeats: bool,
+    pub receives_fast_heartbeats: bool,
+    pub last_received_at: MonotonicTime,
+    /// Whether the silence timeout has expired.
+    pub silent: bool,
+    /// `last_received_at`, advanced by the local stalls since then.
+    silence_start: MonotonicTime,
+    fast_timeout: Duration,
+    /// Whether a slow heartbeat of the peer is overdue.
+    querying: bool,
+    probe: Option<Probe>,
+    last_sent_at: MonotonicTime,
+    last_sent_bare: bool,
+    trailing_heartbeat_count: u8,
+}
+
+impl Liveness {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self {
+            sends_fast_heartbeats: false,
+            receives_fast_heartbeats: false,
+            last_received_at: now,
+            silent: false,
+            silence_start: now,
+            fast_timeout: MIN_FAST_TIMEOUT,
+            querying: false,
+            probe: None,
+            last_sent_at: now,
+            last_sent_bare: false,
+            trailing_heartbeat_count: TRAILING_HEARTBEAT_COUNT,
+        }
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.silent || self.probe.as_ref().is_some_and(|probe| probe.failed)
+    }
+
+    pub fn needs_feedback(&self) -> bool {
+        self.querying || self.probe.is_some()
+    }
+
+    pub fn set_fast_heartbeats(&mut self, enabled: bool) {
+        if self.sends_fast_heartbeats && !enabled {
+            self.trailing_heartbeat_count = 2 * TRAILING_HEARTBEAT_COUNT;
+        }
+        self.sends_fast_heartbeats = enabled;
+    }
+
+    pub fn record_sent(&mut self, now: MonotonicTime, has_reliable_message: bool) {
+        self.last_sent_at = now;
+        self.last_sent_bare = !has_reliable_message;
+        let minimum = if has_reliable_message { TRAILING_HEARTBEAT_COUNT } else { 0 };
+        self.trailing_heartbeat_count =
+            self.trailing_heartbeat_count.saturating_sub(1).max(minimum);
+    }
+
+    /// Records the arrival of the peer's newest packet.
+    pub fn record_received(&mut self, now: MonotonicTime, fast_heartbeats: bool) {
+        let gap = now - self.silence_start;
+        // A longer gap is an outage, which says nothing about the jitter of the link.
+        if self.receives_fast_heartbeats && gap < MAX_FAST_TIMEOUT {
+            self.fast_timeout = (self.fast_timeout - gap / TIMEOUT_DECAY_DIVISOR)
+                .max(gap + FAST_HEARTBEAT_INTERVAL)
+                .clamp(MIN_FAST_TIMEOUT, MAX_FAST_TIMEOUT);
+        }
+        self.receives_fast_heartbeats = fast_heartbeats;
+        self.last_received_at = now;
+        self.silence_start = now;
+        self.silent = false;
+        self.querying = false;
+    }
+
+    /// Has no effect while an earlier probe is unanswered.
+    pub fn start_probe(&mut self, now: MonotonicTime, first_number: i64, round_trip: Duration) {
+        let deadline = now + round_trip + PROBE_MARGIN;
+        self.probe.get_or_insert(Probe { first_number, deadline, failed: false });
+    }
+
+    pub fn record_acknowledgement(&mut self, packet_number: i64) {
+        self.probe.take_if(|probe| packet_number >= probe.first_number);
+    }
+
+    /// Excludes a local stall of `duration`, which ended at `now`, from the timeouts.
+    pub fn discount_stall(&mut self, now: MonotonicTime, duration: Duration) {
+        self.silence_start = now.min(self.silence_start + duration);
+        if let Some(probe) = &mut self.probe {
+            probe.deadline += duration;
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.silent |= now >= self.get_silence_deadline();
+        self.querying |= now >= self.silence_start + SLOW_QUERY_DELAY;
+        if let Some(probe) = &mut self.probe {
+            probe.failed |= now >= probe.deadline;
+        }
+    }
+
+    /// Returns the next time at which `handle_timeout` changes the state.
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let mut timeout = match &self.probe {
+            Some(probe) if !probe.failed => probe.deadline,
+            _ => MonotonicTime::MAX,
+        };
+        if !self.silent {
+            timeout = timeout.min(self.get_silence_deadline());
+        }
+        if !self.querying {
+            timeout = timeout.min(self.silence_start + SLOW_QUERY_DELAY);
+        }
+        timeout
+    }
+
+    pub fn get_heartbeat_time(&self) -> MonotonicTime {
+        let is_trailing = self.trailing_heartbeat_count > 0;
+        let is_probing = self.needs_feedback() && !self.is_suspected();
+        let interval = if is_probing || (is_trailing && self.last_sent_bare) {
+            REPEAT_HEARTBEAT_INTERVAL
+        } else if self.sends_fast_heartbeats || is_trailing {
+            FAST_HEARTBEAT_INTERVAL
+        } else if self.is_suspected() {
+            SUSPECTED_HEARTBEAT_INTERVAL
+        } else {
+            SLOW_HEARTBEAT_INTERVAL
+        };
+        self.last_sent_at + interval
+    }
+
+    fn get_silence_deadline(&self) -> MonotonicTime {
+        self.silence_start
+            + if self.receives_fast_heartbeats { self.fast_timeout } else { SLOW_TIMEOUT }
+    }
+}

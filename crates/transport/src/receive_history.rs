@@ -1,0 +1,105 @@
+//! The replay window of a connection and the feedback that reports its arrivals.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::clock::to_ticks;
+use crate::estimator::QUEUE_THRESHOLD;
+use crate::frame::Feedback;
+
+const WINDOW_WORDS: usize = 32;
+const WINDOW_PACKETS: i64 = 64 * WINDOW_WORDS as i64;
+/// Feedback is added to a datagram with free space at this interval.
+const FEEDBACK_INTERVAL: Duration = Duration::from_millis(100);
+/// While packets meet a queue, feedback is sent at this interval, alone if necessary.
+const CONGESTED_FEEDBACK_INTERVAL: Duration = Duration::from_millis(25);
+/// A queue must persist this long to cause feedback. A batch read after a stall does not.
+const MIN_QUEUE_DURATION: Duration = Duration::from_millis(10);
+
+pub struct ReceiveHistory {
+    /// One more than the highest packet number received.
+    pub next_number: i64,
+    /// A ring of bits, indexed by packet number.
+    window: [u64; WINDOW_WORDS],
+    received_bytes: u32,
+    highest_received_at: MonotonicTime,
+    /// Arrival of the first of the consecutive packets that met a queue.
+    queued_since: Option<MonotonicTime>,
+    feedback_sent_at: MonotonicTime,
+    has_unreported_packet: bool,
+    /// Whether feedback must be sent at once.
+    pub feedback_required: bool,
+}
+
+fn locate_bit(number: i64) -> (usize, u64) {
+    (number as usize / 64 % WINDOW_WORDS, 1 << (number % 64))
+}
+
+impl ReceiveHistory {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self {
+            next_number: 0,
+            window: [0; WINDOW_WORDS],
+            received_bytes: 0,
+            highest_received_at: now,
+            queued_since: None,
+            feedback_sent_at: MonotonicTime::MIN,
+            has_unreported_packet: false,
+            feedback_required: false,
+        }
+    }
+
+    /// Returns `false`, and changes nothing, if `number` is a duplicate or below the window.
+    pub fn insert_packet(
+        &mut self,
+        now: MonotonicTime,
+        number: i64,
+        datagram_bytes: usize,
+    ) -> bool {
+        let (word, mask) = locate_bit(number);
+        if number >= self.next_number {
+            for skipped in self.next_number.max(number - WINDOW_PACKETS)..number {
+                let (word, mask) = locate_bit(skipped);
+                self.window[word] &= !mask;
+            }
+            self.next_number = number + 1;
+            self.highest_received_at = now;
+            self.has_unreported_packet = true;
+        } else if number < self.next_number - WINDOW_PACKETS || self.window[word] & mask != 0 {
+            return false;
+        }
+        self.window[word] |= mask;
+        self.received_bytes = self.received_bytes.wrapping_add(datagram_bytes as u32);
+        true
+    }
+
+    pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
+        if queue_delay < QUEUE_THRESHOLD {
+            self.queued_since = None;
+            return;
+        }
+        let queue_duration = now - *self.queued_since.get_or_insert(now);
+        // A queue that outlasts the sender's reaction needs no frequent reports.
+        let interval = (queue_duration / 32).clamp(CONGESTED_FEEDBACK_INTERVAL, FEEDBACK_INTERVAL);
+        self.feedback_required |=
+            queue_duration >= MIN_QUEUE_DURATION && now - self.feedback_sent_at >= interval;
+    }
+
+    /// Returns feedback if it is required or the periodic one is due.
+    pub fn take_feedback(&mut self, now: MonotonicTime) -> Option<Feedback> {
+        let is_due = self.has_unreported_packet && now >= self.feedback_sent_at + FEEDBACK_INTERVAL;
+        if !self.feedback_required && !is_due {
+            return None;
+        }
+        self.feedback_required = false;
+        self.has_unreported_packet = false;
+        self.feedback_sent_at = now;
+        let hold_ticks = to_ticks(now) - to_ticks(self.highest_received_at);
+        Some(Feedback {
+            highest_number: (self.next_number - 1) as u32,
+            hold_ticks: u16::try_from(hold_ticks).unwrap_or(u16::MAX),
+            received_bytes: self.received_bytes,
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! The messages that wait for the uplink on one connection.
+
+use std::cmp::Ordering;
+use std::collections::{BinaryHeap, VecDeque};
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::clock::to_ticks;
+use crate::frame::{
+    FRAGMENT_HEADER_BYTES, Fragment, Frame, MESSAGE_HEADER_BYTES, MessageFrame, get_free_bytes,
+};
+use crate::{MessageClass, OutboundMessage};
+
+/// The oldest advisory message is discarded beyond this count.
+const MAX_ADVISORY_MESSAGES: usize = 256;
+/// The IP bytes that a datagram adds to a single message body.
+const ESTIMATED_OVERHEAD_BYTES: usize = 58;
+
+/// The smallest value is sent first. The last field is the endpoint-wide submission order.
+pub type Priority = (MessageClass, MonotonicTime, u64);
+/// Estimated IP bytes of the queued `Control`, `Audio` and `Video` messages, in that order.
+pub type QueuedBytes = [usize; 3];
+
+/// A message, or one fragment of a `Control` message, that fits one datagram.
+pub struct QueuedMessage {
+    pub message: OutboundMessage,
+    pub fragment: Option<Fragment>,
+    pub sequence: u64,
+    pub retransmitted: bool,
+}
+
+impl QueuedMessage {
+    pub fn estimate_ip_bytes(&self) -> usize {
+        self.message.body.len() + ESTIMATED_OVERHEAD_BYTES
+    }
+
+    /// Appends the frame to `plaintext`, or returns `false` if it does not fit.
+    pub fn write_frame(&self, now: MonotonicTime, plaintext: &mut Vec<u8>) -> bool {
+        let header_bytes = self.fragment.map_or(MESSAGE_HEADER_BYTES, |_| FRAGMENT_HEADER_BYTES);
+        if header_bytes + self.message.body.len() > get_free_bytes(plaintext) {
+            return false;
+        }
+        let frame = MessageFrame {
+            retransmitted: self.retransmitted,
+            age_ticks: to_ticks(now) - to_ticks(self.message.origin_time),
+            fragment: self.fragment,
+            body: &self.message.body,
+        };
+        Frame::Message(frame).encode(plaintext);
+        true
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        (self.message.class, self.message.origin_time, self.sequence)
+    }
+}
+
+/// Reversed, because `BinaryHeap` returns its greatest element.
+impl Ord for QueuedMessage {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.get_priority().cmp(&self.get_priority())
+    }
+}
+
+impl PartialOrd for QueuedMessage {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for QueuedMessage {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for QueuedMessage {}
+
+#[derive(Default)]
+pub struct SendQueue {
+    reliable: BinaryHeap<QueuedMessage>,
+    /// Sorted by `expires_at`.
+    advisory: VecDeque<QueuedMessage>,
+    pub queued_bytes: QueuedBytes,
+}
+
+impl SendQueue {
+    pub fn push_message(&mut self, queued: QueuedMessage) {
+        if queued.message.class == MessageClass::Advisory {
+            if self.advisory.len() == MAX_ADVISORY_MESSAGES {
+                self.advisory.pop_front();
+            }
+            let expires_at = queued.message.expires_at;
+            let index =
+                self.advisory.partition_point(|other| other.message.expires_at <= expires_at);
+            self.advisory.insert(index, queued);
+        } else {
+            self.queued_bytes[queued.message.class as usize] += queued.estimate_ip_bytes();
+            self.reliable.push(queued);
+        }
+    }
+
+    pub fn peek_reliable(&self) -> Option<&QueuedMessage> {
+        self.reliable.peek()
+    }
+
+    pub fn pop_reliable(&mut self) -> Option<QueuedMessage> {
+        let queued = self.reliable.pop()?;
+        self.queued_bytes[queued.message.class as usize] -= queued.estimate_ip_bytes();
+        Some(queued)
+    }
+
+    /// Drops leading messages that expire before `arrival_time` and returns their count.
+    pub fn drop_expired(&mut self, arrival_time: MonotonicTime) -> u64 {
+        let mut dropped_count = 0;
+        while self.peek_reliable().is_some_and(|queued| queued.message.expires_at < arrival_time) {
+            self.pop_reliable();
+            dropped_count += 1;
+        }
+        dropped_count
+    }
+
+    /// Appends the advisory messages that fit and returns whether there was one.
+    pub fn write_advisory(&mut self, now: MonotonicTime, plaintext: &mut Vec<u8>) -> bool {
+        let initial_count = self.advisory.len();
+        while self.advisory.pop_front_if(|queued| queued.write_frame(now, plaintext)).is_some() {}
+        self.advisory.len() < initial_count
+    }
+
+    pub fn get_advisory_deadline(&self) -> MonotonicTime {
+        self.advisory.front().map_or(MonotonicTime::MAX, |queued| queued.message.expires_at)
+    }
+}
