@@ -1,1 +1,29 @@
 //! Publishing, forwarding, repair, delivery and edit decisions of a host.
+//!
+//! The crate does no I/O. The daemon and the simulator both drive [`HostCore`].
+//!
+//! ```text
+//! publish_frame -> publish -> relay <-> transport <-> other hosts
+//!                     ^         |
+//! director <------ control      v
+//!                            delivery -> HostEvent::Frame
+//! ```
+
+mod control;
+mod delivery;
+mod edit_witness;
+mod event;
+mod host;
+mod links;
+pub mod message;
+mod publish;
+mod relay;
+mod segment;
+mod status;
+
+pub use event::{DeliveredFrame, HostEvent, TraceEvent};
+pub use host::{HostConfig, HostCore};
+pub use message::RepairCause;
+pub use publish::{PublishError, PublishReceipt};
+pub use status::{HostCounters, HostStatus, PeerStatus};
+pub use trackmesh_transport::{DatagramError, Transmit, TransportCounters};

@@ -1,0 +1,110 @@
+//! Liveness and the outgoing queue of the connection to one director replica.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trackmesh_protocol::control::{Hello, HostMessage, HostReport};
+use trackmesh_protocol::time::MonotonicTime;
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Doubles after each timeout, so that a slow path eventually connects.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(12);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Disconnected,
+    AwaitingWelcome,
+    Established,
+}
+
+pub(crate) struct DirectorConnection {
+    state: State,
+    /// The driver drains it after every call, and a disconnection clears it.
+    outgoing: VecDeque<HostMessage>,
+    last_received_at: MonotonicTime,
+    silence_timeout: Duration,
+    next_ping_at: MonotonicTime,
+}
+
+impl DirectorConnection {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self {
+            state: State::Disconnected,
+            outgoing: VecDeque::new(),
+            last_received_at: now,
+            silence_timeout: MIN_SILENCE_TIMEOUT,
+            next_ping_at: now,
+        }
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.state == State::Established
+    }
+
+    pub fn handle_connected(&mut self, now: MonotonicTime, hello: Hello) {
+        self.state = State::AwaitingWelcome;
+        self.last_received_at = now;
+        self.outgoing = VecDeque::from([HostMessage::Hello(Box::new(hello))]);
+    }
+
+    pub fn handle_disconnected(&mut self) {
+        self.state = State::Disconnected;
+        self.outgoing.clear();
+    }
+
+    pub fn handle_welcome(&mut self, now: MonotonicTime) {
+        self.state = State::Established;
+        self.send_ping(now);
+    }
+
+    pub fn record_message(&mut self, now: MonotonicTime) {
+        self.last_received_at = now;
+    }
+
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.silence_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + round_trip);
+    }
+
+    pub fn send_ping(&mut self, now: MonotonicTime) {
+        self.next_ping_at = now + PING_INTERVAL;
+        self.send_message(HostMessage::Ping { sent_at: now });
+    }
+
+    pub fn send_report(&mut self, report: HostReport) {
+        self.send_message(HostMessage::Report(report));
+    }
+
+    fn send_message(&mut self, message: HostMessage) {
+        if self.is_established() {
+            self.outgoing.push_back(message);
+        }
+    }
+
+    pub fn poll_message(&mut self) -> Option<HostMessage> {
+        self.outgoing.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let silence_deadline = self.last_received_at + self.silence_timeout;
+        match self.state {
+            State::Disconnected => MonotonicTime::MAX,
+            State::AwaitingWelcome => silence_deadline,
+            State::Established => silence_deadline.min(self.next_ping_at),
+        }
+    }
+
+    /// Returns true if the replica has become unresponsive, which ends the connection.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) -> bool {
+        if self.state != State::Disconnected && now - self.last_received_at >= self.silence_timeout
+        {
+            self.silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
+            self.handle_disconnected();
+            return true;
+        }
+        if now >= self.next_ping_at {
+            self.send_ping(now);
+        }
+        false
+    }
+}

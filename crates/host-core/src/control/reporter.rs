@@ -1,0 +1,73 @@
+//! Decides when the host sends its measurement to the director.
+
+use std::time::Duration;
+
+use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::time::MonotonicTime;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the measurement is compared with the last report.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// Link changes within this time share one report, and a shorter suspicion causes none.
+const LINK_CHANGE_DELAY: Duration = Duration::from_millis(40);
+/// A change of the uplink estimate by more than 1/10 is reported at once.
+const ESTIMATE_CHANGE_DIVISOR: u64 = 10;
+
+pub(crate) struct Reporter {
+    next_review_at: MonotonicTime,
+    /// `None` if the next review must report.
+    last_report: Option<HostMeasurement>,
+    last_report_at: MonotonicTime,
+    last_sent_ip_bytes: u64,
+}
+
+impl Reporter {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self { next_review_at: now, last_report: None, last_report_at: now, last_sent_ip_bytes: 0 }
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.next_review_at
+    }
+
+    pub fn request_report(&mut self, now: MonotonicTime) {
+        self.next_review_at = now;
+        self.last_report = None;
+    }
+
+    pub fn handle_link_change(&mut self, now: MonotonicTime) {
+        self.next_review_at = self.next_review_at.min(now + LINK_CHANGE_DELAY);
+    }
+
+    /// Returns `measurement`, with its send rate filled in, if it is to be reported now.
+    pub fn review_measurement(
+        &mut self,
+        now: MonotonicTime,
+        mut measurement: HostMeasurement,
+        sent_ip_bytes: u64,
+    ) -> Option<HostMeasurement> {
+        self.next_review_at = now + REVIEW_INTERVAL;
+        let elapsed = now - self.last_report_at;
+        if elapsed < REPORT_INTERVAL
+            && self.last_report.as_ref().is_some_and(|last| !has_changed(last, &measurement))
+        {
+            return None;
+        }
+        let sent_bits = (sent_ip_bytes - self.last_sent_ip_bytes) * 8;
+        measurement.send_rate_bps =
+            (sent_bits as f64 / elapsed.max(LINK_CHANGE_DELAY).as_secs_f64()) as u64;
+        self.last_sent_ip_bytes = sent_ip_bytes;
+        self.last_report_at = now;
+        self.last_report = Some(measurement.clone());
+        Some(measurement)
+    }
+}
+
+fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
+    let [last_links, current_links] = [last, current]
+        .map(|measurement| measurement.links.iter().map(|(peer, link)| (*peer, link.reachable)));
+    !last_links.eq(current_links)
+        || last.uplink_estimate_bps.abs_diff(current.uplink_estimate_bps)
+            > last.uplink_estimate_bps / ESTIMATE_CHANGE_DIVISOR
+        || last.tracks_over_bitrate != current.tracks_over_bitrate
+}

@@ -1,0 +1,186 @@
+//! Turns the ordered frames of a track's streams into one sequence for local readers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::ids::{Incarnation, StreamId, TrackId};
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use crate::edit_witness::EditWitness;
+use crate::event::{DeliveredFrame, HostEvent};
+use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
+use crate::message::assemble_frame;
+use crate::relay::CachedFrame;
+use crate::segment::{Segment, select_edits};
+
+const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// A new rendition replaces, without a keyframe, one that has fallen this far behind it.
+const RENDITION_IDLE_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+struct DeliveredPosition {
+    incarnation: Incarnation,
+    sequence: u64,
+    rendition: u8,
+    captured_at: MonotonicTime,
+}
+
+struct TrackDelivery {
+    name: Arc<str>,
+    witness: EditWitness,
+    last_delivered: Option<DeliveredPosition>,
+    /// The rendition whose route added this host most recently.
+    assigned_rendition: u8,
+    /// The first sequence number received of `assigned_rendition` while another is delivered.
+    assigned_since: Option<u64>,
+    /// The delivered rendition has reached the keyframe at which the assigned one takes over.
+    rendition_ended: bool,
+    needs_keyframe: bool,
+    next_keyframe_request_at: MonotonicTime,
+}
+
+impl TrackDelivery {
+    /// Decides whether a frame continues the delivered sequence.
+    fn accept_frame(&mut self, frame: DeliveredPosition, keyframe: bool) -> bool {
+        let Some(last) = self.last_delivered else { return true };
+        if frame.rendition == self.assigned_rendition && frame.rendition != last.rendition {
+            self.assigned_since.get_or_insert(frame.sequence);
+        }
+        if (frame.incarnation, frame.sequence) <= (last.incarnation, last.sequence) {
+            return false;
+        }
+        if frame.captured_at - last.captured_at > RENDITION_IDLE_TIME {
+            return true;
+        }
+        if frame.rendition != last.rendition {
+            return frame.rendition == self.assigned_rendition
+                && (keyframe || self.rendition_ended);
+        }
+        self.rendition_ended |=
+            keyframe && self.assigned_since.is_some_and(|since| since <= frame.sequence);
+        !self.rendition_ended
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Delivery {
+    tracks: BTreeMap<TrackId, TrackDelivery>,
+    keyframe_requests: Vec<StreamId>,
+}
+
+impl Delivery {
+    /// Must precede the frames of `segment`.
+    pub fn record_segment(&mut self, segment: &Segment, starts_subscription: bool) {
+        let stream = segment.route.stream;
+        let track = self.tracks.entry(stream.track).or_insert_with(|| TrackDelivery {
+            name: segment.route.track_name.as_str().into(),
+            witness: EditWitness::default(),
+            last_delivered: None,
+            assigned_rendition: stream.rendition,
+            assigned_since: None,
+            rendition_ended: false,
+            needs_keyframe: false,
+            next_keyframe_request_at: MonotonicTime::MIN,
+        });
+        track.witness.record_segment(segment);
+        if starts_subscription {
+            track.assigned_rendition = stream.rendition;
+            track.assigned_since = None;
+            track.rendition_ended = false;
+        }
+    }
+
+    /// Delivers the complete frame `number` of `segment`, unless the track has moved past it.
+    pub fn deliver_frame(
+        &mut self,
+        links: &mut Links,
+        segment: &Segment,
+        number: u64,
+        frame: &CachedFrame,
+    ) {
+        let stream = segment.route.stream;
+        let Some(track) = self.tracks.get_mut(&stream.track) else { return };
+        let Some((header, payload)) =
+            assemble_frame(frame.iter_fragments().map(|(_, message)| message))
+        else {
+            links.events.counters.malformed_messages += 1;
+            return;
+        };
+        let timestamp = SessionTimestamp(
+            segment.base_timestamp.0.saturating_add_signed(header.timestamp_offset_us),
+        );
+        track.witness.record_frame(segment.incarnation, timestamp);
+        let position = DeliveredPosition {
+            incarnation: segment.incarnation,
+            sequence: number.saturating_add(header.sequence_offset),
+            rendition: stream.rendition,
+            captured_at: frame.captured_at,
+        };
+        if !track.accept_frame(position, header.keyframe) {
+            return;
+        }
+        let last = track.last_delivered.replace(position);
+        let changes_rendition = last.is_some_and(|last| last.rendition != position.rendition);
+        if changes_rendition || track.rendition_ended {
+            track.assigned_since = None;
+            track.rendition_ended = false;
+        }
+        let is_consecutive = last.is_some_and(|last| {
+            last.incarnation == position.incarnation && last.sequence + 1 == position.sequence
+        });
+        let gap = !is_consecutive || (changes_rendition && !header.keyframe);
+
+        track.needs_keyframe = segment.route.kind == TrackKind::Video
+            && !header.keyframe
+            && (gap || track.needs_keyframe);
+        if track.needs_keyframe && links.now >= track.next_keyframe_request_at {
+            track.next_keyframe_request_at = links.now + KEYFRAME_REQUEST_INTERVAL;
+            self.keyframe_requests.push(stream);
+        }
+        links.events.counters.delivered_frames += 1;
+        links.events.push_event(HostEvent::Frame(DeliveredFrame {
+            metadata: FrameMetadata {
+                track: track.name.clone(),
+                incarnation: position.incarnation,
+                sequence: position.sequence,
+                timestamp_us: timestamp,
+                keyframe: header.keyframe,
+                edits: select_edits(&segment.edits, timestamp),
+                rendition: position.rendition,
+                gap,
+                delay_us: to_microseconds_u32(links.now - frame.captured_at),
+            },
+            kind: segment.route.kind,
+            payload,
+            expires_at: frame.captured_at + FRAME_LIFETIME,
+        }));
+    }
+
+    /// Requests a keyframe with the next frame of `track`, until one arrives.
+    pub fn request_keyframe(&mut self, track: &str) {
+        for delivery in self.tracks.values_mut().filter(|delivery| &*delivery.name == track) {
+            delivery.needs_keyframe = true;
+        }
+    }
+
+    pub fn take_keyframe_requests(&mut self) -> Vec<StreamId> {
+        std::mem::take(&mut self.keyframe_requests)
+    }
+
+    pub fn infer_verdict(&self, edit: &Edit) -> Verdict {
+        self.tracks
+            .get(&edit.track)
+            .and_then(|track| track.witness.infer_verdict(edit))
+            .unwrap_or(Verdict::Pending)
+    }
+
+    /// Forgets removed tracks. Tracks that are newer than `manifest` stay.
+    pub fn remove_ended_tracks(&mut self, manifest: &Manifest) {
+        self.tracks
+            .retain(|id, _| *id >= manifest.next_track_id || manifest.tracks.contains_key(id));
+    }
+}

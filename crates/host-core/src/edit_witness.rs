@@ -1,0 +1,63 @@
+//! What a subscriber has seen of one track's edit decisions.
+//!
+//! The director uses it to settle a command whose publisher does not answer.
+
+use std::collections::BTreeMap;
+
+use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
+use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::segment::Segment;
+
+const RETAINED_INCARNATIONS: usize = 4;
+
+#[derive(Default)]
+struct Observations {
+    accepted: BTreeMap<EditId, SessionTimestamp>,
+    newest_timestamp: Option<SessionTimestamp>,
+}
+
+#[derive(Default)]
+pub(crate) struct EditWitness {
+    incarnations: BTreeMap<Incarnation, Observations>,
+}
+
+impl EditWitness {
+    pub fn record_segment(&mut self, segment: &Segment) {
+        let accepted = &mut self.incarnations.entry(segment.incarnation).or_default().accepted;
+        accepted.extend(segment.edits.iter().map(|edit| (edit.id, edit.target_timestamp_us)));
+        while accepted.len() > MAX_EDITS_PER_TRACK {
+            accepted.pop_first();
+        }
+        if self.incarnations.len() > RETAINED_INCARNATIONS {
+            self.incarnations.pop_first();
+        }
+    }
+
+    pub fn record_frame(&mut self, incarnation: Incarnation, timestamp: SessionTimestamp) {
+        if let Some(observations) = self.incarnations.get_mut(&incarnation) {
+            observations.newest_timestamp = observations.newest_timestamp.max(Some(timestamp));
+        }
+    }
+
+    /// Returns the publisher's decision if the received media shows it.
+    pub fn infer_verdict(&self, edit: &Edit) -> Option<Verdict> {
+        let observations = self.incarnations.get(&edit.incarnation)?;
+        if let Some(&target) = observations.accepted.get(&edit.id) {
+            return Some(Verdict::Accepted { target });
+        }
+        // Had the publisher accepted, that frame's segment would have listed the edit.
+        refuse_if_late(edit.target?, observations.newest_timestamp)
+    }
+}
+
+/// Returns the refusal of an edit whose `target` is at or before a frame that was sent without it.
+pub(crate) fn refuse_if_late(
+    target: SessionTimestamp,
+    newest_timestamp: Option<SessionTimestamp>,
+) -> Option<Verdict> {
+    let late_by_us = newest_timestamp?.0.checked_sub(target.0)?;
+    Some(Verdict::Refused(Refusal::TooLate { late_by_us }))
+}

@@ -1,0 +1,274 @@
+//! One incarnation of a host in its session: connects transport, relay, publisher and reports.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
+
+use super::HostConfig;
+use crate::control::{CatchUpGuard, DirectorConnection, Reporter, SessionClock};
+use crate::event::{EventSink, HostEvent, TraceEvent};
+use crate::links::{Links, to_microseconds_u32};
+use crate::message::{PeerMessage, Signal, decode_message};
+use crate::publish::{PublishError, PublishReceipt, Publisher, SubmittedFrame};
+use crate::relay::Relay;
+use crate::status::{HostStatus, PeerStatus};
+
+/// How long a leaving host keeps forwarding, so that its children reach their backups.
+const HANDOVER_TIME: Duration = Duration::from_millis(400);
+
+/// The queues that the driver drains.
+pub(super) struct Outputs {
+    pub director: DirectorConnection,
+    pub events: EventSink,
+}
+
+pub(super) struct Member {
+    pub host: HostId,
+    pub incarnation: Incarnation,
+    /// The last applied revision; `None` until the first snapshot.
+    pub revision: Option<u64>,
+    pub manifest: Arc<Manifest>,
+    pub peers: BTreeSet<HostId>,
+    pub endpoint: Endpoint,
+    pub relay: Relay,
+    pub publisher: Publisher,
+    pub clock: SessionClock,
+    pub catch_up: CatchUpGuard,
+    pub reporter: Reporter,
+    uplink_limit_bps: u64,
+    reported_route_id: Option<RouteId>,
+    leave_at: MonotonicTime,
+}
+
+impl Member {
+    pub fn new(
+        config: &HostConfig,
+        host: HostId,
+        incarnation: Incarnation,
+        timestamp: SessionTimestamp,
+        now: MonotonicTime,
+    ) -> Self {
+        let endpoint_config = EndpointConfig {
+            host,
+            incarnation,
+            private_key: config.private_key.clone(),
+            session: config.session.clone(),
+            uplink_limit_bps: config.uplink_limit_bps,
+            seed: config.seed,
+        };
+        Self {
+            host,
+            incarnation,
+            revision: None,
+            manifest: Arc::default(),
+            peers: BTreeSet::new(),
+            endpoint: Endpoint::new(endpoint_config, now),
+            relay: Relay::new(config.uplink_limit_bps, now),
+            publisher: Publisher::new(host, incarnation, timestamp),
+            clock: SessionClock::new(now, timestamp),
+            catch_up: CatchUpGuard::new(now),
+            reporter: Reporter::new(now),
+            uplink_limit_bps: config.uplink_limit_bps,
+            reported_route_id: None,
+            leave_at: MonotonicTime::MAX,
+        }
+    }
+
+    /// Borrows the parts of the media path separately.
+    fn split_media_path<'a>(
+        &'a mut self,
+        outputs: &'a mut Outputs,
+        now: MonotonicTime,
+    ) -> (Links<'a>, &'a mut Relay, &'a mut Publisher) {
+        let links = Links {
+            now,
+            local_host: self.host,
+            endpoint: &mut self.endpoint,
+            events: &mut outputs.events,
+        };
+        (links, &mut self.relay, &mut self.publisher)
+    }
+
+    pub fn publish_frame(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        frame: &SubmittedFrame,
+    ) -> Result<PublishReceipt, PublishError> {
+        let (mut links, relay, publisher) = self.split_media_path(outputs, now);
+        publisher.publish_frame(&mut links, relay, frame)
+    }
+
+    pub fn process_transport_events(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        let mut has_link_change = false;
+        while let Some(event) = self.endpoint.poll_event() {
+            has_link_change |= !matches!(event, TransportEvent::Message(_));
+            match event {
+                TransportEvent::Message(message) => {
+                    self.handle_peer_message(outputs, now, &message)
+                }
+                TransportEvent::PeerSuspected(peer) => {
+                    outputs.events.push_trace(|| TraceEvent::PeerSuspected { peer })
+                }
+                TransportEvent::PeerRecovered(peer)
+                | TransportEvent::LinkEstablished { peer, .. } => {
+                    outputs.events.push_trace(|| TraceEvent::PeerRecovered { peer });
+                }
+            }
+        }
+        if has_link_change {
+            self.handle_link_change(outputs, now);
+        }
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        message: &InboundMessage,
+    ) {
+        let (mut links, relay, publisher) = self.split_media_path(outputs, now);
+        match decode_message(&message.body) {
+            None => links.events.counters.malformed_messages += 1,
+            Some(PeerMessage::Signal(stream, Signal::KeyframeRequest))
+                if publisher.has_track(stream.track) =>
+            {
+                links.events.queue.extend(publisher.handle_keyframe_request(now, stream));
+            }
+            Some(decoded) => relay.handle_message(&mut links, decoded, message),
+        }
+    }
+
+    pub fn handle_link_change(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        let (mut links, relay, _) = self.split_media_path(outputs, now);
+        relay.handle_link_change(&mut links);
+        self.reporter.handle_link_change(now);
+        let link_count = self.iter_links().count();
+        let reachable_count = self.iter_links().filter(|(_, link)| link.reachable).count();
+        if self.catch_up.record_isolation(now, 2 * reachable_count < link_count) {
+            outputs.director.send_ping(now);
+        }
+    }
+
+    pub fn detect_pause(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        if self.catch_up.record_running(now) {
+            // The director's silence during the pause says nothing about the replica.
+            outputs.director.record_message(now);
+            outputs.director.send_ping(now);
+        }
+    }
+
+    pub fn begin_leave(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        self.leave_at = self.leave_at.min(now + HANDOVER_TIME);
+        let (mut links, relay, _) = self.split_media_path(outputs, now);
+        relay.begin_leave(&mut links);
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.endpoint
+            .poll_timeout()
+            .min(self.relay.poll_timeout())
+            .min(self.reporter.poll_timeout())
+            .min(self.leave_at)
+    }
+
+    pub fn handle_timeout(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        self.detect_pause(outputs, now);
+        self.endpoint.handle_timeout(now);
+        self.process_transport_events(outputs, now);
+        let (mut links, relay, _) = self.split_media_path(outputs, now);
+        relay.handle_timeout(&mut links);
+        if now >= self.reporter.poll_timeout() {
+            self.send_reports(outputs, now);
+        }
+        if now >= self.leave_at {
+            self.leave_at = MonotonicTime::MAX;
+            outputs.director.send_report(HostReport::Left);
+            outputs.events.push_event(HostEvent::Left);
+        }
+    }
+
+    fn send_reports(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        let sent_ip_bytes = self.endpoint.counters().sent_ip_bytes;
+        if let Some(measurement) =
+            self.reporter.review_measurement(now, self.take_measurement(now), sent_ip_bytes)
+        {
+            outputs.director.send_report(HostReport::Measurement(measurement));
+            self.reported_route_id = None;
+        }
+        self.publisher.adopt_expired_deferrals(now);
+        self.report_adopted_routes(outputs);
+        for (edit, verdict) in self.publisher.iter_decisions() {
+            outputs.director.send_report(HostReport::EditDecided { edit, verdict });
+        }
+    }
+
+    pub fn report_adopted_routes(&mut self, outputs: &mut Outputs) {
+        if let Some(through) = self.publisher.get_adopted_route_id()
+            && self.reported_route_id.replace(through) != Some(through)
+        {
+            outputs.director.send_report(HostReport::RoutesAdopted { through });
+        }
+    }
+
+    fn iter_links(&self) -> impl Iterator<Item = (HostId, LinkMeasurement)> {
+        self.peers.iter().filter_map(|&peer| {
+            let link = self.endpoint.get_link_status(peer)?;
+            let round_trip_us = to_microseconds_u32(link.min_round_trip);
+            Some((
+                peer,
+                LinkMeasurement {
+                    reachable: !link.suspected,
+                    round_trip_us,
+                    loss_permille: link.loss_permille,
+                },
+            ))
+        })
+    }
+
+    fn take_measurement(&self, now: MonotonicTime) -> HostMeasurement {
+        HostMeasurement {
+            uplink_limit_bps: self.uplink_limit_bps,
+            uplink_estimate_bps: self.endpoint.uplink_estimate_bps(),
+            links: self.iter_links().collect(),
+            tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
+            ..HostMeasurement::default()
+        }
+    }
+
+    pub fn get_status(&self, now: MonotonicTime) -> HostStatus {
+        let measurement = self.take_measurement(now);
+        let get_host_name =
+            |host: &HostId| self.manifest.hosts.get(host).map(|host| host.name.clone());
+        let links = measurement.links.iter().filter_map(|(peer, link)| {
+            Some(PeerStatus {
+                peer: get_host_name(peer)?,
+                reachable: link.reachable,
+                round_trip_us: link.round_trip_us,
+                loss_permille: link.loss_permille,
+            })
+        });
+        let tracks_over_bitrate = measurement
+            .tracks_over_bitrate
+            .iter()
+            .filter_map(|track| self.manifest.tracks.get(track));
+        HostStatus {
+            name: get_host_name(&self.host),
+            incarnation: Some(self.incarnation),
+            manifest_version: self.manifest.version,
+            clock_error_us: self.clock.get_error_bound_us(now),
+            uplink_estimate_bps: measurement.uplink_estimate_bps,
+            links: links.collect(),
+            tracks_over_bitrate: tracks_over_bitrate.map(|track| track.name.clone()).collect(),
+            transport: self.endpoint.counters(),
+            ..HostStatus::default()
+        }
+    }
+}

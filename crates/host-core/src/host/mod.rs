@@ -1,0 +1,207 @@
+//! The host state machine as its driver sees it.
+
+mod member;
+mod session_updates;
+
+use std::net::SocketAddr;
+
+use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, HostMessage, Rejection};
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::keys::{PrivateKey, Secret};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+use trackmesh_transport::{DatagramError, Transmit};
+
+use self::member::{Member, Outputs};
+use crate::control::DirectorConnection;
+use crate::event::{EventSink, HostEvent};
+use crate::publish::{PublishError, PublishReceipt, SubmittedFrame};
+use crate::status::HostStatus;
+
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    pub session: String,
+    pub invitation: Secret,
+    pub private_key: PrivateKey,
+    /// The UDP addresses at which peers reach this host.
+    pub addresses: Vec<SocketAddr>,
+    /// The most that the host sends, in IP bits per second.
+    pub uplink_limit_bps: u64,
+    /// The source of all ephemeral keys. It must be secret and fresh at each start.
+    pub seed: [u8; 32],
+    /// Emits `HostEvent::Trace`, with which the lab explains slow frames. It is off by default
+    /// because it costs an event per frame and hop; see `journal/repair.md`.
+    pub trace: bool,
+}
+
+/// After each `handle_*` or `publish_frame` call, drain `poll_transmit`, `poll_event` and
+/// `poll_director_message`, then set the timer from `poll_timeout`. `now` must not decrease.
+pub struct HostCore {
+    config: HostConfig,
+    outputs: Outputs,
+    /// `None` until the director has assigned an incarnation.
+    member: Option<Member>,
+}
+
+impl HostCore {
+    pub fn new(config: HostConfig, now: MonotonicTime) -> Self {
+        let events = EventSink { trace_enabled: config.trace, ..EventSink::default() };
+        Self {
+            config,
+            outputs: Outputs { director: DirectorConnection::new(now), events },
+            member: None,
+        }
+    }
+
+    pub fn handle_director_connected(&mut self, now: MonotonicTime) {
+        let config = &self.config;
+        let intent = match self.get_joined_member() {
+            Some((member, revision)) => {
+                HelloIntent::Resume { incarnation: member.incarnation, revision }
+            }
+            None => HelloIntent::Join {
+                nonce: derive_join_nonce(&config.seed),
+                addresses: config.addresses.clone(),
+            },
+        };
+        let hello = Hello {
+            session: config.session.clone(),
+            invitation: config.invitation.clone(),
+            public_key: config.private_key.derive_public_key(),
+            key_proof: config.private_key.derive_key_proof(&config.invitation),
+            intent,
+        };
+        self.outputs.director.handle_connected(now, hello);
+    }
+
+    pub fn handle_director_disconnected(&mut self) {
+        self.outputs.director.handle_disconnected();
+    }
+
+    pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
+        self.outputs.director.record_message(now);
+        match message {
+            DirectorMessage::Welcome { host, incarnation, timestamp } => {
+                self.outputs.director.handle_welcome(now);
+                let member = self.member.get_or_insert_with(|| {
+                    Member::new(&self.config, host, incarnation, timestamp, now)
+                });
+                member.reporter.request_report(now);
+            }
+            DirectorMessage::Rejected(rejection) => {
+                self.outputs.director.handle_disconnected();
+                self.outputs.events.push_event(match rejection {
+                    Rejection::Unavailable(_) => HostEvent::DirectorUnresponsive,
+                    rejection => HostEvent::Rejected(rejection),
+                });
+            }
+            message => {
+                if let Some(member) = &mut self.member {
+                    member.handle_director_message(&mut self.outputs, now, message);
+                }
+            }
+        }
+    }
+
+    pub fn poll_director_message(&mut self) -> Option<HostMessage> {
+        self.outputs.director.poll_message()
+    }
+
+    /// Returns an error, and changes nothing, if `datagram` is malformed or not authentic.
+    pub fn handle_datagram(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        let Some(member) = &mut self.member else { return Ok(()) };
+        let result = member.endpoint.handle_datagram(now, source, datagram);
+        member.process_transport_events(&mut self.outputs, now);
+        result
+    }
+
+    /// Drain the socket first, so that a local stall does not look like a peer's silence.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        if let Some(member) = &mut self.member {
+            member.handle_timeout(&mut self.outputs, now);
+        }
+        if self.outputs.director.handle_timeout(now) {
+            self.outputs.events.push_event(HostEvent::DirectorUnresponsive);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let member_timeout = self.member.as_ref().map_or(MonotonicTime::MAX, Member::poll_timeout);
+        member_timeout.min(self.outputs.director.poll_timeout())
+    }
+
+    /// Appends datagrams for one destination to `buffer`.
+    pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.member.as_mut()?.endpoint.poll_transmit(now, buffer)
+    }
+
+    pub fn poll_event(&mut self) -> Option<HostEvent> {
+        self.outputs.events.queue.pop_front()
+    }
+
+    /// Publishes one frame of this host's `track`, named without the host prefix.
+    pub fn publish_frame(
+        &mut self,
+        now: MonotonicTime,
+        track: &str,
+        rendition: Option<&str>,
+        metadata: PublishMetadata,
+        payload: &[u8],
+    ) -> Result<PublishReceipt, PublishError> {
+        let member = self
+            .member
+            .as_mut()
+            .filter(|member| member.revision.is_some())
+            .ok_or(PublishError::NotJoined)?;
+        member.detect_pause(&mut self.outputs, now);
+        let session_time = member.clock.get_timestamp(now);
+        let is_catching_up = member.catch_up.is_catching_up(now);
+        let frame =
+            SubmittedFrame { track, rendition, metadata, payload, session_time, is_catching_up };
+        member.publish_frame(&mut self.outputs, now, &frame)
+    }
+
+    /// Asks the publisher of the subscribed `track`, named `HOST/TRACK`, for a keyframe.
+    pub fn request_keyframe(&mut self, _now: MonotonicTime, track: &str) {
+        if let Some(member) = &mut self.member {
+            member.relay.delivery.request_keyframe(track);
+        }
+    }
+
+    /// Hands this host's children over to their backups, then emits `HostEvent::Left`.
+    pub fn begin_leave(&mut self, now: MonotonicTime) {
+        match &mut self.member {
+            Some(member) => member.begin_leave(&mut self.outputs, now),
+            None => self.outputs.events.push_event(HostEvent::Left),
+        }
+    }
+
+    /// Returns `None` until the host has joined.
+    pub fn get_session_timestamp(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
+        self.member.as_ref().map(|member| member.clock.get_timestamp(now))
+    }
+
+    pub fn get_status(&self, now: MonotonicTime) -> HostStatus {
+        HostStatus {
+            director_connected: self.outputs.director.is_established(),
+            uplink_limit_bps: self.config.uplink_limit_bps,
+            counters: self.outputs.events.counters,
+            ..self.get_joined_member().map(|(member, _)| member.get_status(now)).unwrap_or_default()
+        }
+    }
+
+    /// Returns the member and its revision once it has a snapshot.
+    fn get_joined_member(&self) -> Option<(&Member, u64)> {
+        self.member.as_ref().and_then(|member| Some((member, member.revision?)))
+    }
+}
+
+/// The nonce is sent to the director, so it must reveal nothing of `seed`.
+fn derive_join_nonce(seed: &[u8; 32]) -> u64 {
+    let digest = ring::digest::digest(&ring::digest::SHA256, seed);
+    u64::from_le_bytes(*digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+}

@@ -1,0 +1,156 @@
+//! Applies the director's snapshots and updates, in order and never backwards.
+
+use std::sync::Arc;
+
+use trackmesh_protocol::control::{DirectorMessage, HostReport, HostSnapshot, Peer, SessionUpdate};
+use trackmesh_protocol::edit::Edit;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::member::{Member, Outputs};
+use crate::event::{HostEvent, TraceEvent};
+
+impl Member {
+    pub fn handle_director_message(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        message: DirectorMessage,
+    ) {
+        match message {
+            DirectorMessage::Snapshot(snapshot) if Some(snapshot.revision) > self.revision => {
+                self.apply_snapshot(outputs, now, &snapshot);
+            }
+            DirectorMessage::Update { revision, update }
+                if self.revision.is_some_and(|applied| applied < revision) =>
+            {
+                self.revision = Some(revision);
+                self.apply_update(outputs, now, update);
+            }
+            DirectorMessage::Pong { sent_at, timestamp } => {
+                self.clock.record_exchange(now, sent_at, timestamp);
+                self.catch_up.record_exchange(sent_at);
+                outputs.director.record_round_trip(now - sent_at);
+            }
+            DirectorMessage::ReportRequested => self.reporter.request_report(now),
+            DirectorMessage::EditQuery(edit) => {
+                let verdict = self.relay.delivery.infer_verdict(&edit);
+                outputs.director.send_report(HostReport::EditObserved { edit: edit.id, verdict });
+            }
+            // State that this host has already passed, and the messages that `HostCore` handles.
+            DirectorMessage::Snapshot(_)
+            | DirectorMessage::Update { .. }
+            | DirectorMessage::Welcome { .. }
+            | DirectorMessage::Rejected(_) => {}
+        }
+    }
+
+    fn apply_snapshot(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        snapshot: &HostSnapshot,
+    ) {
+        if self.revision.replace(snapshot.revision).is_none() {
+            let name = &snapshot.manifest.hosts[&self.host].name;
+            outputs.events.push_event(HostEvent::Joined {
+                name: name.clone(),
+                incarnation: self.incarnation,
+            });
+            outputs
+                .events
+                .push_trace(|| TraceEvent::Joined { host: self.host, name: name.clone() });
+        }
+        if snapshot.manifest.version != self.manifest.version {
+            self.apply_manifest(outputs, now, snapshot.manifest.clone());
+        }
+        self.retain_peers(outputs, now, |host| snapshot.peers.contains_key(&host));
+        for (host, peer) in &snapshot.peers {
+            self.upsert_peer(now, *host, peer);
+        }
+        self.publisher.retain_edits(&snapshot.edits);
+        for edit in &snapshot.edits {
+            self.apply_edit(outputs, now, edit);
+        }
+        self.publisher.apply_routes(now, &snapshot.routes, |stream| {
+            snapshot.routes.iter().all(|route| route.stream != stream)
+        });
+        self.report_adopted_routes(outputs);
+    }
+
+    fn apply_update(&mut self, outputs: &mut Outputs, now: MonotonicTime, update: SessionUpdate) {
+        match update {
+            SessionUpdate::ManifestChanged { version, operations } => {
+                assert_eq!(
+                    version,
+                    self.manifest.version + 1,
+                    "manifest versions must be consecutive"
+                );
+                let manifest = self
+                    .manifest
+                    .apply_operations(&operations)
+                    .expect("a committed change applies to its predecessor");
+                self.apply_manifest(outputs, now, Arc::new(manifest));
+            }
+            SessionUpdate::PeerChanged { host, peer: Some(peer) } => {
+                self.upsert_peer(now, host, &peer)
+            }
+            SessionUpdate::PeerChanged { host, peer: None } => {
+                self.retain_peers(outputs, now, |other| other != host)
+            }
+            SessionUpdate::RoutesChanged { routes, removed } => {
+                self.publisher.apply_routes(now, &routes, |stream| removed.contains(&stream));
+                self.report_adopted_routes(outputs);
+            }
+            SessionUpdate::EditChanged(edit) => self.apply_edit(outputs, now, &edit),
+        }
+    }
+
+    fn apply_manifest(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        manifest: Arc<Manifest>,
+    ) {
+        assert!(
+            manifest.version > self.manifest.version,
+            "version={} must follow applied_version={}",
+            manifest.version,
+            self.manifest.version
+        );
+        self.publisher.apply_manifest(&manifest);
+        self.relay.delivery.remove_ended_tracks(&manifest);
+        self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
+        self.manifest = manifest.clone();
+        outputs.events.push_event(HostEvent::ManifestApplied(manifest));
+    }
+
+    fn apply_edit(&mut self, outputs: &mut Outputs, now: MonotonicTime, edit: &Edit) {
+        if let Some(verdict) = self.publisher.apply_edit(edit, self.clock.get_timestamp(now)) {
+            outputs.director.send_report(HostReport::EditDecided { edit: edit.id, verdict });
+        }
+    }
+
+    fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {
+        if host != self.host {
+            self.peers.insert(host);
+            self.endpoint.upsert_peer(now, host, peer);
+        }
+    }
+
+    fn retain_peers(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        is_retained: impl Fn(HostId) -> bool,
+    ) {
+        let removed: Vec<HostId> = self.peers.extract_if(.., |host| !is_retained(*host)).collect();
+        for host in &removed {
+            self.endpoint.remove_peer(*host);
+        }
+        if !removed.is_empty() {
+            self.handle_link_change(outputs, now);
+        }
+    }
+}

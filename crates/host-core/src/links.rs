@@ -1,0 +1,124 @@
+//! The outputs available to the media path during one call: peers' links and the event sink.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use trackmesh_protocol::ids::{HostId, StreamId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_transport::{Endpoint, MessageClass, OutboundMessage};
+
+use crate::event::EventSink;
+use crate::message::{Signal, encode_signal};
+
+/// The age at which a frame is dropped. The rest of the deadline covers the error of the link
+/// clock offsets and the hand-over to the local reader.
+pub(crate) const FRAME_LIFETIME: Duration =
+    DELIVERY_DEADLINE.saturating_sub(Duration::from_millis(10));
+/// How long an advertisement waits for a datagram that it can share.
+const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
+
+pub(crate) struct Links<'a> {
+    pub now: MonotonicTime,
+    pub local_host: HostId,
+    pub endpoint: &'a mut Endpoint,
+    pub events: &'a mut EventSink,
+}
+
+impl Links<'_> {
+    pub fn send_fragment(
+        &mut self,
+        peer: HostId,
+        kind: TrackKind,
+        captured_at: MonotonicTime,
+        body: &Bytes,
+    ) {
+        let class = match kind {
+            TrackKind::Audio => MessageClass::Audio,
+            TrackKind::Video => MessageClass::Video,
+        };
+        self.send_message(peer, class, captured_at, captured_at + FRAME_LIFETIME, body.clone());
+    }
+
+    /// `started_at` is the capture time of the segment's first frame.
+    pub fn send_segment(&mut self, peer: HostId, started_at: MonotonicTime, body: &Bytes) {
+        let origin_time = started_at.max(self.now - DELIVERY_DEADLINE);
+        self.send_message(
+            peer,
+            MessageClass::Control,
+            origin_time,
+            self.now + DELIVERY_DEADLINE,
+            body.clone(),
+        );
+    }
+
+    pub fn send_signal(&mut self, peer: HostId, stream: StreamId, signal: &Signal) {
+        self.send_message(
+            peer,
+            MessageClass::Control,
+            self.now,
+            self.now + DELIVERY_DEADLINE,
+            encode_signal(stream, signal),
+        );
+    }
+
+    /// `captured_at` is the capture time of the advertised frame.
+    pub fn send_advertisement(&mut self, peer: HostId, captured_at: MonotonicTime, body: &Bytes) {
+        self.send_message(
+            peer,
+            MessageClass::Advisory,
+            captured_at,
+            self.now + ADVERTISEMENT_DELAY,
+            body.clone(),
+        );
+    }
+
+    fn send_message(
+        &mut self,
+        peer: HostId,
+        class: MessageClass,
+        origin_time: MonotonicTime,
+        expires_at: MonotonicTime,
+        body: Bytes,
+    ) {
+        self.endpoint.send_message(
+            self.now,
+            peer,
+            OutboundMessage { class, origin_time, expires_at, body },
+        );
+    }
+
+    /// Returns whether `peer` has an established link and is not suspected.
+    pub fn is_reachable(&self, peer: HostId) -> bool {
+        self.endpoint.get_link_status(peer).is_some_and(|link| !link.suspected)
+    }
+
+    /// Returns whether `peer` has been silent for so long that nothing queued for it matters.
+    pub fn is_absent(&self, peer: HostId) -> bool {
+        let status = self.endpoint.get_link_status(peer);
+        status.is_none_or(|link| {
+            link.suspected && self.now - link.last_received_at > DELIVERY_DEADLINE
+        })
+    }
+
+    pub fn get_round_trip(&self, peer: HostId) -> Duration {
+        self.endpoint.get_link_status(peer).map_or(Duration::ZERO, |link| link.round_trip)
+    }
+
+    /// Makes sure that a failure of `peer` is detected within about one round trip.
+    pub fn verify_liveness(&mut self, peer: HostId) {
+        if self
+            .endpoint
+            .get_link_status(peer)
+            .is_some_and(|link| !link.fast_heartbeats && !link.suspected)
+        {
+            self.endpoint.probe_peer(self.now, peer);
+        }
+    }
+}
+
+/// Converts `duration` to microseconds, saturating at `u32::MAX`.
+pub(crate) fn to_microseconds_u32(duration: Duration) -> u32 {
+    u32::try_from(duration.as_micros()).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,232 @@
+//! The messages that hosts exchange over links. The link's version covers this format.
+//!
+//! A message starts with a varint: 0 for a signal, 1 for a segment, and otherwise the stream of a
+//! fragment. Segments are MessagePack; everything else is postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::codec;
+use trackmesh_protocol::ids::{Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
+use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
+
+pub use crate::segment::Segment;
+
+const SIGNAL_TAG: u8 = 0;
+const SEGMENT_TAG: u8 = 1;
+const FIRST_STREAM_TAG: u64 = 2;
+const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
+const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
+const MAX_FRAGMENTS_PER_FRAME: usize =
+    MAX_FRAME_BYTES / (MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES) + 2;
+/// Keeps arithmetic on received frame numbers far from overflow.
+const MAX_FRAME_NUMBER: u64 = 1 << 48;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum PeerMessage {
+    Fragment(FragmentHeader),
+    Segment(Segment),
+    Signal(StreamId, Signal),
+}
+
+/// Precedes one datagram-sized part of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FragmentHeader {
+    pub stream: StreamId,
+    pub incarnation: Incarnation,
+    pub segment: u32,
+    /// Counts the frames sent on this stream within `incarnation`, without gaps.
+    pub frame: u64,
+    pub index: u16,
+    pub last: bool,
+    /// The frame exceeds the declared bitrate, and may use only idle uplinks.
+    pub excess: bool,
+}
+
+/// Precedes the payload in the concatenated fragments of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameHeader {
+    /// The timestamp minus `Segment::base_timestamp`.
+    pub timestamp_offset_us: i64,
+    /// The track's sequence number minus the stream's frame number.
+    pub sequence_offset: u64,
+    pub keyframe: bool,
+}
+
+/// A control message about one stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// From a backup: the newest frame of which it has a fragment.
+    Advertisement {
+        incarnation: Incarnation,
+        segment: u32,
+        frame: u64,
+    },
+    /// Asks for a segment that a fragment or advertisement named.
+    SegmentRequest {
+        segment: u32,
+    },
+    RepairRequest(RepairRequest),
+    /// Ends the sender's lease.
+    RepairRelease {
+        route: RouteId,
+    },
+    /// The sender refuses a repair, or stops supplying the receiver.
+    Decline {
+        route: RouteId,
+    },
+    KeyframeRequest,
+}
+
+/// Asks for the missing fragments from `first_frame` on and, unless the cause is `Hole`, for a
+/// lease on the live ones. Repeating the request renews the lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairRequest {
+    pub incarnation: Incarnation,
+    pub route: RouteId,
+    pub cause: RepairCause,
+    pub first_frame: u64,
+    /// What the sender has of `first_frame` and the frames after it.
+    pub holdings: Vec<Holding>,
+}
+
+/// Why a host asks for a repair, in increasing order of precedence at the supplier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RepairCause {
+    /// The parent delivers, but one frame is close to its deadline. Covers only `holdings`.
+    Hole,
+    /// The parent is alive and delivers nothing in time.
+    Lag,
+    /// The parent sheds this copy or is leaving.
+    Declined,
+    /// The parent is suspected of failure.
+    Silence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    Complete,
+    /// Bit `index % 8` of byte `index / 8` is set for each fragment held.
+    Partial(Vec<u8>),
+}
+
+impl Holding {
+    pub fn contains(&self, index: usize) -> bool {
+        match self {
+            Self::Complete => true,
+            Self::Partial(bitmap) => {
+                bitmap.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+            }
+        }
+    }
+}
+
+/// Stream tag, incarnation, segment, frame, and the index with its two flags.
+type PackedFragmentHeader = (u64, u32, u32, u64, u16);
+
+fn append_postcard(mut buffer: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, &mut buffer).expect("a Vec accepts any length");
+    buffer
+}
+
+pub fn encode_signal(stream: StreamId, signal: &Signal) -> Bytes {
+    append_postcard(vec![SIGNAL_TAG], &(stream, signal)).into()
+}
+
+pub fn encode_segment(segment: &Segment) -> Bytes {
+    [&[SEGMENT_TAG], codec::encode_wire(segment).as_slice()].concat().into()
+}
+
+/// Splits a frame into messages. `header` supplies every field but `index` and `last`.
+pub fn encode_fragments(
+    mut header: FragmentHeader,
+    frame_header: &FrameHeader,
+    mut payload: &[u8],
+) -> Vec<(FragmentHeader, Bytes)> {
+    let stream_tag = FIRST_STREAM_TAG
+        + u64::from(header.stream.track.0) * STREAMS_PER_TRACK
+        + u64::from(header.stream.rendition);
+    let mut fragments = Vec::new();
+    loop {
+        header.index = fragments.len() as u16;
+        let capacity = MAX_MEDIA_MESSAGE_BYTES.min(payload.len() + 2 * MAX_FRAGMENT_HEADER_BYTES);
+        let mut message = append_postcard(
+            Vec::with_capacity(capacity),
+            &(stream_tag, header.incarnation, header.segment, header.frame),
+        );
+        let flags_offset = message.len();
+        message = append_postcard(message, &(header.index << 2 | u16::from(header.excess) << 1));
+        if header.index == 0 {
+            message = append_postcard(message, frame_header);
+        }
+        let (part, rest) =
+            payload.split_at(payload.len().min(MAX_MEDIA_MESSAGE_BYTES - message.len()));
+        payload = rest;
+        header.last = rest.is_empty();
+        // A varint starts with its least significant bits.
+        message[flags_offset] |= u8::from(header.last);
+        message.extend_from_slice(part);
+        fragments.push((header, message.into()));
+        if header.last {
+            return fragments;
+        }
+    }
+}
+
+/// Joins all messages of one frame, given in order, into its header and payload.
+pub fn assemble_frame<'a>(
+    messages: impl Iterator<Item = &'a Bytes> + Clone,
+) -> Option<(FrameHeader, Bytes)> {
+    let mut data = Vec::with_capacity(messages.clone().map(Bytes::len).sum());
+    for message in messages {
+        data.extend_from_slice(postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?.1);
+    }
+    let data = Bytes::from(data);
+    let (header, payload) = postcard::take_from_bytes(&data).ok()?;
+    Some((header, data.slice_ref(payload)))
+}
+
+/// Returns `None` if `message` is malformed.
+pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
+    let decoded = match message.split_first()? {
+        (&SIGNAL_TAG, rest) => {
+            let (stream, signal) = postcard::from_bytes(rest).ok()?;
+            PeerMessage::Signal(stream, signal)
+        }
+        (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
+        _ => PeerMessage::Fragment(decode_fragment_header(message)?),
+    };
+    let is_valid = match &decoded {
+        PeerMessage::Fragment(header) => {
+            header.frame < MAX_FRAME_NUMBER && usize::from(header.index) < MAX_FRAGMENTS_PER_FRAME
+        }
+        PeerMessage::Segment(segment) => {
+            segment.first_frame < MAX_FRAME_NUMBER && segment.route.is_well_formed()
+        }
+        PeerMessage::Signal(_, Signal::Advertisement { frame, .. }) => *frame < MAX_FRAME_NUMBER,
+        PeerMessage::Signal(_, Signal::RepairRequest(request)) => {
+            request.first_frame < MAX_FRAME_NUMBER
+        }
+        PeerMessage::Signal(..) => true,
+    };
+    is_valid.then_some(decoded)
+}
+
+fn decode_fragment_header(message: &[u8]) -> Option<FragmentHeader> {
+    let ((stream_tag, incarnation, segment, frame, flags), _) =
+        postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?;
+    let stream_number = stream_tag.checked_sub(FIRST_STREAM_TAG)?;
+    Some(FragmentHeader {
+        stream: StreamId {
+            track: TrackId(u32::try_from(stream_number / STREAMS_PER_TRACK).ok()?),
+            rendition: (stream_number % STREAMS_PER_TRACK) as u8,
+        },
+        incarnation: Incarnation(incarnation),
+        segment,
+        frame,
+        index: flags >> 2,
+        excess: flags & 2 != 0,
+        last: flags & 1 != 0,
+    })
+}

@@ -1,0 +1,29 @@
+//! Why a frame was not published.
+
+use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::time::SessionTimestamp;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PublishError {
+    #[error("the host has not joined its session yet")]
+    NotJoined,
+    #[error("track={track:?} is not a track of this host in the manifest")]
+    UnknownTrack { track: String },
+    #[error("rendition={rendition:?} is not a rendition of track={track:?}")]
+    UnknownRendition { track: String, rendition: String },
+    #[error("payload_bytes={payload_bytes} exceeds the frame limit of {MAX_FRAME_BYTES} bytes")]
+    FrameTooLarge { payload_bytes: usize },
+    #[error(
+        "timestamp_us={timestamp} is outside {oldest}..={newest}, the deliverable range of the session clock"
+    )]
+    TimestampOutOfRange {
+        timestamp: SessionTimestamp,
+        oldest: SessionTimestamp,
+        newest: SessionTimestamp,
+    },
+    #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
+    EditUnsettled { edit: EditId },
+    #[error("frame withheld while the host catches up with the director after an interruption")]
+    CatchingUp,
+}

@@ -1,0 +1,254 @@
+//! The tracks that this host publishes.
+
+mod bitrate_meter;
+mod edit_ledger;
+mod error;
+mod stream;
+mod track;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use self::edit_ledger::EditLedger;
+pub use self::error::PublishError;
+use self::stream::OutgoingFrame;
+use self::track::PublishedTrack;
+use crate::event::HostEvent;
+use crate::links::Links;
+use crate::relay::Relay;
+use crate::segment::select_edits;
+
+/// How far a frame's timestamp may be ahead of the session clock.
+const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
+/// How far the previous incarnation's session clock may have been ahead of this one's.
+const RESTART_CLOCK_MARGIN_US: u64 = 150_000;
+
+/// Identifies a published frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublishReceipt {
+    pub incarnation: Incarnation,
+    pub sequence: u64,
+    pub timestamp: SessionTimestamp,
+}
+
+/// A frame as a local client submitted it.
+pub(crate) struct SubmittedFrame<'a> {
+    /// The name without the host prefix.
+    pub track: &'a str,
+    pub rendition: Option<&'a str>,
+    pub metadata: PublishMetadata,
+    pub payload: &'a [u8],
+    pub session_time: SessionTimestamp,
+    /// Whether an edit may have been put in force without this host's knowledge.
+    pub is_catching_up: bool,
+}
+
+pub(crate) struct Publisher {
+    host: HostId,
+    incarnation: Incarnation,
+    /// Bounds the timestamps that earlier incarnations sent.
+    inherited_timestamp: Option<SessionTimestamp>,
+    tracks: BTreeMap<TrackId, PublishedTrack>,
+    newest_route_id: Option<RouteId>,
+}
+
+impl Publisher {
+    pub fn new(host: HostId, incarnation: Incarnation, joined_at: SessionTimestamp) -> Self {
+        let inherited_timestamp = (incarnation.0 > 1)
+            .then_some(SessionTimestamp(joined_at.0.saturating_add(RESTART_CLOCK_MARGIN_US)));
+        Self {
+            host,
+            incarnation,
+            inherited_timestamp,
+            tracks: BTreeMap::new(),
+            newest_route_id: None,
+        }
+    }
+
+    pub fn publish_frame(
+        &mut self,
+        links: &mut Links,
+        relay: &mut Relay,
+        frame: &SubmittedFrame,
+    ) -> Result<PublishReceipt, PublishError> {
+        let track =
+            self.tracks.values_mut().find(|track| track.descriptor.local_name() == frame.track);
+        let track =
+            track.ok_or_else(|| PublishError::UnknownTrack { track: frame.track.to_owned() })?;
+        let (rendition, bitrate_bps) = track.find_rendition(frame.rendition).ok_or_else(|| {
+            PublishError::UnknownRendition {
+                track: frame.track.to_owned(),
+                rendition: frame.rendition.unwrap_or_default().to_owned(),
+            }
+        })?;
+        let timestamp = frame.metadata.timestamp_us.unwrap_or(frame.session_time);
+        // A refused frame also takes a sequence number, so that subscribers see the gap.
+        let sequence = track.assign_sequence(rendition, timestamp);
+        validate_frame(frame, timestamp, &track.edits)?;
+
+        track.edits.record_frame(timestamp, compute_oldest_timestamp(frame.session_time));
+        let edits_in_force = track.edits.edits_in_force();
+        let removes_payload = select_edits(edits_in_force, timestamp)
+            .iter()
+            .any(|edit| edit.operation.removes_payload());
+        let payload = if removes_payload { &[] } else { frame.payload };
+        let stream = &mut track.streams[rendition];
+        let outgoing = OutgoingFrame {
+            incarnation: self.incarnation,
+            sequence,
+            timestamp,
+            captured_at: links.now
+                - Duration::from_micros(frame.session_time.0.saturating_sub(timestamp.0)),
+            keyframe: frame.metadata.keyframe,
+            excess: stream.meter.record_frame(links.now, payload.len(), bitrate_bps),
+            edits_in_force,
+            payload,
+        };
+        stream.send_frame(links, relay, &outgoing);
+        if frame.metadata.keyframe {
+            track.adopt_deferred_routes(links.now, Some(rendition as u8));
+        }
+        links.events.counters.published_frames += 1;
+        Ok(PublishReceipt { incarnation: self.incarnation, sequence, timestamp })
+    }
+
+    pub fn apply_manifest(&mut self, manifest: &Manifest) {
+        self.tracks.retain(|id, _| manifest.tracks.contains_key(id));
+        for (id, descriptor) in
+            manifest.tracks.iter().filter(|(_, track)| track.publisher == self.host)
+        {
+            self.tracks
+                .entry(*id)
+                .and_modify(|track| track.descriptor.clone_from(descriptor))
+                .or_insert_with(|| {
+                    PublishedTrack::new(
+                        descriptor.clone(),
+                        EditLedger::new(self.incarnation, self.inherited_timestamp),
+                    )
+                });
+        }
+    }
+
+    /// Applies new `routes`, and ends the streams for which `is_removed` holds.
+    pub fn apply_routes(
+        &mut self,
+        now: MonotonicTime,
+        routes: &[Arc<Route>],
+        is_removed: impl Fn(StreamId) -> bool,
+    ) {
+        for route in routes {
+            self.newest_route_id = self.newest_route_id.max(Some(route.id));
+            if let Some(track) = self.tracks.get_mut(&route.stream.track) {
+                track.apply_route(now, route, routes);
+            }
+        }
+        for stream in self.tracks.values_mut().flat_map(|track| &mut track.streams) {
+            if stream.route.take_if(|route| is_removed(route.stream)).is_some() {
+                stream.deferred = None;
+            }
+        }
+    }
+
+    pub fn adopt_expired_deferrals(&mut self, now: MonotonicTime) {
+        self.tracks.values_mut().for_each(|track| track.adopt_deferred_routes(now, None));
+    }
+
+    /// Returns the greatest ID up to which every received route is adopted.
+    pub fn get_adopted_route_id(&self) -> Option<RouteId> {
+        let deferrals = self
+            .tracks
+            .values()
+            .flat_map(|track| &track.streams)
+            .filter_map(|stream| stream.deferred.as_ref());
+        match deferrals.map(|deferred| deferred.first_route_id).min() {
+            Some(first_deferred) => first_deferred.0.checked_sub(1).map(RouteId),
+            None => self.newest_route_id,
+        }
+    }
+
+    /// Applies the committed state of `edit`. Returns this host's decision while it is pending.
+    pub fn apply_edit(&mut self, edit: &Edit, session_time: SessionTimestamp) -> Option<Verdict> {
+        self.tracks
+            .get_mut(&edit.track)?
+            .edits
+            .apply_edit(edit, compute_oldest_timestamp(session_time))
+    }
+
+    /// Forgets the edits that are not in `edits`, a snapshot's list in order of ID.
+    pub fn retain_edits(&mut self, edits: &[Edit]) {
+        for track in self.tracks.values_mut() {
+            track.edits.retain_edits(|id| edits.binary_search_by_key(&id, |edit| edit.id).is_ok());
+        }
+    }
+
+    /// Returns the decisions whose verdict is not committed yet.
+    pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
+        self.tracks.values().flat_map(|track| track.edits.iter_decisions())
+    }
+
+    pub fn has_track(&self, track: TrackId) -> bool {
+        self.tracks.contains_key(&track)
+    }
+
+    /// Returns the event for the encoder, unless it was asked recently.
+    pub fn handle_keyframe_request(
+        &mut self,
+        now: MonotonicTime,
+        stream: StreamId,
+    ) -> Option<HostEvent> {
+        let track = self.tracks.get_mut(&stream.track)?;
+        let index = usize::from(stream.rendition);
+        let rendition = match index.checked_sub(1) {
+            Some(lower_index) => Some(track.descriptor.renditions.get(lower_index)?.name.clone()),
+            None => None,
+        };
+        let is_admitted = track.streams.get_mut(index)?.admit_keyframe_request(now);
+        is_admitted.then(|| HostEvent::KeyframeRequested {
+            track: track.descriptor.local_name().to_owned(),
+            rendition,
+        })
+    }
+
+    pub fn find_tracks_over_bitrate(&self, now: MonotonicTime) -> Vec<TrackId> {
+        let is_over = |track: &PublishedTrack| {
+            track.streams.iter().any(|stream| stream.meter.is_exceeded(now))
+        };
+        self.tracks.iter().filter(|(_, track)| is_over(track)).map(|(id, _)| *id).collect()
+    }
+}
+
+/// Returns the earliest timestamp that a frame submitted at `session_time` may have.
+fn compute_oldest_timestamp(session_time: SessionTimestamp) -> SessionTimestamp {
+    SessionTimestamp(session_time.0.saturating_sub(DELIVERY_DEADLINE.as_micros() as u64))
+}
+
+fn validate_frame(
+    frame: &SubmittedFrame,
+    timestamp: SessionTimestamp,
+    edits: &EditLedger,
+) -> Result<(), PublishError> {
+    if frame.payload.len() > MAX_FRAME_BYTES {
+        return Err(PublishError::FrameTooLarge { payload_bytes: frame.payload.len() });
+    }
+    let oldest = compute_oldest_timestamp(frame.session_time);
+    let newest = SessionTimestamp(frame.session_time.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
+    if !(oldest..=newest).contains(&timestamp) {
+        return Err(PublishError::TimestampOutOfRange { timestamp, oldest, newest });
+    }
+    if let Some(edit) = edits.find_unsettled_edit(timestamp) {
+        return Err(PublishError::EditUnsettled { edit });
+    }
+    if frame.is_catching_up {
+        return Err(PublishError::CatchingUp);
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! One rendition of a published track: cuts its frames into segments and fragments.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trackmesh_protocol::edit::AppliedEdit;
+use trackmesh_protocol::ids::{Incarnation, RouteId};
+use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+use trackmesh_transport::InboundMessage;
+
+use super::bitrate_meter::BitrateMeter;
+use crate::event::TraceEvent;
+use crate::links::Links;
+use crate::message::{FragmentHeader, FrameHeader, PeerMessage, encode_fragments, encode_segment};
+use crate::relay::Relay;
+use crate::segment::Segment;
+
+/// After this long without a frame, the next one starts a segment, which peers may have forgotten.
+const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
+/// Requests are coalesced, because each keyframe is a burst on every relay of the track.
+const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct OutgoingFrame<'a> {
+    pub incarnation: Incarnation,
+    pub sequence: u64,
+    pub timestamp: SessionTimestamp,
+    pub captured_at: MonotonicTime,
+    pub keyframe: bool,
+    pub excess: bool,
+    pub edits_in_force: &'a [AppliedEdit],
+    pub payload: &'a [u8],
+}
+
+/// A route that drops subscribers who are still waiting for a keyframe of their new rendition.
+pub(super) struct DeferredRoute {
+    pub route: Arc<Route>,
+    /// The oldest route that this deferral has kept from being adopted.
+    pub first_route_id: RouteId,
+    pub awaited_renditions: BTreeSet<u8>,
+    pub expires_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct PublishedStream {
+    pub route: Option<Arc<Route>>,
+    pub deferred: Option<DeferredRoute>,
+    pub meter: BitrateMeter,
+    pub last_sequence: Option<u64>,
+    /// The open segment and the time of its latest frame.
+    segment: Option<(Segment, MonotonicTime)>,
+    next_segment: u32,
+    next_frame: u64,
+    last_keyframe_request_at: Option<MonotonicTime>,
+}
+
+impl PublishedStream {
+    /// Passes `frame` to the relay, if the stream has a route.
+    pub fn send_frame(&mut self, links: &mut Links, relay: &mut Relay, frame: &OutgoingFrame) {
+        let Some(route) = &self.route else { return };
+        let now = links.now;
+        links.events.push_trace(|| TraceEvent::Published {
+            stream: route.stream,
+            track: route.track_name.clone(),
+            incarnation: frame.incarnation,
+            frame: self.next_frame,
+            sequence: frame.sequence,
+            route: route.id,
+        });
+        let mut send_message = |decoded: PeerMessage, body: Bytes| {
+            let message = InboundMessage {
+                peer: links.local_host,
+                body,
+                retransmitted: false,
+                origin_time: frame.captured_at,
+                sent_at: now,
+            };
+            relay.handle_message(links, decoded, &message);
+        };
+
+        self.segment.take_if(|(segment, last_frame_at)| {
+            segment.route.id != route.id
+                || segment.edits != frame.edits_in_force
+                || now - *last_frame_at > SEGMENT_IDLE_TIME
+        });
+        let (segment, last_frame_at) = self.segment.get_or_insert_with(|| {
+            let segment = Segment {
+                route: route.clone(),
+                incarnation: frame.incarnation,
+                number: self.next_segment,
+                first_frame: self.next_frame,
+                base_timestamp: frame.timestamp,
+                edits: frame.edits_in_force.to_vec(),
+            };
+            self.next_segment += 1;
+            send_message(PeerMessage::Segment(segment.clone()), encode_segment(&segment));
+            (segment, now)
+        });
+        *last_frame_at = now;
+
+        let header = FragmentHeader {
+            stream: route.stream,
+            incarnation: frame.incarnation,
+            segment: segment.number,
+            frame: self.next_frame,
+            index: 0,
+            last: false,
+            excess: frame.excess,
+        };
+        let frame_header = FrameHeader {
+            timestamp_offset_us: frame
+                .timestamp
+                .0
+                .wrapping_sub(segment.base_timestamp.0)
+                .cast_signed(),
+            sequence_offset: frame.sequence - self.next_frame,
+            keyframe: frame.keyframe,
+        };
+        self.next_frame += 1;
+        for (header, body) in encode_fragments(header, &frame_header, frame.payload) {
+            send_message(PeerMessage::Fragment(header), body);
+        }
+    }
+
+    /// Returns whether a keyframe request may be passed to the encoder now.
+    pub fn admit_keyframe_request(&mut self, now: MonotonicTime) -> bool {
+        let is_admitted = self
+            .last_keyframe_request_at
+            .is_none_or(|last| now - last >= KEYFRAME_REQUEST_INTERVAL);
+        if is_admitted {
+            self.last_keyframe_request_at = Some(now);
+        }
+        is_admitted
+    }
+}

@@ -1,0 +1,121 @@
+//! One published track: the sequence numbers and edit state that its renditions share.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
+use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use super::edit_ledger::EditLedger;
+use super::stream::{DeferredRoute, PublishedStream};
+
+/// How many frames one rendition's encoder may run behind another's.
+const RECENT_FRAME_COUNT: usize = 64;
+/// The longest wait for a keyframe before subscribers lose their old rendition.
+const RENDITION_SWITCH_TIMEOUT: Duration = Duration::from_millis(2500);
+
+pub(super) struct PublishedTrack {
+    pub descriptor: Track,
+    pub edits: EditLedger,
+    /// Indexed by rendition.
+    pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
+    next_sequence: u64,
+    recent_frames: VecDeque<(SessionTimestamp, u64)>,
+}
+
+impl PublishedTrack {
+    pub fn new(descriptor: Track, edits: EditLedger) -> Self {
+        Self {
+            descriptor,
+            edits,
+            streams: Default::default(),
+            next_sequence: 0,
+            recent_frames: VecDeque::new(),
+        }
+    }
+
+    /// Returns the index and declared bitrate of a rendition; `None` names the full quality.
+    pub fn find_rendition(&self, name: Option<&str>) -> Option<(usize, u64)> {
+        let Some(name) = name else { return Some((0, self.descriptor.bitrate_bps)) };
+        let index =
+            self.descriptor.renditions.iter().position(|rendition| rendition.name == name)?;
+        Some((index + 1, self.descriptor.renditions[index].bitrate_bps))
+    }
+
+    /// Returns the sequence number that another rendition used for `timestamp`, or a new one.
+    pub fn assign_sequence(&mut self, rendition: usize, timestamp: SessionTimestamp) -> u64 {
+        let last_sequence = &mut self.streams[rendition].last_sequence;
+        let shared = self
+            .recent_frames
+            .iter()
+            .find(|(other, sequence)| *other == timestamp && Some(*sequence) > *last_sequence);
+        if let Some(&(_, sequence)) = shared {
+            return *last_sequence.insert(sequence);
+        }
+        if self.recent_frames.len() == RECENT_FRAME_COUNT {
+            self.recent_frames.pop_front();
+        }
+        self.recent_frames.push_back((timestamp, self.next_sequence));
+        self.next_sequence += 1;
+        *last_sequence.insert(self.next_sequence - 1)
+    }
+
+    /// Adopts `route` from the next frame on, or defers it while a subscriber changes rendition.
+    ///
+    /// `batch` holds all routes of the same plan delta.
+    pub fn apply_route(&mut self, now: MonotonicTime, route: &Arc<Route>, batch: &[Arc<Route>]) {
+        let Some(stream) = self.streams.get_mut(usize::from(route.stream.rendition)) else {
+            return;
+        };
+        if stream.route.as_ref().is_some_and(|current| current.id >= route.id) {
+            return;
+        }
+        let is_dropped = |host: HostId| {
+            stream.route.as_ref().is_some_and(|current| has_subscriber(current, host))
+                && !has_subscriber(route, host)
+        };
+        let other_renditions = batch.iter().filter(|other| {
+            other.stream.track == route.stream.track && other.stream != route.stream
+        });
+        let awaited_renditions: BTreeSet<u8> = other_renditions
+            .filter(|other| other.nodes.iter().any(|node| node.subscriber && is_dropped(node.host)))
+            .map(|other| other.stream.rendition)
+            .collect();
+        let first_route_id =
+            stream.deferred.take().map_or(route.id, |deferred| deferred.first_route_id);
+        if awaited_renditions.is_empty() {
+            stream.route = Some(route.clone());
+        } else {
+            let expires_at = now + RENDITION_SWITCH_TIMEOUT;
+            stream.deferred = Some(DeferredRoute {
+                route: route.clone(),
+                first_route_id,
+                awaited_renditions,
+                expires_at,
+            });
+        }
+    }
+
+    /// Adopts each deferred route whose wait has ended. `keyframe_rendition` has just sent a keyframe.
+    pub fn adopt_deferred_routes(&mut self, now: MonotonicTime, keyframe_rendition: Option<u8>) {
+        for stream in &mut self.streams {
+            let ready = stream.deferred.take_if(|deferred| {
+                deferred
+                    .awaited_renditions
+                    .retain(|rendition| Some(*rendition) != keyframe_rendition);
+                deferred.awaited_renditions.is_empty() || deferred.expires_at <= now
+            });
+            if let Some(deferred) = ready {
+                stream.route = Some(deferred.route);
+            }
+        }
+    }
+}
+
+fn has_subscriber(route: &Route, host: HostId) -> bool {
+    route.nodes.iter().any(|node| node.host == host && node.subscriber)
+}

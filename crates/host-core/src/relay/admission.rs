@@ -1,0 +1,145 @@
+//! Fits the copies that a host sends into its uplink: admits leases and sheds under congestion.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::position::{Output, RoutePosition};
+use super::stream::Stream;
+use crate::event::TraceEvent;
+use crate::links::Links;
+use crate::message::{RepairCause, Signal};
+
+/// The share of the uplink that media may take; the rest carries feedback.
+const BUDGET_PERCENT: u64 = 97;
+/// The share under congestion, which lets the queue drain.
+const CONGESTED_BUDGET_PERCENT: u64 = 90;
+
+/// Why a copy is sent, in the order of admission.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Precedence {
+    /// The publisher's first copy, without which the track reaches nobody.
+    FirstCopy,
+    ChildWithoutBackup,
+    Child,
+    /// A planned backup whose host cannot reach the failed parent either.
+    CorroboratedFailure,
+    PlannedBackup,
+    OtherLease(Reverse<RepairCause>),
+}
+
+/// A copy that competes for the uplink. The field order is the order of admission.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    kind: TrackKind,
+    precedence: Precedence,
+    granted_at: Option<MonotonicTime>,
+    output_index: usize,
+    stream: StreamId,
+    host: HostId,
+    bitrate_bps: u64,
+}
+
+/// Decides which outputs send, and declines the others. Returns the hosts that are supplied.
+///
+/// A host that is `leaving` declines every relayed copy but keeps sending it.
+pub(super) fn admit_outputs(
+    links: &mut Links,
+    streams: &mut BTreeMap<StreamId, Stream>,
+    uplink_limit_bps: u64,
+    leaving: bool,
+) -> BTreeSet<HostId> {
+    let over_budget = find_copies_over_budget(links, streams, uplink_limit_bps);
+    let mut supplied_hosts = BTreeSet::new();
+    for stream in streams.values_mut() {
+        let current_route = stream.get_current_route_id();
+        let is_active = stream.is_active(links.now);
+        for (&route, position) in &mut stream.positions {
+            let is_relayed = position.upstream.is_some();
+            position.outputs.retain_mut(|output| {
+                let is_shed =
+                    Some(route) == current_route && over_budget.contains(&(stream.id, output.host));
+                let declined = is_shed || (leaving && is_relayed);
+                if declined && !output.declined {
+                    send_decline(links, output.host, stream.id, route);
+                }
+                output.declined = declined;
+                output.sending = !is_shed && !links.is_absent(output.host);
+                if output.sending && is_active {
+                    supplied_hosts.insert(output.host);
+                }
+                output.lease.is_none_or(|lease| output.sending && lease.expires_at > links.now)
+            });
+        }
+    }
+    supplied_hosts
+}
+
+pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, route: RouteId) {
+    links.send_signal(peer, stream, &Signal::Decline { route });
+    links.events.counters.declined_outputs += 1;
+    links.events.push_trace(|| TraceEvent::OutputDeclined { stream, route, peer });
+}
+
+/// Only each stream's newest route counts, because the others carry no new frames.
+fn find_copies_over_budget(
+    links: &Links,
+    streams: &BTreeMap<StreamId, Stream>,
+    uplink_limit_bps: u64,
+) -> BTreeSet<(StreamId, HostId)> {
+    let mut candidates = Vec::new();
+    for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
+        let Some(position) = stream.get_current_position() else { continue };
+        let outputs = position.outputs.iter().filter(|output| !links.is_absent(output.host));
+        candidates.extend(outputs.enumerate().map(|(output_index, output)| Candidate {
+            kind: position.route.kind,
+            precedence: rank_output(links, position, output_index, output),
+            granted_at: output.lease.map(|lease| lease.granted_at),
+            output_index,
+            stream: stream.id,
+            host: output.host,
+            bitrate_bps: position.route.wire_bitrate_bps(),
+        }));
+    }
+    candidates.sort_unstable();
+
+    let estimate_bps = links.endpoint.uplink_estimate_bps();
+    let percent =
+        if estimate_bps < uplink_limit_bps { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
+    let mut remaining_bps = estimate_bps / 100 * percent;
+    let mut over_budget = BTreeSet::new();
+    for candidate in candidates {
+        if candidate.bitrate_bps <= remaining_bps {
+            remaining_bps -= candidate.bitrate_bps;
+        } else {
+            over_budget.insert((candidate.stream, candidate.host));
+        }
+    }
+    over_budget
+}
+
+fn rank_output(
+    links: &Links,
+    position: &RoutePosition,
+    output_index: usize,
+    output: &Output,
+) -> Precedence {
+    let node = position.find_node(output.host).expect("every output is a member of its route");
+    match output.lease {
+        None if position.upstream.is_none() && output_index == 0 => Precedence::FirstCopy,
+        None if node.backup.is_none() => Precedence::ChildWithoutBackup,
+        None => Precedence::Child,
+        Some(lease)
+            if lease.cause == RepairCause::Silence && node.backup == Some(position.index) =>
+        {
+            let reaches_parent = node
+                .parent
+                .is_some_and(|parent| links.is_reachable(position.route.get_node(parent).host));
+            if reaches_parent { Precedence::PlannedBackup } else { Precedence::CorroboratedFailure }
+        }
+        Some(lease) => Precedence::OtherLease(Reverse(lease.cause)),
+    }
+}

@@ -1,0 +1,232 @@
+//! The recent frames of one stream: duplicate filter, backfill cache and reorder buffer.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::links::FRAME_LIFETIME;
+use crate::message::{FragmentHeader, Holding};
+
+/// A full window refuses fragments until frames expire.
+const MAX_WINDOW_FRAMES: usize = 4096;
+const MAX_WINDOW_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// A frame of this age no longer waits for earlier ones. It leaves two maintenance intervals
+/// before `FRAME_LIFETIME`.
+const MAX_REORDER_AGE: Duration = FRAME_LIFETIME.saturating_sub(Duration::from_millis(20));
+
+pub(crate) struct CachedFrame {
+    pub segment: u32,
+    pub captured_at: MonotonicTime,
+    pub excess: bool,
+    /// False for an excess frame that met a busy uplink.
+    pub forwardable: bool,
+    fragments: Vec<Option<Bytes>>,
+    received_count: usize,
+    has_last: bool,
+    /// Whether any fragment came as a retransmission, so that its original may still follow.
+    pub has_retransmission: bool,
+}
+
+impl CachedFrame {
+    pub fn is_complete(&self) -> bool {
+        self.has_last && self.received_count == self.fragments.len()
+    }
+
+    /// Returns the received messages with their fragment indices.
+    pub fn iter_fragments(&self) -> impl Iterator<Item = (usize, &Bytes)> + Clone {
+        self.fragments
+            .iter()
+            .enumerate()
+            .filter_map(|(index, message)| Some((index, message.as_ref()?)))
+    }
+
+    fn describe_holding(&self) -> Holding {
+        if self.is_complete() {
+            return Holding::Complete;
+        }
+        let mut bitmap = vec![0; self.fragments.len().div_ceil(8)];
+        for (index, _) in self.iter_fragments() {
+            bitmap[index / 8] |= 1 << (index % 8);
+        }
+        Holding::Partial(bitmap)
+    }
+}
+
+pub(crate) enum Insertion<'a> {
+    New(&'a mut CachedFrame),
+    Duplicate(&'a CachedFrame),
+    /// The window is full, or the fragment contradicts the others of its frame.
+    Refused,
+}
+
+/// A frame that is known to exist.
+#[derive(Clone, Copy)]
+struct FramePosition {
+    frame: u64,
+    captured_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(crate) struct FrameWindow {
+    frames: BTreeMap<u64, CachedFrame>,
+    byte_count: usize,
+    /// The next frame to release in order; `None` until the starting frame is known.
+    cursor: Option<u64>,
+    /// The latest frame at or before the cursor with a known capture time.
+    anchor: Option<FramePosition>,
+    /// The newest frame that any message has named.
+    newest: Option<FramePosition>,
+}
+
+impl FrameWindow {
+    pub fn cursor(&self) -> Option<u64> {
+        self.cursor
+    }
+
+    pub fn iter_frames(
+        &self,
+        first_frame: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, &CachedFrame)> {
+        self.frames.range(first_frame..).map(|(number, frame)| (*number, frame))
+    }
+
+    pub fn get_newest_frame(&self) -> Option<(u64, &CachedFrame)> {
+        self.iter_frames(0).next_back()
+    }
+
+    /// Stops waiting for the frames before `frame`, which were not addressed to this host.
+    pub fn start_at(&mut self, frame: u64, captured_at: MonotonicTime) {
+        if self.cursor.is_none_or(|cursor| cursor <= frame) {
+            self.cursor = Some(frame);
+            self.anchor = Some(FramePosition { frame, captured_at });
+        }
+    }
+
+    /// Records that `frame` has been published.
+    pub fn record_existence(&mut self, frame: u64, captured_at: MonotonicTime) {
+        if self.newest.is_none_or(|newest| newest.frame < frame) {
+            self.newest = Some(FramePosition { frame, captured_at });
+        }
+    }
+
+    /// Stores a fragment. `forwardable` applies if it is the first of its frame.
+    pub fn insert_fragment(
+        &mut self,
+        header: &FragmentHeader,
+        captured_at: MonotonicTime,
+        forwardable: bool,
+        message: &Bytes,
+    ) -> Insertion<'_> {
+        if self.frames.len() >= MAX_WINDOW_FRAMES || self.byte_count >= MAX_WINDOW_BYTES {
+            return Insertion::Refused;
+        }
+        self.record_existence(header.frame, captured_at);
+        let frame = self.frames.entry(header.frame).or_insert_with(|| CachedFrame {
+            segment: header.segment,
+            captured_at,
+            excess: header.excess,
+            forwardable,
+            fragments: Vec::new(),
+            received_count: 0,
+            has_last: false,
+            has_retransmission: false,
+        });
+        let index = usize::from(header.index);
+        if frame.fragments.get(index).is_some_and(Option::is_some) {
+            return Insertion::Duplicate(frame);
+        }
+        let extends_frame = index >= frame.fragments.len();
+        if frame.segment != header.segment
+            || (extends_frame && frame.has_last)
+            || (!extends_frame && header.last)
+        {
+            return Insertion::Refused;
+        }
+        if extends_frame {
+            frame.fragments.resize(index + 1, None);
+        }
+        frame.fragments[index] = Some(message.clone());
+        frame.received_count += 1;
+        frame.has_last |= header.last;
+        self.byte_count += message.len();
+        Insertion::New(frame)
+    }
+
+    /// Moves the cursor past each frame that `release` accepts or that can no longer be awaited.
+    ///
+    /// `release` gets complete frames in order, and returns false while it lacks the segment.
+    /// Returns the ranges of the skipped frames.
+    pub fn advance_cursor(
+        &mut self,
+        now: MonotonicTime,
+        mut release: impl FnMut(u64, &CachedFrame) -> bool,
+    ) -> Vec<Range<u64>> {
+        let mut skipped = Vec::new();
+        let mut pending = self.frames.range(self.cursor.unwrap_or(0)..).peekable();
+        while let Some((&number, frame)) = pending.next() {
+            let is_due = |frame: &CachedFrame| now - frame.captured_at >= MAX_REORDER_AGE;
+            let cursor = *self.cursor.get_or_insert(number);
+            if cursor < number {
+                if !is_due(frame) {
+                    break;
+                }
+                skipped.push(cursor..number);
+                self.cursor = Some(number);
+            }
+            let is_expired = now - frame.captured_at > FRAME_LIFETIME;
+            if is_expired || !(frame.is_complete() && release(number, frame)) {
+                if !is_expired && !pending.peek().is_some_and(|(_, next)| is_due(next)) {
+                    break;
+                }
+                skipped.push(number..number + 1);
+            }
+            self.cursor = Some(number + 1);
+            self.anchor = Some(FramePosition { frame: number, captured_at: frame.captured_at });
+        }
+        skipped
+    }
+
+    /// Returns the capture time of the frame at the cursor, if that frame is known to exist.
+    ///
+    /// Without a fragment of it, the time is interpolated between its known neighbors.
+    pub fn estimate_missing_capture_time(&self) -> Option<MonotonicTime> {
+        let cursor = self.cursor?;
+        let next = match self.iter_frames(cursor).next() {
+            Some((frame, cached)) => FramePosition { frame, captured_at: cached.captured_at },
+            None => self.newest.filter(|newest| newest.frame >= cursor)?,
+        };
+        let Some(anchor) = self.anchor.filter(|_| next.frame > cursor) else {
+            return Some(next.captured_at);
+        };
+        let fraction = (cursor - anchor.frame) as f64 / (next.frame - anchor.frame) as f64;
+        Some(anchor.captured_at + (next.captured_at - anchor.captured_at).mul_f64(fraction))
+    }
+
+    /// Returns the capture time of the newest frame that is known to exist.
+    pub fn get_newest_capture_time(&self) -> MonotonicTime {
+        self.newest.map_or(MonotonicTime::MIN, |newest| newest.captured_at)
+    }
+
+    /// Describes what the window holds of each frame in `range`.
+    pub fn describe_holdings(&self, range: Range<u64>) -> Vec<Holding> {
+        let describe = |number| {
+            self.frames
+                .get(&number)
+                .map_or(Holding::Partial(Vec::new()), CachedFrame::describe_holding)
+        };
+        range.take(MAX_WINDOW_FRAMES).map(describe).collect()
+    }
+
+    pub fn remove_expired_frames(&mut self, now: MonotonicTime) {
+        while let Some(entry) = self.frames.first_entry()
+            && now - entry.get().captured_at > DELIVERY_DEADLINE
+        {
+            self.byte_count -=
+                entry.remove().iter_fragments().map(|(_, message)| message.len()).sum::<usize>();
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Forwarding and repair of all streams that pass through a host, its own included.
+
+mod admission;
+mod frame_window;
+mod position;
+mod repair;
+mod stream;
+mod upstream;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_transport::InboundMessage;
+
+pub(crate) use self::frame_window::CachedFrame;
+use self::repair::RequestOutcome;
+use self::stream::Stream;
+use crate::delivery::Delivery;
+use crate::links::Links;
+use crate::message::{PeerMessage, RepairRequest, Signal};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
+const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// A stream is forgotten after this long without a message.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_STREAMS: usize = 16_384;
+
+pub(crate) struct Relay {
+    streams: BTreeMap<StreamId, Stream>,
+    pub delivery: Delivery,
+    /// The peers to which this host sends media, and therefore fast heartbeats.
+    supplied_hosts: BTreeSet<HostId>,
+    uplink_limit_bps: u64,
+    leaving: bool,
+    next_maintenance_at: MonotonicTime,
+    next_admission_at: MonotonicTime,
+    next_advertisement_at: MonotonicTime,
+}
+
+impl Relay {
+    pub fn new(uplink_limit_bps: u64, now: MonotonicTime) -> Self {
+        Self {
+            streams: BTreeMap::new(),
+            delivery: Delivery::default(),
+            supplied_hosts: BTreeSet::new(),
+            uplink_limit_bps,
+            leaving: false,
+            next_maintenance_at: now,
+            next_admission_at: now,
+            next_advertisement_at: now,
+        }
+    }
+
+    /// Handles `decoded`, the content of `message`, from a peer or from the local publisher.
+    pub fn handle_message(
+        &mut self,
+        links: &mut Links,
+        decoded: PeerMessage,
+        message: &InboundMessage,
+    ) {
+        match decoded {
+            PeerMessage::Fragment(header) => {
+                if let Some(stream) =
+                    open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
+                {
+                    stream.handle_fragment(links, &mut self.delivery, &header, message);
+                }
+            }
+            PeerMessage::Segment(segment) => {
+                if let Some(stream) = open_stream(
+                    &mut self.streams,
+                    links.now,
+                    segment.route.stream,
+                    segment.incarnation,
+                ) && stream.install_segment(links, &mut self.delivery, segment, message)
+                {
+                    stream.review_upstreams(links);
+                    self.next_admission_at = links.now;
+                }
+            }
+            PeerMessage::Signal(stream_id, signal) => {
+                self.handle_signal(links, stream_id, signal, message)
+            }
+        }
+    }
+
+    fn handle_signal(
+        &mut self,
+        links: &mut Links,
+        stream_id: StreamId,
+        signal: Signal,
+        message: &InboundMessage,
+    ) {
+        let peer = message.peer;
+        let stream = self.streams.get_mut(&stream_id);
+        match signal {
+            Signal::Advertisement { incarnation, segment, frame } => {
+                let Some(stream) =
+                    open_stream(&mut self.streams, links.now, stream_id, incarnation)
+                else {
+                    return;
+                };
+                if stream
+                    .resolve_segment(links.now, segment, peer)
+                    .is_some_and(|route| stream.positions.contains_key(&route))
+                {
+                    if stream.window.cursor().is_none() {
+                        stream.window.start_at(frame, message.origin_time);
+                    }
+                    stream.window.record_existence(frame, message.origin_time);
+                }
+            }
+            Signal::SegmentRequest { segment } => {
+                if let Some(live) = stream.and_then(|stream| stream.segments.get(&segment)) {
+                    links.send_segment(peer, live.started_at, &live.encoded);
+                }
+            }
+            Signal::RepairRequest(request) => {
+                self.handle_repair_request(links, stream_id, peer, &request)
+            }
+            Signal::RepairRelease { route } => {
+                if let Some(position) = stream.and_then(|stream| stream.positions.get_mut(&route)) {
+                    position.outputs.retain(|output| output.host != peer || output.lease.is_none());
+                }
+            }
+            Signal::Decline { route } => {
+                let Some(stream) = stream else { return };
+                if let Some(upstream) =
+                    stream.positions.get_mut(&route).and_then(|position| position.upstream.as_mut())
+                {
+                    upstream.handle_decline(links.now, peer);
+                    stream.review_upstreams(links);
+                }
+            }
+            Signal::KeyframeRequest => self.send_keyframe_request(links, stream_id),
+        }
+    }
+
+    fn handle_repair_request(
+        &mut self,
+        links: &mut Links,
+        stream_id: StreamId,
+        peer: HostId,
+        request: &RepairRequest,
+    ) {
+        let stream = self.streams.get_mut(&stream_id).filter(|_| !self.leaving);
+        match stream.map_or(RequestOutcome::Refused, |stream| {
+            stream.handle_repair_request(links, peer, request)
+        }) {
+            RequestOutcome::Done => {}
+            RequestOutcome::Refused => {
+                admission::send_decline(links, peer, stream_id, request.route)
+            }
+            RequestOutcome::LeaseAdded => {
+                self.admit_outputs(links);
+                let stream = &self.streams[&stream_id];
+                if stream.positions[&request.route].outputs.iter().any(|output| output.host == peer)
+                {
+                    stream.send_backfill(links, peer, request);
+                }
+            }
+        }
+    }
+
+    /// Sends the request to the publisher, or up the tree if there is no link to it.
+    fn send_keyframe_request(&self, links: &mut Links, stream_id: StreamId) {
+        let Some(position) = self.streams.get(&stream_id).and_then(Stream::get_current_position)
+        else {
+            return;
+        };
+        let Some(upstream) = &position.upstream else { return };
+        let publisher = position.route.publisher();
+        let peer = if links.is_reachable(publisher) { publisher } else { upstream.parent };
+        links.send_signal(peer, stream_id, &Signal::KeyframeRequest);
+    }
+
+    /// Reacts at once to a peer that became reachable or unreachable.
+    pub fn handle_link_change(&mut self, links: &mut Links) {
+        for stream in self.streams.values_mut() {
+            stream.review_upstreams(links);
+        }
+        self.admit_outputs(links);
+    }
+
+    /// Tells every child to move to its backup. Forwarding continues until the host exits.
+    pub fn begin_leave(&mut self, links: &mut Links) {
+        self.leaving = true;
+        self.admit_outputs(links);
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        if self.streams.is_empty() { MonotonicTime::MAX } else { self.next_maintenance_at }
+    }
+
+    pub fn handle_timeout(&mut self, links: &mut Links) {
+        let now = links.now;
+        if now < self.poll_timeout() {
+            return;
+        }
+        self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+        self.streams.retain(|_, stream| {
+            stream.run_maintenance(links, &mut self.delivery);
+            stream.review_upstreams(links);
+            now - stream.last_message_at < STREAM_IDLE_TIMEOUT
+        });
+        if now >= self.next_admission_at {
+            self.admit_outputs(links);
+        }
+        if now >= self.next_advertisement_at {
+            self.next_advertisement_at = now + ADVERTISEMENT_INTERVAL;
+            self.streams.values().for_each(|stream| stream.send_advertisements(links));
+        }
+        for stream_id in self.delivery.take_keyframe_requests() {
+            self.send_keyframe_request(links, stream_id);
+        }
+    }
+
+    fn admit_outputs(&mut self, links: &mut Links) {
+        self.next_admission_at = links.now + ADMISSION_INTERVAL;
+        let supplied_hosts =
+            admission::admit_outputs(links, &mut self.streams, self.uplink_limit_bps, self.leaving);
+        for host in supplied_hosts.union(&self.supplied_hosts) {
+            links.endpoint.set_fast_heartbeats(links.now, *host, supplied_hosts.contains(host));
+        }
+        self.supplied_hosts = supplied_hosts;
+    }
+}
+
+/// Returns the state of a stream, which a newer incarnation resets. Returns `None` for a fenced
+/// incarnation, or if the host already has `MAX_STREAMS`.
+fn open_stream(
+    streams: &mut BTreeMap<StreamId, Stream>,
+    now: MonotonicTime,
+    id: StreamId,
+    incarnation: Incarnation,
+) -> Option<&mut Stream> {
+    if streams.len() >= MAX_STREAMS && !streams.contains_key(&id) {
+        return None;
+    }
+    let stream = streams.entry(id).or_insert_with(|| Stream::new(id, incarnation, now));
+    if incarnation < stream.incarnation {
+        return None;
+    }
+    if incarnation > stream.incarnation {
+        *stream = Stream::new(id, incarnation, now);
+    }
+    stream.last_message_at = now;
+    Some(stream)
+}

@@ -1,0 +1,80 @@
+//! This host's position in one route: where it gets the stream and whom it supplies.
+
+use std::sync::Arc;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::route::{Route, RouteNode};
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::upstream::Upstream;
+use crate::message::RepairCause;
+
+pub(crate) struct RoutePosition {
+    pub route: Arc<Route>,
+    /// This host's index in `route.nodes`.
+    pub index: u8,
+    /// Children with more descendants come first, then lease holders.
+    pub outputs: Vec<Output>,
+    /// `None` at the publisher.
+    pub upstream: Option<Upstream>,
+}
+
+/// One copy of the stream that leaves this host.
+pub(crate) struct Output {
+    pub host: HostId,
+    /// `None` for a planned child.
+    pub lease: Option<Lease>,
+    pub sending: bool,
+    /// Whether the receiver has been told to find another supplier.
+    pub declined: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Lease {
+    pub cause: RepairCause,
+    pub granted_at: MonotonicTime,
+    pub expires_at: MonotonicTime,
+}
+
+impl RoutePosition {
+    /// Returns `None` if `host` is not in `route`.
+    pub fn new(route: &Arc<Route>, host: HostId) -> Option<Self> {
+        let index = route.find_index(host)?;
+        let mut subtree_sizes = vec![1_u32; route.nodes.len()];
+        for (child, node) in route.nodes.iter().enumerate().rev() {
+            if let Some(parent) = node.parent {
+                subtree_sizes[usize::from(parent)] += subtree_sizes[child];
+            }
+        }
+        let mut children: Vec<_> = route
+            .nodes
+            .iter()
+            .zip(subtree_sizes)
+            .filter(|(node, _)| node.parent == Some(index))
+            .collect();
+        children.sort_by_key(|(_, subtree_size)| std::cmp::Reverse(*subtree_size));
+        let outputs = children
+            .iter()
+            .map(|(node, _)| Output {
+                host: node.host,
+                lease: None,
+                sending: true,
+                declined: false,
+            })
+            .collect();
+        Some(Self { route: route.clone(), index, outputs, upstream: Upstream::new(route, index) })
+    }
+
+    pub fn is_subscriber(&self) -> bool {
+        self.route.get_node(self.index).subscriber
+    }
+
+    /// Returns the hosts whose planned backup is this host.
+    pub fn iter_protected_hosts(&self) -> impl Iterator<Item = HostId> {
+        self.route.nodes.iter().filter(|node| node.backup == Some(self.index)).map(|node| node.host)
+    }
+
+    pub fn find_node(&self, host: HostId) -> Option<&RouteNode> {
+        self.route.nodes.iter().find(|node| node.host == host)
+    }
+}

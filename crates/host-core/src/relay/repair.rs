@@ -1,0 +1,210 @@
+//! The repair messages of one stream: advertisements, requests, leases and backfill.
+
+use std::time::Duration;
+
+use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+
+use super::position::{Lease, Output};
+use super::stream::Stream;
+use super::upstream::{MissingFrame, RepairAction};
+use crate::event::TraceEvent;
+use crate::links::{FRAME_LIFETIME, Links};
+use crate::message::{RepairCause, RepairRequest, Signal, encode_signal};
+
+/// A lease outlasts two lost renewals.
+const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// The frames that one request with the cause `Hole` covers.
+const HOLE_FRAME_COUNT: u64 = 2;
+/// Holes are filled from spare capacity only, so that they cannot feed a collapse.
+const MAX_QUEUE_DELAY_FOR_HOLES: Duration = Duration::from_millis(60);
+
+/// What a supplier does next with a repair request.
+pub(super) enum RequestOutcome {
+    /// The request was served, or it renewed a lease.
+    Done,
+    Refused,
+    /// A new lease awaits admission, then backfill.
+    LeaseAdded,
+}
+
+impl Stream {
+    /// Tells the protected hosts how far this host has received the stream.
+    pub fn send_advertisements(&self, links: &mut Links) {
+        let (Some(position), Some((frame, newest))) =
+            (self.get_current_position(), self.window.get_newest_frame())
+        else {
+            return;
+        };
+        let signal =
+            Signal::Advertisement { incarnation: self.incarnation, segment: newest.segment, frame };
+        let body = encode_signal(self.id, &signal);
+        for host in position.iter_protected_hosts() {
+            links.send_advertisement(host, newest.captured_at, &body);
+        }
+    }
+
+    /// Requests, renews or releases repairs for every route from which frames are outstanding.
+    pub fn review_upstreams(&mut self, links: &mut Links) {
+        let cursor = self.window.cursor().unwrap_or(0);
+        let mut missing = self.find_missing_frame(links, cursor);
+        let newest_capture_time = self.window.get_newest_capture_time();
+        let cursor_segment =
+            self.segments.values().rev().find(|live| live.segment.first_frame <= cursor);
+        let first_route = cursor_segment.map_or(RouteId(0), |live| live.segment.route.id);
+        let mut actions = Vec::new();
+        for (route_id, position) in self.positions.range_mut(first_route..) {
+            let missing = missing.take();
+            let Some(upstream) = &mut position.upstream else { continue };
+            while let Some(action) = upstream.poll_action(links, missing, newest_capture_time) {
+                let is_release = matches!(action, RepairAction::Release { .. });
+                actions.push((*route_id, action));
+                if !is_release {
+                    break;
+                }
+            }
+        }
+        for (route_id, action) in actions {
+            self.perform_action(links, route_id, action);
+        }
+    }
+
+    fn find_missing_frame(&mut self, links: &Links, cursor: u64) -> Option<MissingFrame> {
+        let captured_at = self.window.estimate_missing_capture_time()?;
+        self.missing_since.take_if(|(frame, _)| *frame != cursor);
+        let (_, noticed_at) = *self.missing_since.get_or_insert((cursor, links.now));
+        Some(MissingFrame { captured_at, noticed_at })
+    }
+
+    fn perform_action(&mut self, links: &mut Links, route: RouteId, action: RepairAction) {
+        let stream = self.id;
+        match action {
+            RepairAction::Request { supplier, cause } => {
+                // The supplier may have depended on the same failed host for this route.
+                self.send_segments(links, supplier, route);
+                links.verify_liveness(supplier);
+                let frame = self.send_request(links, supplier, route, cause);
+                links.events.counters.repair_requests += 1;
+                links.events.push_trace(|| TraceEvent::RepairRequested {
+                    stream,
+                    route,
+                    supplier,
+                    cause,
+                    frame,
+                });
+            }
+            RepairAction::Renew { supplier, cause } => {
+                self.send_request(links, supplier, route, cause);
+            }
+            RepairAction::Release { supplier } => {
+                links.send_signal(supplier, stream, &Signal::RepairRelease { route });
+                links.events.push_trace(|| TraceEvent::RepairReleased { stream, route, supplier });
+            }
+        }
+    }
+
+    /// Returns the first frame requested.
+    fn send_request(
+        &mut self,
+        links: &mut Links,
+        supplier: HostId,
+        route: RouteId,
+        cause: RepairCause,
+    ) -> u64 {
+        let first_frame = self.window.cursor().unwrap_or(0);
+        let end_frame = match cause {
+            RepairCause::Hole => first_frame + HOLE_FRAME_COUNT,
+            _ => self.window.get_newest_frame().map_or(0, |(newest, _)| newest + 1),
+        };
+        let holdings = self.window.describe_holdings(first_frame..end_frame);
+        let request =
+            RepairRequest { incarnation: self.incarnation, route, cause, first_frame, holdings };
+        links.send_signal(supplier, self.id, &Signal::RepairRequest(request));
+        self.repair_active_until = links.now + LEASE_DURATION + 2 * DELIVERY_DEADLINE;
+        first_frame
+    }
+
+    pub fn handle_repair_request(
+        &mut self,
+        links: &mut Links,
+        peer: HostId,
+        request: &RepairRequest,
+    ) -> RequestOutcome {
+        let now = links.now;
+        let Some(position) = self
+            .positions
+            .get_mut(&request.route)
+            .filter(|_| request.incarnation == self.incarnation)
+        else {
+            return RequestOutcome::Refused;
+        };
+        // Only members of the route may receive its frames.
+        let Some(&node) = position.find_node(peer) else {
+            return RequestOutcome::Refused;
+        };
+        if request.cause == RepairCause::Hole {
+            if links.endpoint.queue_delay() < MAX_QUEUE_DELAY_FOR_HOLES {
+                self.send_backfill(links, peer, request);
+            }
+            return RequestOutcome::Done;
+        }
+        let lease =
+            Lease { cause: request.cause, granted_at: now, expires_at: now + LEASE_DURATION };
+        if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
+            output.lease = output.lease.map(|old| Lease { granted_at: old.granted_at, ..lease });
+            return RequestOutcome::Done;
+        }
+        // A planned backup precedes the peer and repairs its own supply. Any other host must be
+        // ahead of the peer now, or two starved hosts could wait for each other.
+        let peer_end_frame = request.first_frame + request.holdings.len() as u64;
+        let is_ahead =
+            self.window.get_newest_frame().is_some_and(|(newest, _)| newest >= peer_end_frame);
+        if node.backup != Some(position.index) && !is_ahead {
+            return RequestOutcome::Refused;
+        }
+        if let Some(parent) = node.parent.filter(|_| request.cause == RepairCause::Silence) {
+            links.verify_liveness(position.route.get_node(parent).host);
+        }
+        position.outputs.push(Output {
+            host: peer,
+            lease: Some(lease),
+            sending: true,
+            declined: false,
+        });
+        RequestOutcome::LeaseAdded
+    }
+
+    /// Sends the cached fragments that `peer` lacks and that can still arrive in time.
+    pub fn send_backfill(&self, links: &mut Links, peer: HostId, request: &RepairRequest) {
+        self.send_segments(links, peer, request.route);
+        let arrival_time = links.now + links.get_round_trip(peer) / 2;
+        for (number, frame) in self.window.iter_frames(request.first_frame) {
+            let holding = request.holdings.get((number - request.first_frame) as usize);
+            if holding.is_none() && request.cause == RepairCause::Hole {
+                break;
+            }
+            let Some(route) = self.segments.get(&frame.segment).map(|live| &live.segment.route)
+            else {
+                continue;
+            };
+            if route.id != request.route
+                || frame.excess
+                || arrival_time - frame.captured_at > FRAME_LIFETIME
+            {
+                continue;
+            }
+            for (_, body) in frame
+                .iter_fragments()
+                .filter(|(index, _)| !holding.is_some_and(|holding| holding.contains(*index)))
+            {
+                links.send_fragment(peer, route.kind, frame.captured_at, body);
+            }
+        }
+    }
+
+    fn send_segments(&self, links: &mut Links, peer: HostId, route: RouteId) {
+        for live in self.segments.values().filter(|live| live.segment.route.id == route) {
+            links.send_segment(peer, live.started_at, &live.encoded);
+        }
+    }
+}

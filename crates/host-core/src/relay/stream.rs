@@ -1,0 +1,303 @@
+//! Forwarding of one stream: its live segments, its frames and this host's route positions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_transport::InboundMessage;
+
+use super::frame_window::{FrameWindow, Insertion};
+use super::position::RoutePosition;
+use crate::delivery::Delivery;
+use crate::event::TraceEvent;
+use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
+use crate::message::{FragmentHeader, Signal};
+use crate::segment::Segment;
+
+/// A frame above its track's declared bitrate is forwarded only while the queue is shorter.
+const MAX_QUEUE_DELAY_FOR_EXCESS: Duration = Duration::from_millis(30);
+/// A segment normally precedes its fragments, so only a longer absence is worth a request.
+const SEGMENT_REQUEST_DELAY: Duration = Duration::from_millis(15);
+const SEGMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LIVE_SEGMENTS: usize = 256;
+
+pub(super) struct LiveSegment {
+    pub segment: Arc<Segment>,
+    pub encoded: Bytes,
+    /// The capture time of the first frame.
+    pub started_at: MonotonicTime,
+}
+
+/// A segment that `source` has named and this host lacks.
+struct UnknownSegment {
+    number: u32,
+    source: HostId,
+    request_at: MonotonicTime,
+}
+
+pub(super) struct Stream {
+    pub id: StreamId,
+    pub incarnation: Incarnation,
+    pub segments: BTreeMap<u32, LiveSegment>,
+    /// One entry for each route of `segments` that includes this host.
+    pub positions: BTreeMap<RouteId, RoutePosition>,
+    pub window: FrameWindow,
+    pub last_message_at: MonotonicTime,
+    /// The cursor's value and the time at which that frame was first found missing.
+    pub missing_since: Option<(u64, MonotonicTime)>,
+    /// Until this time, a repair that this host requested may cause duplicates.
+    pub repair_active_until: MonotonicTime,
+    unknown_segment: Option<UnknownSegment>,
+    next_segment_request_at: MonotonicTime,
+}
+
+impl Stream {
+    pub fn new(id: StreamId, incarnation: Incarnation, now: MonotonicTime) -> Self {
+        Self {
+            id,
+            incarnation,
+            segments: BTreeMap::new(),
+            positions: BTreeMap::new(),
+            window: FrameWindow::default(),
+            last_message_at: now,
+            missing_since: None,
+            repair_active_until: MonotonicTime::MIN,
+            unknown_segment: None,
+            next_segment_request_at: MonotonicTime::MIN,
+        }
+    }
+
+    /// Returns whether a frame was published recently enough to be in transit.
+    pub fn is_active(&self, now: MonotonicTime) -> bool {
+        now - self.window.get_newest_capture_time() < DELIVERY_DEADLINE
+    }
+
+    pub fn get_current_route_id(&self) -> Option<RouteId> {
+        self.segments.last_key_value().map(|(_, live)| live.segment.route.id)
+    }
+
+    /// Returns this host's position in the newest route, if that route includes it.
+    pub fn get_current_position(&self) -> Option<&RoutePosition> {
+        self.positions.get(&self.get_current_route_id()?)
+    }
+
+    /// Installs `segment`, passes it on, and forwards the fragments that waited for it.
+    ///
+    /// Returns false if the segment was already known.
+    pub fn install_segment(
+        &mut self,
+        links: &mut Links,
+        delivery: &mut Delivery,
+        segment: Segment,
+        message: &InboundMessage,
+    ) -> bool {
+        if self.segments.contains_key(&segment.number) || self.segments.len() >= MAX_LIVE_SEGMENTS {
+            return false;
+        }
+        let route = segment.route.clone();
+        let started_at = message.origin_time;
+        links.events.push_trace(|| TraceEvent::SegmentInstalled {
+            stream: self.id,
+            route: route.id,
+            first_frame: segment.first_frame,
+            from: message.peer,
+        });
+        if !self.positions.contains_key(&route.id)
+            && let Some(position) = RoutePosition::new(&route, links.local_host)
+        {
+            // The route may have been planned before its parent failed.
+            if let Some(upstream) =
+                position.upstream.as_ref().filter(|upstream| upstream.parent != message.peer)
+            {
+                links.verify_liveness(upstream.parent);
+            }
+            self.positions.insert(route.id, position);
+        }
+
+        let position = self.positions.get(&route.id);
+        let predecessor = self.segments.range(..segment.number).next_back();
+        let previous_position =
+            predecessor.and_then(|(_, live)| self.positions.get(&live.segment.route.id));
+        if position.is_some() && links.now - started_at < FRAME_LIFETIME {
+            if previous_position.is_none() {
+                self.window.start_at(segment.first_frame, started_at);
+            }
+            self.window.record_existence(segment.first_frame, started_at);
+        }
+        let starts_subscription = position.is_some_and(RoutePosition::is_subscriber)
+            && !previous_position.is_some_and(RoutePosition::is_subscriber);
+        delivery.record_segment(&segment, starts_subscription);
+
+        // Protected hosts learn the route even if their parent has failed, and the neighbors in
+        // the previous route learn that it has ended.
+        let neighbors = position.into_iter().chain(previous_position).flat_map(|position| {
+            position.outputs.iter().map(|output| output.host).chain(position.iter_protected_hosts())
+        });
+        for neighbor in
+            neighbors.filter(|neighbor| *neighbor != message.peer).collect::<BTreeSet<_>>()
+        {
+            links.send_segment(neighbor, started_at, &message.body);
+        }
+        if let Some(position) = position {
+            let waiting_frames = self
+                .window
+                .iter_frames(segment.first_frame)
+                .filter(|(_, frame)| frame.segment == segment.number && frame.forwardable);
+            for (_, frame) in waiting_frames {
+                for (_, body) in frame.iter_fragments() {
+                    forward_fragment(links, position, message.peer, frame.captured_at, body);
+                }
+            }
+        }
+        self.segments.insert(
+            segment.number,
+            LiveSegment { segment: Arc::new(segment), encoded: message.body.clone(), started_at },
+        );
+        self.release_frames(links, delivery);
+        true
+    }
+
+    /// Stores a fragment and forwards it at once, unless it is a duplicate or has expired.
+    pub fn handle_fragment(
+        &mut self,
+        links: &mut Links,
+        delivery: &mut Delivery,
+        header: &FragmentHeader,
+        message: &InboundMessage,
+    ) {
+        let now = links.now;
+        if now - message.origin_time > FRAME_LIFETIME {
+            return;
+        }
+        let route_id = self.resolve_segment(now, header.segment, message.peer);
+        let mut position = route_id.and_then(|route_id| self.positions.get_mut(&route_id));
+        if let Some(upstream) = position.as_mut().and_then(|position| position.upstream.as_mut()) {
+            upstream.record_fragment(now, message.peer, message.origin_time);
+        }
+        let forwardable =
+            !header.excess || links.endpoint.queue_delay() < MAX_QUEUE_DELAY_FOR_EXCESS;
+        let frame = match self.window.insert_fragment(
+            header,
+            message.origin_time,
+            forwardable,
+            &message.body,
+        ) {
+            Insertion::New(frame) => frame,
+            Insertion::Duplicate(frame) => {
+                let repair = message.retransmitted
+                    || frame.has_retransmission
+                    || now < self.repair_active_until;
+                links.events.counters.duplicate_fragments += 1;
+                links.events.push_trace(|| TraceEvent::Duplicate {
+                    stream: self.id,
+                    frame: header.frame,
+                    from: message.peer,
+                    repair,
+                });
+                return;
+            }
+            Insertion::Refused => return,
+        };
+        frame.has_retransmission |= message.retransmitted;
+        if let Some(position) = position.filter(|_| frame.forwardable) {
+            forward_fragment(links, position, message.peer, frame.captured_at, &message.body);
+        }
+        if frame.is_complete() {
+            links.events.push_trace(|| TraceEvent::FrameCompleted {
+                stream: self.id,
+                incarnation: self.incarnation,
+                frame: header.frame,
+                from: message.peer,
+                sent_age_us: to_microseconds_u32(message.sent_at - message.origin_time),
+                received_age_us: to_microseconds_u32(now - message.origin_time),
+                retransmitted: message.retransmitted,
+            });
+            self.release_frames(links, delivery);
+        }
+    }
+
+    /// Returns the route of a segment that `source` named, or schedules a request for it.
+    pub fn resolve_segment(
+        &mut self,
+        now: MonotonicTime,
+        number: u32,
+        source: HostId,
+    ) -> Option<RouteId> {
+        let route_id = self.segments.get(&number).map(|live| live.segment.route.id);
+        if route_id.is_none() && self.unknown_segment.is_none() {
+            let request_at = self.next_segment_request_at.max(now + SEGMENT_REQUEST_DELAY);
+            self.unknown_segment = Some(UnknownSegment { number, source, request_at });
+        }
+        route_id
+    }
+
+    /// Skips frames that can no longer be awaited, and drops expired state.
+    pub fn run_maintenance(&mut self, links: &mut Links, delivery: &mut Delivery) {
+        let now = links.now;
+        self.release_frames(links, delivery);
+        self.window.remove_expired_frames(now);
+        if let Some(unknown) = self.unknown_segment.take_if(|unknown| unknown.request_at <= now)
+            && !self.segments.contains_key(&unknown.number)
+        {
+            links.send_signal(
+                unknown.source,
+                self.id,
+                &Signal::SegmentRequest { segment: unknown.number },
+            );
+            self.next_segment_request_at = now + SEGMENT_REQUEST_INTERVAL;
+        }
+        while self
+            .segments
+            .values()
+            .nth(1)
+            .is_some_and(|successor| now - successor.started_at > DELIVERY_DEADLINE)
+        {
+            self.segments.pop_first();
+            self.positions.retain(|route_id, _| {
+                self.segments.values().any(|live| live.segment.route.id == *route_id)
+            });
+        }
+    }
+
+    fn release_frames(&mut self, links: &mut Links, delivery: &mut Delivery) {
+        // The first segment decides at which frame the cursor starts.
+        if self.segments.is_empty() {
+            return;
+        }
+        let skipped = self.window.advance_cursor(links.now, |number, frame| {
+            let Some(live) = self.segments.get(&frame.segment) else {
+                return false;
+            };
+            if self.positions.get(&live.segment.route.id).is_some_and(RoutePosition::is_subscriber)
+            {
+                delivery.deliver_frame(links, &live.segment, number, frame);
+            }
+            true
+        });
+        for range in skipped {
+            let count = range.end - range.start;
+            links.events.counters.skipped_frames += count;
+            links.events.push_trace(|| TraceEvent::FramesSkipped {
+                stream: self.id,
+                frame: range.start,
+                count,
+            });
+        }
+    }
+}
+
+fn forward_fragment(
+    links: &mut Links,
+    position: &RoutePosition,
+    source: HostId,
+    captured_at: MonotonicTime,
+    body: &Bytes,
+) {
+    for output in position.outputs.iter().filter(|output| output.sending && output.host != source) {
+        links.send_fragment(output.host, position.route.kind, captured_at, body);
+    }
+}

@@ -1,0 +1,262 @@
+//! The receiving side of repair: decides when and from whom a host requests one route's frames.
+//!
+//! The parent is never told to stop. Its copy is already planned, and its fragments are the
+//! evidence on which the host switches back.
+
+use std::time::Duration;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::links::Links;
+use crate::message::RepairCause;
+
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(300);
+/// Time reserved for queueing and forwarding when a missing frame is requested by its age.
+const BACKFILL_MARGIN: Duration = Duration::from_millis(120);
+/// A younger missing frame is left to the parent's retransmission or to its own repair.
+const MIN_OVERDUE_AGE: Duration = Duration::from_millis(170);
+/// A frame that another path announced first gets this long to arrive from the parent.
+const MIN_MISSING_TIME: Duration = Duration::from_millis(40);
+/// A source that sent no timely fragment for this long is not delivering.
+const SOURCE_IDLE_TIME: Duration = Duration::from_millis(100);
+/// An older fragment does not show that its sender is healthy.
+const MAX_TIMELY_AGE: Duration = Duration::from_millis(320);
+/// How long the parent must deliver before a lease is released. It doubles with each lease.
+const SWITCH_BACK_DELAY: Duration = Duration::from_millis(150);
+const MAX_SWITCH_BACK_DOUBLINGS: u32 = 4;
+/// How long a host that declined or stalled is avoided.
+const EXCLUSION_TIME: Duration = Duration::from_millis(700);
+/// The search for a supplier ends when no frame is known to have been published for this long.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the stream must send for its upstream.
+pub(crate) enum RepairAction {
+    Request { supplier: HostId, cause: RepairCause },
+    Renew { supplier: HostId, cause: RepairCause },
+    Release { supplier: HostId },
+}
+
+/// The frame at the stream's cursor, which is known to exist and incomplete.
+#[derive(Clone, Copy)]
+pub(crate) struct MissingFrame {
+    pub captured_at: MonotonicTime,
+    pub noticed_at: MonotonicTime,
+}
+
+/// When a source sent timely fragments, duplicates included.
+#[derive(Clone, Copy)]
+struct Activity {
+    since: MonotonicTime,
+    latest: MonotonicTime,
+}
+
+impl Activity {
+    const NONE: Self = Self { since: MonotonicTime::MIN, latest: MonotonicTime::MIN };
+
+    fn is_current(&self, now: MonotonicTime) -> bool {
+        now - self.latest < SOURCE_IDLE_TIME
+    }
+
+    fn record_fragment(&mut self, now: MonotonicTime) {
+        if !self.is_current(now) {
+            self.since = now;
+        }
+        self.latest = now;
+    }
+}
+
+struct HeldLease {
+    supplier: HostId,
+    cause: RepairCause,
+    requested_at: MonotonicTime,
+    renewed_at: MonotonicTime,
+    activity: Activity,
+}
+
+pub(crate) struct Upstream {
+    pub parent: HostId,
+    backup: Option<HostId>,
+    /// Earlier nodes of the route, the publisher, then later nodes outside this host's subtree.
+    alternatives: Vec<HostId>,
+    parent_activity: Activity,
+    /// Set when the parent declines, until it delivers again.
+    parent_declined: bool,
+    /// Hosts to avoid, each until a time.
+    exclusions: Vec<(HostId, MonotonicTime)>,
+    lease: Option<HeldLease>,
+    lease_count: u32,
+    next_fetch_at: MonotonicTime,
+}
+
+impl Upstream {
+    /// Returns `None` for the publisher.
+    pub fn new(route: &Route, index: u8) -> Option<Self> {
+        let node = route.get_node(index);
+        let parent = route.get_node(node.parent?).host;
+        let mut in_subtree = vec![false; route.nodes.len()];
+        for (other_index, other) in route.nodes.iter().enumerate() {
+            in_subtree[other_index] = other.host == node.host
+                || other.parent.is_some_and(|parent| in_subtree[usize::from(parent)]);
+        }
+        let order = (1..usize::from(index)).chain([0]).chain(usize::from(index)..route.nodes.len());
+        let alternatives =
+            order.filter(|other| !in_subtree[*other]).map(|other| route.nodes[other].host);
+        Some(Self {
+            parent,
+            backup: node.backup.map(|backup| route.get_node(backup).host),
+            alternatives: alternatives.filter(|host| *host != parent).collect(),
+            parent_activity: Activity::NONE,
+            parent_declined: false,
+            exclusions: Vec::new(),
+            lease: None,
+            lease_count: 0,
+            next_fetch_at: MonotonicTime::MIN,
+        })
+    }
+
+    pub fn record_fragment(
+        &mut self,
+        now: MonotonicTime,
+        from: HostId,
+        captured_at: MonotonicTime,
+    ) {
+        if now - captured_at > MAX_TIMELY_AGE {
+            return;
+        }
+        if from == self.parent {
+            self.parent_activity.record_fragment(now);
+            self.parent_declined = self.parent_declined && self.is_excluded(from);
+        } else if let Some(lease) = self.lease.as_mut().filter(|lease| lease.supplier == from) {
+            lease.activity.record_fragment(now);
+        }
+    }
+
+    pub fn handle_decline(&mut self, now: MonotonicTime, from: HostId) {
+        self.parent_declined |= from == self.parent;
+        self.lease.take_if(|lease| lease.supplier == from);
+        self.exclude_host(now, from);
+    }
+
+    /// Returns the next action, if any. Call it again after a `Release`.
+    ///
+    /// `newest_capture_time` belongs to the newest frame that is known to have been published.
+    pub fn poll_action(
+        &mut self,
+        links: &Links,
+        missing: Option<MissingFrame>,
+        newest_capture_time: MonotonicTime,
+    ) -> Option<RepairAction> {
+        let now = links.now;
+        self.exclusions.retain(|(_, until)| *until > now);
+        let stream_idle_time = now - newest_capture_time;
+        let is_overdue = stream_idle_time < DELIVERY_DEADLINE
+            && missing.is_some_and(|missing| self.is_overdue(links, missing));
+        let cause = if stream_idle_time > SEARCH_TIMEOUT {
+            None
+        } else if !links.is_reachable(self.parent) {
+            Some(RepairCause::Silence)
+        } else if self.parent_declined {
+            Some(RepairCause::Declined)
+        } else {
+            (is_overdue && !self.parent_activity.is_current(now)).then_some(RepairCause::Lag)
+        };
+        let action = match cause {
+            _ if self.lease.is_some() => {
+                self.review_lease(links, cause, is_overdue, stream_idle_time)
+            }
+            Some(cause) => self.request_lease(links, cause),
+            None => None,
+        };
+        action.or_else(|| is_overdue.then(|| self.request_hole(links)).flatten())
+    }
+
+    fn is_overdue(&self, links: &Links, missing: MissingFrame) -> bool {
+        let age = links.now - missing.captured_at;
+        age >= MIN_OVERDUE_AGE
+            && links.now - missing.noticed_at >= MIN_MISSING_TIME
+            && age + links.get_round_trip(self.backup.unwrap_or(self.parent)) + BACKFILL_MARGIN
+                >= DELIVERY_DEADLINE
+    }
+
+    fn request_lease(&mut self, links: &Links, cause: RepairCause) -> Option<RepairAction> {
+        let supplier = *self
+            .backup
+            .iter()
+            .chain(&self.alternatives)
+            .find(|host| self.is_available(links, **host))?;
+        self.lease = Some(HeldLease {
+            supplier,
+            cause,
+            requested_at: links.now,
+            renewed_at: links.now,
+            activity: Activity::NONE,
+        });
+        self.delay_next_fetch(links, supplier);
+        Some(RepairAction::Request { supplier, cause })
+    }
+
+    fn review_lease(
+        &mut self,
+        links: &Links,
+        cause: Option<RepairCause>,
+        is_overdue: bool,
+        stream_idle_time: Duration,
+    ) -> Option<RepairAction> {
+        let now = links.now;
+        let lease = self.lease.as_mut()?;
+        let supplier = lease.supplier;
+        let has_stalled = is_overdue
+            && !lease.activity.is_current(now)
+            && now - lease.requested_at > links.get_round_trip(supplier) + 2 * SOURCE_IDLE_TIME;
+        let healthy_time =
+            self.parent_activity.latest - self.parent_activity.since.max(lease.requested_at);
+        let parent_has_recovered = healthy_time
+            >= SWITCH_BACK_DELAY * (1 << self.lease_count.min(MAX_SWITCH_BACK_DOUBLINGS));
+        if has_stalled || !links.is_reachable(supplier) {
+            self.exclude_host(now, supplier);
+        } else if cause.is_none() && (parent_has_recovered || stream_idle_time > SEARCH_TIMEOUT) {
+            self.lease_count += 1;
+        } else if now - lease.renewed_at >= LEASE_RENEWAL_INTERVAL || cause > Some(lease.cause) {
+            lease.renewed_at = now;
+            lease.cause = cause.unwrap_or(RepairCause::Lag);
+            return Some(RepairAction::Renew { supplier, cause: lease.cause });
+        } else {
+            return None;
+        }
+        self.lease = None;
+        Some(RepairAction::Release { supplier })
+    }
+
+    fn request_hole(&mut self, links: &Links) -> Option<RepairAction> {
+        if links.now < self.next_fetch_at {
+            return None;
+        }
+        let supplier = self
+            .backup
+            .into_iter()
+            .chain([self.parent])
+            .find(|host| self.is_available(links, *host))?;
+        self.delay_next_fetch(links, supplier);
+        Some(RepairAction::Request { supplier, cause: RepairCause::Hole })
+    }
+
+    fn delay_next_fetch(&mut self, links: &Links, supplier: HostId) {
+        self.next_fetch_at = links.now + links.get_round_trip(supplier) + MIN_MISSING_TIME;
+    }
+
+    fn exclude_host(&mut self, now: MonotonicTime, host: HostId) {
+        self.exclusions.retain(|(other, _)| *other != host);
+        self.exclusions.push((host, now + EXCLUSION_TIME));
+    }
+
+    fn is_excluded(&self, host: HostId) -> bool {
+        self.exclusions.iter().any(|(other, _)| *other == host)
+    }
+
+    fn is_available(&self, links: &Links, host: HostId) -> bool {
+        !self.is_excluded(host) && links.is_reachable(host)
+    }
+}

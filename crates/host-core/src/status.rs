@@ -1,0 +1,47 @@
+//! The host's state as its local API reports it.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::ids::Incarnation;
+use trackmesh_transport::TransportCounters;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct HostStatus {
+    /// `None` until the host has joined.
+    pub name: Option<String>,
+    pub incarnation: Option<Incarnation>,
+    pub manifest_version: u64,
+    pub director_connected: bool,
+    /// Bound on the session clock's difference from the director's.
+    pub clock_error_us: Option<u64>,
+    pub uplink_limit_bps: u64,
+    pub uplink_estimate_bps: u64,
+    pub links: Vec<PeerStatus>,
+    /// Tracks whose encoder currently exceeds the declared bitrate.
+    pub tracks_over_bitrate: Vec<String>,
+    pub counters: HostCounters,
+    #[schema(value_type = Object)]
+    pub transport: TransportCounters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PeerStatus {
+    pub peer: String,
+    pub reachable: bool,
+    pub round_trip_us: u32,
+    pub loss_permille: u16,
+}
+
+/// Totals since the host started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct HostCounters {
+    pub published_frames: u64,
+    pub delivered_frames: u64,
+    /// Frames that were incomplete at their deadline.
+    pub skipped_frames: u64,
+    pub duplicate_fragments: u64,
+    pub repair_requests: u64,
+    pub declined_outputs: u64,
+    /// Messages from authenticated peers that could not be decoded.
+    pub malformed_messages: u64,
+}
