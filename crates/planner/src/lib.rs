@@ -1,1 +1,44 @@
 //! Forwarding trees, backups, admission and plan validation.
+//!
+//! Every function is pure and deterministic. `docs/planner.md` describes the rules.
+
+mod host_load;
+mod planning;
+mod validation;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trackmesh_protocol::ids::{HostId, StreamId};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::plan::Plan;
+
+pub use host_load::{HostLoad, compute_host_loads};
+pub use planning::plan_session;
+pub use validation::{PlanViolation, validate_delta};
+
+/// Upper bound on the planner runs of one preview.
+const MAX_PREVIEW_STAGES: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlanInput<'a> {
+    pub manifest: &'a Manifest,
+    pub plan: &'a Plan,
+    /// One entry for each host that is up.
+    pub measurements: &'a BTreeMap<HostId, Arc<HostMeasurement>>,
+    /// Streams whose `current` route was adopted one deadline ago, or whose publisher is down.
+    pub retirable: &'a BTreeSet<StreamId>,
+}
+
+/// Returns the plan that results once all stages have run, if nothing else changes.
+pub fn preview_plan(input: &PlanInput) -> Plan {
+    let mut plan = input.plan.clone();
+    for _ in 0..MAX_PREVIEW_STAGES {
+        let retirable = plan.streams.keys().copied().collect();
+        let stage = PlanInput { plan: &plan, retirable: &retirable, ..*input };
+        let Some(delta) = plan_session(&stage) else { break };
+        plan.apply_delta(&delta);
+    }
+    plan
+}
