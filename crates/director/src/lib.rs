@@ -1,1 +1,7 @@
 //! Director replica: Raft, storage and the HTTP API.
+
+pub mod backup;
+pub mod consensus;
+pub mod group;
+pub mod operator;
+pub mod server;

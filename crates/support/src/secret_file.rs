@@ -22,8 +22,11 @@ pub fn read_secret_file(path: &Path) -> anyhow::Result<Secret> {
 }
 
 /// Atomically creates or replaces `path` with mode 0600, and creates its parent directories.
-pub fn write_secret_file(path: &Path, contents: &str) -> anyhow::Result<()> {
-    write_durably(path, contents, |file| file.persist(path))
+pub fn write_secret_file(
+    path: &Path,
+    contents: &(impl AsRef<[u8]> + ?Sized),
+) -> anyhow::Result<()> {
+    write_durably(path, contents.as_ref(), |file| file.persist(path))
         .with_context(|| format!("cannot write {path:?}"))
 }
 
@@ -31,7 +34,7 @@ pub fn write_secret_file(path: &Path, contents: &str) -> anyhow::Result<()> {
 pub fn load_or_create_secret(path: &Path) -> anyhow::Result<Secret> {
     if !path.exists() {
         let contents = format!("{}\n", generate_secret().0);
-        match write_durably(path, &contents, |file| file.persist_noclobber(path)) {
+        match write_durably(path, contents.as_bytes(), |file| file.persist_noclobber(path)) {
             // Another process created the file first.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             result => result.with_context(|| format!("cannot create {path:?}"))?,
@@ -43,7 +46,7 @@ pub fn load_or_create_secret(path: &Path) -> anyhow::Result<Secret> {
 /// Writes `contents` to a temporary file beside `path`, which `rename_file` moves to `path`.
 fn write_durably(
     path: &Path,
-    contents: &str,
+    contents: &[u8],
     rename_file: impl FnOnce(NamedTempFile) -> Result<std::fs::File, tempfile::PersistError>,
 ) -> io::Result<()> {
     let absolute_path = std::path::absolute(path)?;
@@ -51,7 +54,7 @@ fn write_durably(
     std::fs::create_dir_all(directory)?;
     // `tempfile` creates files with mode 0600.
     let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(contents.as_bytes())?;
+    file.write_all(contents)?;
     file.as_file().sync_all()?;
     rename_file(file)?;
     #[cfg(unix)]

@@ -1,0 +1,43 @@
+//! Backup files: a header line, the CRC-32 of the state, and the state as MessagePack.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use trackmesh_protocol::codec::{decode, encode_stored};
+
+use crate::consensus::ReplicatedState;
+use crate::consensus::storage::Disk;
+use crate::group::GroupFile;
+
+const HEADER: &[u8] = b"trackmesh director backup 1\n";
+
+/// Atomically creates or replaces `path`, with mode 0600.
+pub fn write_backup_file(path: &Path, state: &impl ReplicatedState) -> anyhow::Result<()> {
+    let encoded_state = encode_stored(state);
+    let checksum = crc32fast::hash(&encoded_state).to_be_bytes();
+    trackmesh_support::write_secret_file(path, &[HEADER, &checksum, &encoded_state].concat())
+}
+
+pub fn read_backup_file<S: ReplicatedState>(path: &Path) -> anyhow::Result<S> {
+    let contents =
+        std::fs::read(path).with_context(|| format!("cannot read backup_file={path:?}"))?;
+    let (checksum, encoded_state) = (contents.strip_prefix(HEADER))
+        .and_then(<[u8]>::split_first_chunk)
+        .with_context(|| format!("backup_file={path:?} is not a director backup of version 1"))?;
+    ensure!(
+        crc32fast::hash(encoded_state) == u32::from_be_bytes(*checksum),
+        "backup_file={path:?} is truncated or corrupt: its checksum does not match"
+    );
+    decode(encoded_state).with_context(|| format!("cannot decode backup_file={path:?}"))
+}
+
+/// Reads the state of a stopped replica. It cannot know which of its last entries were
+/// committed, so the state includes all of them.
+pub fn read_data_directory<S: ReplicatedState>(
+    group: &GroupFile,
+    data_directory: &Path,
+) -> anyhow::Result<S> {
+    let describe_empty = || format!("data_directory={data_directory:?} holds no replicated state");
+    ensure!(Disk::exists_in(data_directory), describe_empty());
+    Disk::open_directory(data_directory)?.replay_log(&group.group_id)?.with_context(describe_empty)
+}

@@ -1,0 +1,75 @@
+//! Accepts connections from other replicas and from operator commands.
+
+use axum::Router;
+use axum::http::{StatusCode, header};
+use futures_util::{TryStreamExt, stream};
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use trackmesh_protocol::codec::decode;
+
+use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
+use super::{
+    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, split_stream,
+    write_frames,
+};
+use crate::consensus::{Consensus, ReplicatedState};
+
+pub(crate) fn create_replica_router<S: ReplicatedState>(
+    consensus: Consensus<S>,
+    key: GroupKey,
+) -> Router {
+    let upgrade_connection = move |request: axum::extract::Request| async move {
+        let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
+        if request.headers().get(header::UPGRADE).is_none_or(|value| value != UPGRADE_PROTOCOL) {
+            return (StatusCode::UPGRADE_REQUIRED, headers);
+        }
+        let upgrade = hyper::upgrade::on(request);
+        tokio::spawn(async move {
+            if let Err(error) = serve_connection(consensus, &key, upgrade).await {
+                tracing::debug!(%error, "a replica connection ended");
+            }
+        });
+        (StatusCode::SWITCHING_PROTOCOLS, headers)
+    };
+    Router::new().route(REPLICA_PATH, axum::routing::get(upgrade_connection))
+}
+
+async fn serve_connection<S: ReplicatedState>(
+    consensus: Consensus<S>,
+    key: &GroupKey,
+    upgrade: OnUpgrade,
+) -> anyhow::Result<()> {
+    let mut stream = TokioIo::new(upgrade.await?);
+    let handshake = key.authenticate_peer(&mut stream, Role::Responder);
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let (mut reader, writer) = split_stream(stream);
+    let (reply_queue, mut replies) = mpsc::channel(QUEUE_CAPACITY);
+    let replies = stream::poll_fn(|context| replies.poll_recv(context));
+    let read_requests = async {
+        let mut handlers = JoinSet::new();
+        while let Some(frame) = reader.try_next().await? {
+            let RequestFrame { request_id, request } = decode(&frame)?;
+            let Some(request_id) = request_id else {
+                // Notifications are executed here to keep their order.
+                consensus.handle_request(request).await.ok();
+                continue;
+            };
+            let permit = reply_queue.clone().reserve_owned().await?;
+            let consensus = consensus.clone();
+            handlers.spawn(async move {
+                permit.send(ReplyFrame {
+                    request_id,
+                    reply: consensus.handle_request(request).await,
+                });
+            });
+            while handlers.try_join_next().is_some() {}
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = read_requests => result,
+        result = write_frames(writer, replies) => result,
+    }
+}

@@ -1,0 +1,175 @@
+//! Opens connections to other replicas on demand and matches replies to requests.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use reqwest::{StatusCode, Upgraded, header};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+use trackmesh_protocol::codec::decode;
+
+use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, KeyMismatchError, Role};
+use super::{
+    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, split_stream,
+    write_frames,
+};
+use crate::consensus::ConsensusError;
+use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
+
+/// A connection is replaced when a caller has timed out and no reply has arrived for this long.
+/// Otherwise TCP's retransmission backoff would prolong a partition after it has ended.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct QueuedRequest {
+    request: Request,
+    reply_sender: Option<oneshot::Sender<Reply>>,
+}
+
+#[derive(Clone)]
+struct Connector {
+    http_client: reqwest::Client,
+    key: GroupKey,
+}
+
+/// One connection per address and [`TrafficClass`].
+pub(crate) struct ConnectionPool {
+    connector: Connector,
+    queues: Mutex<HashMap<(String, TrafficClass), mpsc::Sender<QueuedRequest>>>,
+}
+
+impl ConnectionPool {
+    pub fn new(key: GroupKey) -> anyhow::Result<Self> {
+        let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+        let http_client = builder.no_proxy().tcp_nodelay(true).build()?;
+        Ok(Self { connector: Connector { http_client, key }, queues: Mutex::default() })
+    }
+
+    fn queue_request(&self, address: &str, queued: QueuedRequest) -> Result<(), ConsensusError> {
+        let mut queues = self.queues.lock();
+        let queue_key = (address.to_owned(), queued.request.get_traffic_class());
+        let queue = queues.entry(queue_key).or_insert_with(|| {
+            let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
+            tokio::spawn(self.connector.clone().serve_queue(address.to_owned(), receiver));
+            sender
+        });
+        queue.try_send(queued).map_err(|error| {
+            ConsensusError::Unavailable(format!("cannot send to replica={address}: {error}"))
+        })
+    }
+}
+
+impl Transport for ConnectionPool {
+    fn send_request(&self, address: &str, request: Request) -> BoxFuture<'static, Reply> {
+        let (sender, reply) = oneshot::channel();
+        let queued =
+            self.queue_request(address, QueuedRequest { request, reply_sender: Some(sender) });
+        let address = address.to_owned();
+        Box::pin(async move {
+            queued?;
+            reply.await.map_err(|_| {
+                ConsensusError::Indeterminate(format!("the connection to replica={address} closed"))
+            })?
+        })
+    }
+
+    fn send_notification(&self, address: &str, request: Request) {
+        self.queue_request(address, QueuedRequest { request, reply_sender: None }).ok();
+    }
+}
+
+impl Connector {
+    /// The only place where a connection to a replica is opened.
+    async fn open_connection(&self, address: &str) -> anyhow::Result<Upgraded> {
+        let response = (self.http_client.get(format!("http://{address}{REPLICA_PATH}")))
+            .header(header::CONNECTION, "upgrade")
+            .header(header::UPGRADE, UPGRADE_PROTOCOL)
+            .send()
+            .await?;
+        let status = response.status();
+        ensure!(
+            status == StatusCode::SWITCHING_PROTOCOLS,
+            "the server refused protocol={UPGRADE_PROTOCOL} with status={status}"
+        );
+        let mut stream = response.upgrade().await?;
+        self.key.authenticate_peer(&mut stream, Role::Initiator).await?;
+        Ok(stream)
+    }
+
+    async fn serve_queue(self, address: String, mut queue: mpsc::Receiver<QueuedRequest>) {
+        let mut is_key_mismatch_logged = false;
+        while let Some(first) = queue.recv().await {
+            let connection =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, self.open_connection(&address));
+            match connection.await.context("the handshake timed out").flatten() {
+                Ok(stream) => {
+                    if let Err(error) = exchange_frames(stream, first, &mut queue).await {
+                        tracing::debug!(replica = address, %error, "the connection ended");
+                    }
+                }
+                Err(error) => {
+                    let cause =
+                        format!("cannot connect to replica={address}: {}", error.root_cause());
+                    if error.is::<KeyMismatchError>() && !is_key_mismatch_logged {
+                        tracing::warn!("{cause}");
+                        is_key_mismatch_logged = true;
+                    }
+                    let unsent =
+                        [first].into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()));
+                    for reply_sender in unsent.filter_map(|queued| queued.reply_sender) {
+                        reply_sender.send(Err(ConsensusError::from_rejection(&cause))).ok();
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Sends `first` and then the rest of `queue`, until the connection fails or the queue closes.
+async fn exchange_frames(
+    stream: Upgraded,
+    first: QueuedRequest,
+    queue: &mut mpsc::Receiver<QueuedRequest>,
+) -> anyhow::Result<()> {
+    let (mut reader, writer) = split_stream(stream);
+    let pending = Mutex::new(HashMap::<u64, oneshot::Sender<Reply>>::new());
+    let last_reply_time = Mutex::new(Instant::now());
+    let mut last_request_id = 0;
+    let create_frame = |QueuedRequest { request, reply_sender }| {
+        let request_id = reply_sender.map(|reply_sender| {
+            last_request_id += 1;
+            pending.lock().insert(last_request_id, reply_sender);
+            last_request_id
+        });
+        RequestFrame { request_id, request }
+    };
+    let requests = stream::iter([first]).chain(stream::poll_fn(|context| queue.poll_recv(context)));
+    let read_replies = async {
+        while let Some(frame) = reader.try_next().await? {
+            let ReplyFrame { request_id, reply } = decode(&frame)?;
+            *last_reply_time.lock() = Instant::now();
+            if let Some(reply_sender) = pending.lock().remove(&request_id) {
+                reply_sender.send(reply).ok();
+            }
+        }
+        bail!("the peer closed the connection")
+    };
+    let detect_silence = async {
+        while last_reply_time.lock().elapsed() < SILENCE_TIMEOUT
+            || !pending.lock().values().any(oneshot::Sender::is_closed)
+        {
+            tokio::time::sleep(SILENCE_TIMEOUT / 2).await;
+        }
+        bail!("no reply within {SILENCE_TIMEOUT:?}")
+    };
+    tokio::select! {
+        // Reading first notices a closed connection before another request is written to it.
+        biased;
+        result = read_replies => result,
+        result = write_frames(writer, requests.map(create_frame)) => result,
+        result = detect_silence => result,
+    }
+}

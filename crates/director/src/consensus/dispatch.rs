@@ -1,0 +1,158 @@
+//! Executes the requests that a replica receives.
+
+use bytes::Bytes;
+use openraft::ReadPolicy;
+use openraft::errors::ClientWriteError;
+use openraft::impls::ProgressResponder;
+use openraft::type_config::alias::LeaderIdOf;
+use tokio::sync::oneshot;
+use trackmesh_protocol::codec::decode;
+
+use super::raft_network::AppendRejection;
+use super::replica::Consensus;
+use super::rpc::{LeaderRequest, RaftRequest, Reply, Request, encode_reply};
+use super::types::{
+    ConsensusError, EncodedCommand, ReplicaId, ReplicaMessage, ReplicatedState, Snapshot,
+    TypeConfig,
+};
+
+const MAX_COMMAND_BYTES: usize = 16 << 20;
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Executes a request from a peer that has proved that it holds the group key.
+    pub(crate) async fn handle_request(&self, request: Request) -> Reply {
+        match request {
+            Request::Raft { target, .. } | Request::Message { target, .. }
+                if target != self.replica_id() =>
+            {
+                Err(ConsensusError::Unavailable(format!(
+                    "the request is for replica_id={target}, but this is replica_id={}",
+                    self.replica_id()
+                )))
+            }
+            Request::Raft { request, .. } => self.handle_raft_request(request).await,
+            Request::Leader(request) => self.handle_leader_request(request).await,
+            Request::Message { sender, body, .. } => {
+                encode_reply(&self.queue_message(sender, body.into(), None)?)
+            }
+            Request::InspectStorage => encode_reply(&self.inspect_storage()),
+            Request::GetStatus => encode_reply(&self.get_status()),
+            Request::TrustDisk => encode_reply(&self.trust_disk()?),
+        }
+    }
+
+    async fn handle_raft_request(&self, request: RaftRequest) -> Reply {
+        let raft = self.get_raft()?;
+        match request {
+            RaftRequest::AppendEntries(request) => {
+                let result = raft.append_entries(request).await;
+                encode_result(result.map(|appended| appended.map_err(AppendRejection::from)))
+            }
+            RaftRequest::PreVote(request) => {
+                self.check_floor(request.last_log_id)?;
+                encode_result(raft.pre_vote(request).await)
+            }
+            RaftRequest::Vote(request) => {
+                self.check_floor(request.last_log_id)?;
+                encode_result(raft.vote(request).await)
+            }
+            RaftRequest::InstallSnapshot { vote, meta, state } => encode_result(
+                raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await,
+            ),
+            RaftRequest::TransferLeader(request) => {
+                // The target of a transfer campaigns even while elections are disabled.
+                self.check_floor(self.inner.log_store.get_last_log_id())?;
+                encode_result(raft.handle_transfer_leader(request).await)
+            }
+        }
+    }
+
+    pub(super) async fn handle_leader_request(&self, request: LeaderRequest) -> Reply {
+        let raft = self.get_raft()?;
+        let leadership = self.get_leadership();
+        if !leadership.is_leader {
+            let address = &self.inner.config.address;
+            return Err(ConsensusError::Unavailable(format!(
+                "replica={address} is not the leader"
+            )));
+        }
+        match request {
+            LeaderRequest::Propose(command) => {
+                encode_reply(&self.commit_command(leadership.term, command).await?)
+            }
+            LeaderRequest::GetReadIndex => {
+                let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
+                encode_result(linearizer.map(|linearizer| linearizer.read_log_id().index()))
+            }
+            LeaderRequest::Call { sender, body } => {
+                let (reply_sender, reply) = oneshot::channel();
+                self.queue_message(sender, body.into(), Some(reply_sender))?;
+                encode_result(
+                    reply.await.map(Bytes::from).or(Err("the leader dropped the request")),
+                )
+            }
+            LeaderRequest::CommitFloor => {
+                encode_result(raft.write_blank().await.map(|response| response.log_id))
+            }
+            LeaderRequest::Join { replica_id, address } => {
+                encode_reply(&self.admit_returning_replica(replica_id, &address).await?)
+            }
+            LeaderRequest::AddReplica { address, replaced_address } => {
+                encode_reply(&self.add_replica(&address, replaced_address.as_deref()).await?)
+            }
+            LeaderRequest::RemoveReplica { address } => {
+                encode_reply(&self.remove_replica(&address).await?)
+            }
+            LeaderRequest::ExportState => {
+                let barrier = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+                barrier.map_err(ConsensusError::from_rejection)?;
+                let snapshot = self.inner.state_machine.encode_snapshot().await;
+                encode_result(snapshot.map(|snapshot| snapshot.snapshot))
+            }
+        }
+    }
+
+    /// Appends `command` as the leader of `term`; returns its log index and encoded response.
+    pub(super) async fn commit_command(
+        &self,
+        term: u64,
+        command: EncodedCommand,
+    ) -> Result<(u64, Bytes), ConsensusError> {
+        if command.0.len() > MAX_COMMAND_BYTES {
+            let cause = format!("the {command} exceeds the limit of {MAX_COMMAND_BYTES} bytes");
+            return Err(ConsensusError::Unavailable(cause));
+        }
+        // A committed entry that cannot be decoded would stop every replica.
+        decode::<S::Command>(&command.0).map_err(ConsensusError::from_rejection)?;
+        let (responder, completion) = ProgressResponder::complete_only();
+        let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
+        let write = self.get_raft()?.write(command).with_leader(leader_id).responder(responder);
+        write.await.map_err(ConsensusError::from_interruption)?;
+        match completion.await {
+            Ok(Ok(written)) => Ok((written.log_id.index, written.data)),
+            Ok(Err(ClientWriteError::ForwardToLeader(rejection))) => {
+                Err(ConsensusError::Unavailable(format!(
+                    "replica={} cannot write as the leader of term={term}: {:?}",
+                    self.inner.config.address, rejection.reason
+                )))
+            }
+            Ok(Err(error)) => Err(ConsensusError::from_interruption(error)),
+            Err(_) => Err(ConsensusError::from_interruption("the leader stopped")),
+        }
+    }
+
+    pub(super) fn queue_message(
+        &self,
+        sender: ReplicaId,
+        body: Vec<u8>,
+        reply: Option<oneshot::Sender<Vec<u8>>>,
+    ) -> Result<(), ConsensusError> {
+        self.inner.message_queue.try_send(ReplicaMessage { sender, body, reply }).map_err(|error| {
+            ConsensusError::Unavailable(format!("cannot queue the replica message: {error}"))
+        })
+    }
+}
+
+fn encode_result(result: Result<impl serde::Serialize, impl ToString>) -> Reply {
+    encode_reply(&result.map_err(ConsensusError::from_interruption)?)
+}

@@ -1,0 +1,202 @@
+//! Start-up, background tasks and shutdown of a replica.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::storage::RaftLogStorage;
+use openraft::{Instant, ServerState, SnapshotPolicy};
+use tokio::time::{sleep, timeout};
+
+use super::raft_network::RaftClientFactory;
+use super::replica::Consensus;
+use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 50;
+/// A follower campaigns after the leader's lease, which equals the maximum, plus a timeout from
+/// this range: after 550 to 700 ms of silence.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..350;
+/// Without contact between the leader and a majority for this long, there is no leader to report.
+const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
+const LEADERSHIP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The log is held in memory, so it is also compacted when its commands exceed this size.
+const MAX_LOG_BYTES: usize = 64 << 20;
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Runs the replica until its storage fails.
+    pub(crate) async fn run(&self) -> anyhow::Result<Infallible> {
+        let raft = tokio::select! {
+            biased;
+            raft = self.start_raft() => raft?,
+            never = self.log_startup_delay() => match never {},
+        };
+        tokio::select! {
+            biased;
+            result = self.publish_leadership(raft) => result,
+            never = self.maintain_voter_role(raft) => Ok(never),
+            never = self.run_maintenance(raft) => Ok(never),
+        }
+    }
+
+    async fn start_raft(&self) -> anyhow::Result<&Raft<S>> {
+        let floor = self.acquire_floor().await;
+        let mut log_store = self.inner.log_store.clone();
+        if let Some(vote) = floor.vote.filter(|vote| Some(*vote) > log_store.get_vote()) {
+            log_store.save_vote(&vote).await?;
+        }
+        self.inner.floor.lock().log_id = floor.log_id;
+        self.bootstrap_group().await?;
+        let config = Arc::new(self.create_raft_config().validate()?);
+        let network = RaftClientFactory(self.inner.transport.clone());
+        let state_machine = self.inner.state_machine.clone();
+        let raft = Raft::new(self.replica_id(), config, network, log_store, state_machine).await?;
+        Ok(self.inner.raft.get_or_init(|| raft))
+    }
+
+    fn create_raft_config(&self) -> openraft::Config {
+        let snapshot_interval_entries = self.inner.config.snapshot_interval_entries;
+        openraft::Config {
+            cluster_name: self.inner.config.group_id.clone(),
+            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            election_timeout_min: ELECTION_TIMEOUT_MS.start,
+            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            backoff: Some("25ms ..200ms".to_owned()),
+            install_snapshot_timeout: 600_000,
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_interval_entries),
+            max_in_snapshot_log_to_keep: snapshot_interval_entries / 5,
+            enable_pre_vote: Some(true),
+            // The start-up floor requires these three settings.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            ..openraft::Config::default()
+        }
+    }
+
+    async fn log_startup_delay(&self) -> Infallible {
+        loop {
+            sleep(STARTUP_WARNING_INTERVAL).await;
+            tracing::warn!(
+                "{}; see `trackmesh director trust-disk --help`",
+                self.describe_startup()
+            );
+        }
+    }
+
+    /// Catches up and becomes a voter, and joins again whenever the leader stops replicating here.
+    async fn maintain_voter_role(&self, raft: &Raft<S>) -> Infallible {
+        let enable_elections = async {
+            self.wait_until_floor_reached().await;
+            raft.runtime_config().elect(true);
+        };
+        tokio::join!(enable_elections, self.join_group());
+        while self.read_linearizable(|_| ()).await.is_err() {
+            sleep(LEADERSHIP_REFRESH_INTERVAL).await;
+        }
+        tracing::info!(replica_id = %self.replica_id(), "the replica is ready");
+        self.inner.leadership.send_modify(|leadership| leadership.is_ready = true);
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            let is_voter = raft.voter_ids().any(|id| id == self.replica_id());
+            if !is_voter || self.get_leadership().leader.is_none() {
+                self.join_group().await;
+            }
+        }
+    }
+
+    async fn run_maintenance(&self, raft: &Raft<S>) -> Infallible {
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            if self.inner.log_store.count_command_bytes() > MAX_LOG_BYTES {
+                self.compact_log(raft).await.ok();
+            }
+            if self.get_leadership().is_leader
+                && let Err(error) = self.finish_joint_configuration().await
+            {
+                tracing::warn!(%error, "cannot finish the membership change yet");
+            }
+        }
+    }
+
+    async fn compact_log(&self, raft: &Raft<S>) -> anyhow::Result<()> {
+        let last_applied = self.inner.state_machine.get_meta().last_log_id;
+        raft.trigger().snapshot().await?;
+        let is_built = |metrics: &Metrics| metrics.snapshot >= last_applied;
+        raft.wait(Some(10 * MAINTENANCE_INTERVAL)).metrics(is_built, "snapshot").await?;
+        Ok(raft.trigger().purge_log(last_applied.map_or(0, |log_id| log_id.index)).await?)
+    }
+
+    async fn publish_leadership(&self, raft: &Raft<S>) -> anyhow::Result<Infallible> {
+        let mut metrics = raft.metrics();
+        loop {
+            let change = timeout(LEADERSHIP_REFRESH_INTERVAL, metrics.changed()).await;
+            let metrics = metrics.borrow_watched();
+            metrics.running_state.clone()?;
+            anyhow::ensure!(!matches!(change, Ok(Err(_))), "the Raft task has stopped");
+            let previous = self.get_leadership();
+            let current = derive_leadership(&metrics, previous.is_ready);
+            drop(metrics);
+            if current.leader != previous.leader {
+                let leader = current.leader.and_then(|leader| self.find_address(leader));
+                tracing::info!(leader, term = current.term, "the leader changed");
+            }
+            if current != previous {
+                self.inner.leadership.send_replace(current);
+            }
+        }
+    }
+
+    /// Hands leadership to the most current follower, so that a planned stop needs no timeout.
+    pub(crate) async fn transfer_leadership(&self) {
+        let (Ok(raft), Some(Some(successor))) =
+            (self.get_raft(), self.read_metrics(choose_successor))
+        else {
+            return;
+        };
+        if raft.trigger().transfer_leader(successor).await.is_ok() {
+            let wait = raft.wait(Some(LEADERSHIP_TRANSFER_TIMEOUT));
+            wait.current_leader(successor, "leadership transfer").await.ok();
+        }
+    }
+
+    /// Stops Raft. [`Self::run`] must no longer be polled.
+    pub(crate) async fn shut_down(&self) {
+        self.inner.leadership.send_modify(|leadership| {
+            *leadership = Leadership { term: leadership.term, ..Leadership::default() };
+        });
+        if let Ok(raft) = self.get_raft() {
+            raft.shutdown().await.ok();
+        }
+    }
+}
+
+fn derive_leadership(metrics: &Metrics, was_ready: bool) -> Leadership {
+    let has_leader_role = metrics.state == ServerState::Leader;
+    let last_contact =
+        if has_leader_role { &metrics.last_quorum_acked } else { &metrics.last_leader_contact };
+    let has_contact =
+        last_contact.as_ref().is_some_and(|time| time.elapsed() < LEADER_CONTACT_TIMEOUT)
+            || metrics.membership_config.voter_ids().eq([metrics.id]);
+    let has_applied_term =
+        metrics.last_applied.is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
+    let is_leader = has_leader_role && has_contact && has_applied_term;
+    Leadership {
+        leader: metrics.current_leader.filter(|_| has_contact),
+        term: metrics.current_term,
+        is_leader,
+        is_ready: was_ready || is_leader,
+    }
+}
+
+/// Returns `None` unless this replica is the leader of several voters.
+fn choose_successor(metrics: &Metrics) -> Option<ReplicaId> {
+    let (matched, acknowledged) = (metrics.replication.as_ref()?, metrics.heartbeat.as_ref()?);
+    let followers = metrics.membership_config.voter_ids().filter(|id| *id != metrics.id);
+    followers.max_by_key(|id| {
+        (matched.get(id), acknowledged.get(id).and_then(|time| time.as_deref().copied()))
+    })
+}

@@ -1,0 +1,248 @@
+//! The first membership of a group, and later changes to it.
+//!
+//! Operators name replicas by address. The replica ID at an address changes without an operator
+//! when that replica returns with an empty disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use openraft::storage::RaftStateMachine;
+use openraft::type_config::alias::LeaderIdOf;
+use openraft::{BasicNode, ChangeMembers, StoredMembership};
+use tokio::sync::MutexGuard;
+use tokio::time::{sleep, timeout};
+
+use super::floor::{Floor, POLL_INTERVAL, PollResult};
+use super::replica::Consensus;
+use super::rpc::{LeaderRequest, Request, call_replica};
+use super::types::{
+    ConsensusError, LogId, Membership, Metrics, ReplicaId, ReplicatedState, SnapshotMeta,
+    TypeConfig,
+};
+
+/// Limit for one step of a membership change. The requester repeats a change that timed out.
+const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) fn list_voter_addresses(membership: &Membership) -> BTreeSet<String> {
+    let nodes = membership.voter_ids().filter_map(|id| membership.get_node(&id));
+    nodes.map(|node| node.addr.clone()).collect()
+}
+
+fn find_replica_ids(membership: &Membership, address: &str) -> BTreeSet<ReplicaId> {
+    membership.nodes().filter(|(_, node)| node.addr == address).map(|(id, _)| *id).collect()
+}
+
+/// Returns the voters that remain once a joint configuration has ended.
+fn get_final_voters(membership: &Membership) -> BTreeSet<ReplicaId> {
+    membership.get_joint_config().last().cloned().unwrap_or_default()
+}
+
+fn check_member_address(membership: &Membership, address: &str) -> Result<(), ConsensusError> {
+    if find_replica_ids(membership, address).is_empty() {
+        return Err(ConsensusError::Unavailable(format!(
+            "replica={address} is not a member of the group, whose voters are {:?}",
+            list_voter_addresses(membership)
+        )));
+    }
+    Ok(())
+}
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Creates the group if this replica holds the initial state and no replica has a log.
+    ///
+    /// The initial state is a snapshot without a log ID, which only `director init` writes.
+    /// Giving it a log ID and a membership is one transaction, so it happens at most once.
+    pub(super) async fn bootstrap_group(&self) -> anyhow::Result<()> {
+        let mut state_machine = self.inner.state_machine.clone();
+        if state_machine.get_meta().last_log_id.is_some() {
+            return Ok(());
+        }
+        let Some(initial) = state_machine.get_current_snapshot().await? else { return Ok(()) };
+        let Some(nodes) = self.collect_empty_replicas().await else { return Ok(()) };
+        let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes)?;
+        let leader_id = LeaderIdOf::<TypeConfig> { term: 0, node_id: self.replica_id() };
+        let last_log_id = Some(LogId::new(leader_id, 0));
+        let last_membership = StoredMembership::new(last_log_id, membership);
+        let meta = SnapshotMeta { last_log_id, last_membership };
+        Ok(state_machine.install_snapshot(&meta, initial.snapshot).await?)
+    }
+
+    /// Waits for the IDs of all replicas in the group file; `None` if the group already exists.
+    async fn collect_empty_replicas(&self) -> Option<BTreeMap<ReplicaId, BasicNode>> {
+        loop {
+            let PollResult::NoLeader(reports) = self.poll_replicas().await else { return None };
+            if Floor::from_reports(&reports).log_id.is_some() {
+                return None;
+            }
+            let nodes: Option<_> = (self.inner.config.seed_addresses.iter())
+                .map(|address| Some((reports.get(address)?.replica_id, BasicNode::new(address))))
+                .collect();
+            if nodes.is_some() {
+                return nodes;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until a leader confirms that this replica is a voter.
+    pub(super) async fn join_group(&self) {
+        let address = self.inner.config.address.clone();
+        let request =
+            Request::Leader(LeaderRequest::Join { replica_id: self.replica_id(), address });
+        let mut last_error = None;
+        while !self.get_leadership().is_leader {
+            if let PollResult::LeaderFound { address } = self.poll_replicas().await {
+                let transport = &*self.inner.transport;
+                match call_replica(transport, &address, request.clone(), STEP_TIMEOUT).await {
+                    Ok(()) => return,
+                    Err(error) if last_error.as_ref() == Some(&error) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot join the group yet");
+                        last_error = Some(error);
+                    }
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes `replica_id` the voter at `address`, which must already belong to a member.
+    pub(super) async fn admit_returning_replica(
+        &self,
+        replica_id: ReplicaId,
+        address: &str,
+    ) -> Result<(), ConsensusError> {
+        let (_guard, membership) = self.lock_membership().await?;
+        check_member_address(&membership, address)?;
+        self.promote_replica(replica_id, address, find_replica_ids(&membership, address)).await
+    }
+
+    /// Makes the replica that runs at `address` a voter, instead of the one at `replaced_address`.
+    pub(super) async fn add_replica(
+        &self,
+        address: &str,
+        replaced_address: Option<&str>,
+    ) -> Result<(), ConsensusError> {
+        let replica_id = self.fetch_report(address).await?.replica_id;
+        let (_guard, membership) = self.lock_membership().await?;
+        let mut replaced_ids = find_replica_ids(&membership, address);
+        if let Some(replaced_address) = replaced_address {
+            check_member_address(&membership, replaced_address)?;
+            replaced_ids.extend(find_replica_ids(&membership, replaced_address));
+        }
+        self.promote_replica(replica_id, address, replaced_ids).await
+    }
+
+    /// Refuses a removal after which the running voters would not be a majority.
+    pub(super) async fn remove_replica(&self, address: &str) -> Result<(), ConsensusError> {
+        let (_guard, membership) = self.lock_membership().await?;
+        check_member_address(&membership, address)?;
+        let removed_ids = find_replica_ids(&membership, address);
+        let voters = &get_final_voters(&membership) - &removed_ids;
+        let running_count = match self.poll_replicas().await {
+            PollResult::NoLeader(reports) => {
+                reports.values().filter(|report| voters.contains(&report.replica_id)).count()
+            }
+            PollResult::LeaderFound { .. } => 0,
+        };
+        if 2 * running_count <= voters.len() {
+            return Err(ConsensusError::Unavailable(format!(
+                "removing replica={address} would leave {running_count} running of {} voters, \
+                 which is not a majority",
+                voters.len()
+            )));
+        }
+        self.replace_voters(voters, removed_ids).await
+    }
+
+    /// Ends a joint configuration that an interrupted membership change left behind.
+    pub(super) async fn finish_joint_configuration(&self) -> Result<(), ConsensusError> {
+        let (_guard, membership) = self.lock_membership().await?;
+        self.replace_voters(get_final_voters(&membership), BTreeSet::new()).await
+    }
+
+    async fn lock_membership(&self) -> Result<(MutexGuard<'_, ()>, Membership), ConsensusError> {
+        let guard =
+            timeout(STEP_TIMEOUT, self.inner.membership_lock.lock()).await.map_err(|_| {
+                ConsensusError::from_rejection("another membership change is in progress")
+            })?;
+        Ok((guard, self.get_membership()))
+    }
+
+    /// Replicates to `replica_id` as a learner, then swaps it for `replaced_ids` in one change.
+    async fn promote_replica(
+        &self,
+        replica_id: ReplicaId,
+        address: &str,
+        mut replaced_ids: BTreeSet<ReplicaId>,
+    ) -> Result<(), ConsensusError> {
+        let membership = self.get_membership();
+        match membership.get_node(&replica_id) {
+            Some(node) if node.addr != address => {
+                return Err(ConsensusError::Unavailable(format!(
+                    "replica={address} runs on the data directory of replica={}; start it with an \
+                     empty data directory",
+                    node.addr
+                )));
+            }
+            Some(_) => {}
+            None => {
+                let learner = BTreeMap::from([(replica_id, BasicNode::new(address))]);
+                self.commit_membership_change(ChangeMembers::AddNodes(learner)).await?;
+            }
+        }
+        replaced_ids.remove(&replica_id);
+        let mut voters = &get_final_voters(&membership) - &replaced_ids;
+        if voters.insert(replica_id) {
+            self.wait_until_replicated(replica_id, address).await?;
+        }
+        self.replace_voters(voters, replaced_ids).await
+    }
+
+    async fn wait_until_replicated(
+        &self,
+        replica_id: ReplicaId,
+        address: &str,
+    ) -> Result<(), ConsensusError> {
+        let last_applied = self.inner.state_machine.get_meta().last_log_id;
+        let is_replicated = |metrics: &Metrics| {
+            let matched = metrics.replication.as_ref().and_then(|all| all.get(&replica_id));
+            matched.is_some_and(|matched| *matched >= last_applied)
+        };
+        let wait = self.get_raft()?.wait(Some(STEP_TIMEOUT));
+        wait.metrics(is_replicated, "learner catch-up").await.map(drop).map_err(|_| {
+            ConsensusError::Indeterminate(format!("replica={address} is still catching up"))
+        })
+    }
+
+    /// Commits only the steps that are still needed, so that it can be repeated.
+    async fn replace_voters(
+        &self,
+        voters: BTreeSet<ReplicaId>,
+        mut removed_ids: BTreeSet<ReplicaId>,
+    ) -> Result<(), ConsensusError> {
+        if self.get_membership().get_joint_config() != std::slice::from_ref(&voters) {
+            tracing::info!(?voters, ?removed_ids, "changing the voters");
+            self.commit_membership_change(ChangeMembers::ReplaceAllVoters(voters)).await?;
+        }
+        let membership = self.get_membership();
+        removed_ids.retain(|id| membership.get_node(id).is_some());
+        if !removed_ids.is_empty() {
+            self.commit_membership_change(ChangeMembers::RemoveNodes(removed_ids)).await?;
+        }
+        Ok(())
+    }
+
+    async fn commit_membership_change(
+        &self,
+        change: ChangeMembers<ReplicaId, BasicNode>,
+    ) -> Result<(), ConsensusError> {
+        let result = timeout(STEP_TIMEOUT, self.get_raft()?.change_membership(change, false)).await;
+        let result = result.map_err(|_| {
+            ConsensusError::Indeterminate(format!(
+                "the membership change was not committed within {STEP_TIMEOUT:?}"
+            ))
+        })?;
+        result.map(drop).map_err(ConsensusError::from_interruption)
+    }
+}

@@ -1,0 +1,22 @@
+//! Replication of a state machine over Raft, independent of what the state machine holds.
+//!
+//! [`Consensus::open`] loads a replica from its disk, [`Consensus::run`] drives it, and the other
+//! methods of [`Consensus`] read and write the state from any replica.
+
+mod client;
+pub(crate) mod connection;
+mod dispatch;
+mod floor;
+mod lifecycle;
+mod membership;
+mod raft_network;
+mod replica;
+pub(crate) mod rpc;
+mod status;
+pub(crate) mod storage;
+mod types;
+
+pub use replica::Consensus;
+pub(crate) use replica::ReplicaConfig;
+pub use status::{Member, ReplicaRole, ReplicaStatus};
+pub use types::{Applied, ConsensusError, Leadership, ReplicaId, ReplicaMessage, ReplicatedState};

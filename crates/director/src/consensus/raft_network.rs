@@ -1,0 +1,138 @@
+//! openraft's network interface on top of [`Transport`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::rpc::{RaftRequest, Request, Transport, call_replica};
+use super::types::{LogId, ReplicaId, Snapshot, TypeConfig, Vote};
+
+/// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
+const RPC_TIMEOUT: Duration = Duration::from_secs(1);
+/// The slowest snapshot transfer that does not time out.
+const MIN_SNAPSHOT_BYTES_PER_SECOND: usize = 500_000;
+
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+
+pub(super) struct RaftClientFactory(pub Arc<dyn Transport>);
+
+impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
+    type Network = RaftClient;
+
+    async fn new_client(&mut self, target: ReplicaId, node: &BasicNode) -> RaftClient {
+        RaftClient { transport: self.0.clone(), target, address: node.addr.clone() }
+    }
+}
+
+pub(super) struct RaftClient {
+    transport: Arc<dyn Transport>,
+    target: ReplicaId,
+    address: String,
+}
+
+impl RaftClient {
+    async fn call_target<T: DeserializeOwned>(
+        &self,
+        request: RaftRequest,
+        timeout: Duration,
+    ) -> Result<T, Unreachable<TypeConfig>> {
+        let request = Request::Raft { target: self.target, request };
+        let result = call_replica(&*self.transport, &self.address, request, timeout).await;
+        result.map_err(|error| Unreachable::new(&error))
+    }
+}
+
+impl RaftNetworkV2<TypeConfig> for RaftClient {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        let result: Result<_, AppendRejection> =
+            self.call_target(RaftRequest::AppendEntries(request), RPC_TIMEOUT).await?;
+        Ok(result.map_err(AppendError::from))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        Ok(self.call_target(RaftRequest::Vote(request), RPC_TIMEOUT).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        Ok(self.call_target(RaftRequest::PreVote(request), RPC_TIMEOUT).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        Ok(self.call_target(RaftRequest::TransferLeader(request), RPC_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot: state }: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        option: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let transfer_time =
+            Duration::from_secs((state.len() / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
+        let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
+        let request = RaftRequest::InstallSnapshot { vote, meta, state };
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            result = self.call_target(request, timeout) => Ok(result?),
+        }
+    }
+}
+
+/// The wire form of [`AppendError`], for which openraft defines none.
+#[derive(Serialize, Deserialize)]
+pub(super) enum AppendRejection {
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendError<TypeConfig>> for AppendRejection {
+    fn from(error: AppendError<TypeConfig>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendRejection> for AppendError<TypeConfig> {
+    fn from(rejection: AppendRejection) -> Self {
+        match rejection {
+            AppendRejection::Conflict { log_id, hint } => {
+                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            AppendRejection::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}

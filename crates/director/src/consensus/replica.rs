@@ -1,0 +1,144 @@
+//! The state of one replica and its local accessors.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::{broadcast, mpsc, watch};
+
+use super::floor::FloorState;
+use super::rpc::Transport;
+use super::storage::{Disk, LogStore, StateMachine};
+use super::types::{
+    Applied, ConsensusError, Leadership, Membership, Metrics, Raft, ReplicaId, ReplicaMessage,
+    ReplicatedState,
+};
+
+/// Holds one message from each host when all hosts reconnect at once.
+const MESSAGE_QUEUE_CAPACITY: usize = 65_536;
+
+pub(crate) struct ReplicaConfig {
+    pub group_id: String,
+    /// Where the other replicas reach this one.
+    pub address: String,
+    /// The addresses in the group file: the first membership, and later only a contact list.
+    pub seed_addresses: Vec<String>,
+    /// The ID that this replica takes if its disk is empty.
+    pub new_replica_id: ReplicaId,
+    /// Log entries between two snapshots.
+    pub snapshot_interval_entries: u64,
+    /// Runs unmodified Raft, to show that the simulation detects the resulting data loss.
+    #[cfg(test)]
+    pub skip_floor: bool,
+}
+
+impl ReplicaConfig {
+    pub fn new(group_id: String, address: String, seed_addresses: Vec<String>) -> Self {
+        Self {
+            group_id,
+            address,
+            seed_addresses,
+            new_replica_id: ReplicaId::generate_random(),
+            snapshot_interval_entries: 5000,
+            #[cfg(test)]
+            skip_floor: false,
+        }
+    }
+}
+
+/// A handle to the local replica of `S`.
+#[derive(Clone)]
+pub struct Consensus<S: ReplicatedState> {
+    pub(super) inner: Arc<Replica<S>>,
+}
+
+pub(super) struct Replica<S: ReplicatedState> {
+    pub config: ReplicaConfig,
+    pub log_store: LogStore,
+    pub state_machine: StateMachine<S>,
+    pub transport: Arc<dyn Transport>,
+    /// Set once the start-up floor is known.
+    pub raft: OnceLock<Raft<S>>,
+    pub floor: Mutex<FloorState>,
+    pub leadership: watch::Sender<Leadership>,
+    pub message_queue: mpsc::Sender<ReplicaMessage>,
+    /// Held by the leader during a membership change, which takes several log entries.
+    pub membership_lock: tokio::sync::Mutex<()>,
+}
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Loads the replica from `disk`. It takes part in the group while [`Self::run`] is polled.
+    pub(crate) fn open(
+        config: ReplicaConfig,
+        disk: Disk,
+        transport: Arc<dyn Transport>,
+    ) -> anyhow::Result<(Self, mpsc::Receiver<ReplicaMessage>)> {
+        let (log_store, state_machine) =
+            disk.load_stores(&config.group_id, config.new_replica_id)?;
+        let (message_queue, messages) = mpsc::channel(MESSAGE_QUEUE_CAPACITY);
+        let replica = Replica {
+            config,
+            log_store,
+            state_machine,
+            transport,
+            raft: OnceLock::new(),
+            floor: Mutex::default(),
+            leadership: watch::Sender::default(),
+            message_queue,
+            membership_lock: tokio::sync::Mutex::default(),
+        };
+        Ok((Self { inner: Arc::new(replica) }, messages))
+    }
+
+    pub fn replica_id(&self) -> ReplicaId {
+        self.inner.log_store.replica_id
+    }
+
+    /// Reads the local state, which may be stale. Commits wait while `reader` runs.
+    pub fn read_local<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
+        self.inner.state_machine.read_state(reader)
+    }
+
+    /// Returns the updates of all commands applied from now on, in log order.
+    pub fn subscribe_updates(&self) -> broadcast::Receiver<Applied<S::Update>> {
+        self.inner.state_machine.subscribe_updates()
+    }
+
+    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
+        self.inner.leadership.subscribe()
+    }
+
+    pub fn get_leadership(&self) -> Leadership {
+        *self.inner.leadership.borrow()
+    }
+
+    pub(super) fn get_raft(&self) -> Result<&Raft<S>, ConsensusError> {
+        self.inner.raft.get().ok_or_else(|| ConsensusError::Unavailable(self.describe_startup()))
+    }
+
+    pub(super) fn read_metrics<T>(&self, reader: impl FnOnce(&Metrics) -> T) -> Option<T> {
+        Some(reader(&self.inner.raft.get()?.metrics().borrow_watched()))
+    }
+
+    /// Returns the last membership in storage, committed or not.
+    pub(super) fn get_membership(&self) -> Membership {
+        let meta = self.inner.state_machine.get_meta();
+        let unapplied = self.inner.log_store.find_last_membership(meta.last_log_id);
+        unapplied.unwrap_or_else(|| meta.last_membership.membership().clone())
+    }
+
+    pub(super) fn find_address(&self, replica_id: ReplicaId) -> Option<String> {
+        self.read_metrics(|metrics| {
+            metrics.membership_config.get_node(&replica_id).map(|node| node.addr.clone())
+        })?
+    }
+
+    /// Returns the addresses of the other replicas in the group file and in the membership.
+    pub(super) fn list_peer_addresses(&self) -> BTreeSet<String> {
+        let mut addresses: BTreeSet<_> = self.inner.config.seed_addresses.iter().cloned().collect();
+        addresses.extend(self.get_membership().nodes().map(|(_, node)| node.addr.clone()));
+        addresses.remove(&self.inner.config.address);
+        addresses
+    }
+}

@@ -1,0 +1,105 @@
+//! Requests between replicas, and the interface of the transport that carries them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::codec::{decode, encode_stored};
+
+use super::types::{ConsensusError, EncodedCommand, ReplicaId, SnapshotMeta, TypeConfig, Vote};
+
+/// The encoded result of a [`Request`].
+pub(crate) type Reply = Result<Bytes, ConsensusError>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Refused unless the receiver has the ID `target`: an empty replica must not answer for the
+    /// replica that had its address before.
+    Raft {
+        target: ReplicaId,
+        request: RaftRequest,
+    },
+    Leader(LeaderRequest),
+    Message {
+        sender: ReplicaId,
+        target: ReplicaId,
+        body: Bytes,
+    },
+    InspectStorage,
+    GetStatus,
+    TrustDisk,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
+    AppendEntries(AppendEntriesRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    InstallSnapshot { vote: Vote, meta: SnapshotMeta, state: Bytes },
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+}
+
+/// Requests that only the leader executes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum LeaderRequest {
+    Propose(EncodedCommand),
+    GetReadIndex,
+    Call { sender: ReplicaId, body: Bytes },
+    CommitFloor,
+    Join { replica_id: ReplicaId, address: String },
+    AddReplica { address: String, replaced_address: Option<String> },
+    RemoveReplica { address: String },
+    ExportState,
+}
+
+/// Each class has its own connection, so that a heartbeat never waits behind a snapshot or a
+/// burst of client requests.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum TrafficClass {
+    Consensus,
+    Client,
+    Bulk,
+}
+
+impl Request {
+    pub fn get_traffic_class(&self) -> TrafficClass {
+        match self {
+            Self::Raft { request: RaftRequest::InstallSnapshot { .. }, .. }
+            | Self::Leader(LeaderRequest::ExportState) => TrafficClass::Bulk,
+            Self::Raft { .. } => TrafficClass::Consensus,
+            _ => TrafficClass::Client,
+        }
+    }
+}
+
+pub(crate) trait Transport: Send + Sync {
+    /// Fails with [`ConsensusError::Unavailable`] only if `request` was certainly not executed.
+    fn send_request(&self, address: &str, request: Request) -> BoxFuture<'static, Reply>;
+
+    /// Sends `request` without a reply. Notifications to one address arrive in order or are lost.
+    fn send_notification(&self, address: &str, request: Request);
+}
+
+/// Sends `request` to `address` and decodes the reply.
+pub(crate) async fn call_replica<T: DeserializeOwned>(
+    transport: &dyn Transport,
+    address: &str,
+    request: Request,
+    timeout: Duration,
+) -> Result<T, ConsensusError> {
+    let reply = tokio::time::timeout(timeout, transport.send_request(address, request)).await;
+    decode_reply(reply.map_err(|_| {
+        ConsensusError::Indeterminate(format!("no reply from replica={address} within {timeout:?}"))
+    })?)
+}
+
+pub(crate) fn encode_reply(value: &impl Serialize) -> Reply {
+    Ok(encode_stored(value).into())
+}
+
+pub(crate) fn decode_reply<T: DeserializeOwned>(reply: Reply) -> Result<T, ConsensusError> {
+    decode(&reply?).map_err(ConsensusError::from_interruption)
+}

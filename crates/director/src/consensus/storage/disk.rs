@@ -1,0 +1,126 @@
+//! The databases of a data directory, and the threads that may block on them.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures_util::future::BoxFuture;
+use redb::{Database, ReadableTable, Table, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::oneshot;
+use trackmesh_protocol::codec::{decode, encode_stored};
+
+pub(super) const FORMAT_VERSION: u32 = 1;
+pub(super) const FORMAT_VERSION_KEY: &str = "format_version";
+/// Named single values. Both databases have this table.
+pub(super) const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
+
+const LOG_FILE_NAME: &str = "log.redb";
+const SNAPSHOT_FILE_NAME: &str = "snapshot.redb";
+/// The log and the state are in memory, so the page cache only serves B-tree updates.
+const CACHE_BYTES: usize = 4 << 20;
+
+/// Runs jobs that block on the disk or use the CPU for long.
+pub(crate) trait BlockingExecutor: Send + Sync {
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+}
+
+struct ThreadPoolExecutor;
+
+impl BlockingExecutor for ThreadPoolExecutor {
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        // `run_blocking` reports a job that panicked or was cancelled.
+        Box::pin(async { drop(tokio::task::spawn_blocking(job).await) })
+    }
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    executor: &dyn BlockingExecutor,
+    job: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    executor.run_job(Box::new(move || drop(sender.send(job())))).await;
+    receiver.await.map_err(io::Error::other)?.map_err(io::Error::other)
+}
+
+pub(crate) struct Disk {
+    pub log_database: Database,
+    pub snapshot_database: Database,
+    pub executor: Arc<dyn BlockingExecutor>,
+}
+
+impl Disk {
+    pub fn exists_in(data_directory: &Path) -> bool {
+        [LOG_FILE_NAME, SNAPSHOT_FILE_NAME].iter().any(|name| data_directory.join(name).exists())
+    }
+
+    /// Opens and locks the databases in `data_directory`, creating what is missing.
+    pub fn open_directory(data_directory: &Path) -> anyhow::Result<Self> {
+        let mut builder = std::fs::DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        builder
+            .recursive(true)
+            .create(data_directory)
+            .with_context(|| format!("cannot create data_directory={data_directory:?}"))?;
+        let open_database = |file_name| {
+            let path = data_directory.join(file_name);
+            Database::builder().set_cache_size(CACHE_BYTES).create(path).with_context(|| {
+                format!("cannot open {file_name} in data_directory={data_directory:?}")
+            })
+        };
+        let disk = Self {
+            log_database: open_database(LOG_FILE_NAME)?,
+            snapshot_database: open_database(SNAPSHOT_FILE_NAME)?,
+            executor: Arc::new(ThreadPoolExecutor),
+        };
+        // A new file survives a power loss only after its directory entry is synced.
+        #[cfg(unix)]
+        for directory in [data_directory, &data_directory.join("..")] {
+            std::fs::File::open(directory)
+                .and_then(|file| file.sync_all())
+                .with_context(|| format!("cannot sync directory={directory:?}"))?;
+        }
+        Ok(disk)
+    }
+}
+
+pub(super) fn read_record<T: DeserializeOwned>(
+    records: &impl ReadableTable<&'static str, &'static [u8]>,
+    key: &str,
+) -> anyhow::Result<Option<T>> {
+    let record = records.get(key)?.map(|value| decode(value.value())).transpose();
+    record.with_context(|| format!("cannot decode the stored record with key={key}"))
+}
+
+pub(super) fn write_record(
+    records: &mut Table<&str, &[u8]>,
+    key: &str,
+    value: &impl Serialize,
+) -> anyhow::Result<()> {
+    records.insert(key, encode_stored(value).as_slice())?;
+    Ok(())
+}
+
+/// Returns the record with `key`, after storing `initial_value` if there is none.
+pub(super) fn initialize_record<T: Serialize + DeserializeOwned>(
+    records: &mut Table<&str, &[u8]>,
+    key: &str,
+    initial_value: T,
+) -> anyhow::Result<T> {
+    match read_record(records, key)? {
+        Some(value) => Ok(value),
+        None => write_record(records, key, &initial_value).map(|()| initial_value),
+    }
+}
+
+pub(super) fn check_format_version(records: &mut Table<&str, &[u8]>) -> anyhow::Result<()> {
+    let version = initialize_record(records, FORMAT_VERSION_KEY, FORMAT_VERSION)?;
+    ensure!(
+        version == FORMAT_VERSION,
+        "the data has format_version={version}, but this release reads only {FORMAT_VERSION}"
+    );
+    Ok(())
+}

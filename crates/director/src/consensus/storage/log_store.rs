@@ -1,0 +1,186 @@
+//! The Raft log: read from memory, written to disk in order with group commit.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use redb::Database;
+use tokio::sync::mpsc;
+
+use super::disk::{BlockingExecutor, run_blocking};
+use super::log_database::{LogContents, LogWrite, commit_writes, load_log};
+use crate::consensus::types::{Entry, LogId, Membership, ReplicaId, TypeConfig, Vote};
+
+const WRITE_QUEUE_CAPACITY: usize = 1024;
+/// A replication request takes no further entry once it holds this many command bytes.
+const MAX_REPLICATION_BYTES: usize = 1 << 20;
+
+type QueuedWrite = (LogWrite, IOFlushed<TypeConfig>);
+
+#[derive(Clone)]
+pub(crate) struct LogStore {
+    pub replica_id: ReplicaId,
+    contents: Arc<Mutex<LogContents>>,
+    write_queue: mpsc::Sender<QueuedWrite>,
+}
+
+impl LogStore {
+    /// Loads the log. `new_replica_id` is used only if `database` is empty.
+    pub fn open(
+        database: Database,
+        executor: Arc<dyn BlockingExecutor>,
+        group_id: &str,
+        new_replica_id: ReplicaId,
+    ) -> anyhow::Result<Self> {
+        let (replica_id, contents) = load_log(&database, group_id, new_replica_id)?;
+        let (write_queue, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
+        tokio::spawn(run_writer(Arc::new(database), executor, receiver));
+        Ok(Self { replica_id, contents: Arc::new(Mutex::new(contents)), write_queue })
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.contents.lock().vote
+    }
+
+    /// Includes entries that are not yet synced.
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let contents = self.contents.lock();
+        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.last_purged)
+    }
+
+    /// Returns the last membership whose log ID is greater than `lower_bound`.
+    pub fn find_last_membership(&self, lower_bound: Option<LogId>) -> Option<Membership> {
+        let contents = self.contents.lock();
+        let entries = contents.entries.values().rev();
+        entries.take_while(|entry| Some(entry.log_id) > lower_bound).find_map(|entry| match &entry
+            .payload
+        {
+            EntryPayload::Membership(membership) => Some(membership.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn count_command_bytes(&self) -> usize {
+        self.contents.lock().entries.values().map(get_command_length).sum()
+    }
+
+    async fn queue_write(
+        &self,
+        write: LogWrite,
+        callback: IOFlushed<TypeConfig>,
+    ) -> io::Result<()> {
+        let result = self.write_queue.send((write, callback)).await;
+        result.map_err(|_| io::Error::other("the log writer has stopped"))
+    }
+
+    async fn write_and_sync(&self, write: LogWrite) -> io::Result<()> {
+        let (sender, receiver) = TypeConfig::oneshot();
+        self.queue_write(write, IOFlushed::signal(sender)).await?;
+        receiver.await.map_err(io::Error::other)?
+    }
+}
+
+fn get_command_length(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(command) => command.0.len(),
+        _ => 0,
+    }
+}
+
+/// Commits all queued writes with one sync. After one failure every later write fails too,
+/// because it would leave a gap in the log.
+async fn run_writer(
+    database: Arc<Database>,
+    executor: Arc<dyn BlockingExecutor>,
+    mut queue: mpsc::Receiver<QueuedWrite>,
+) {
+    let mut batch = Vec::new();
+    let mut result = Ok(());
+    while queue.recv_many(&mut batch, WRITE_QUEUE_CAPACITY).await > 0 {
+        let (writes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        if result.is_ok() {
+            let database = database.clone();
+            result = run_blocking(&*executor, move || commit_writes(&database, &writes))
+                .await
+                .map_err(|error| format!("cannot write the log: {error}"));
+        }
+        for callback in callbacks {
+            callback.io_completed(result.clone().map_err(io::Error::other));
+        }
+    }
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let contents = self.contents.lock();
+        let suffix = contents.entries.range((range.start_bound(), Bound::Unbounded));
+        let entries = suffix.take_while(|(index, _)| range.contains(index));
+        Ok(entries.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let contents = self.contents.lock();
+        let mut byte_count = 0;
+        let entries = contents.entries.range(start..end.max(start)).take_while(|(_, entry)| {
+            let is_within_limit = byte_count < MAX_REPLICATION_BYTES;
+            byte_count += get_command_length(entry);
+            is_within_limit
+        });
+        Ok(entries.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let last_purged_log_id = self.contents.lock().last_purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.contents.lock().vote = Some(*vote);
+        self.write_and_sync(LogWrite::SaveVote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<Entry> = entries.into_iter().collect();
+        let rows = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
+        self.contents.lock().entries.extend(rows);
+        self.queue_write(LogWrite::Append(entries), callback).await
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.contents.lock().entries.split_off(&last_log_id.next_index());
+        self.write_and_sync(LogWrite::TruncateFrom(last_log_id.next_index())).await
+    }
+
+    /// Does not wait for the disk: a purge that a crash undoes is repeated later.
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        {
+            let mut contents = self.contents.lock();
+            contents.entries = contents.entries.split_off(&(log_id.index + 1));
+            contents.last_purged = Some(log_id);
+        }
+        self.queue_write(LogWrite::PurgeThrough(log_id), IOFlushed::noop()).await
+    }
+}

@@ -1,0 +1,62 @@
+//! Durable state of a replica: the Raft log and the latest snapshot.
+//!
+//! They are in separate redb databases because a database has one writer at a time, and writing a
+//! snapshot must not delay a commit.
+
+mod disk;
+mod log_database;
+mod log_store;
+mod snapshot_store;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+
+#[cfg(test)]
+pub(crate) use disk::BlockingExecutor;
+pub(crate) use disk::Disk;
+pub(crate) use log_store::LogStore;
+pub(crate) use state_machine::StateMachine;
+
+use snapshot_store::SnapshotStore;
+use trackmesh_protocol::codec::encode_stored;
+
+use super::types::{ReplicaId, ReplicatedState, Snapshot, SnapshotMeta};
+
+impl Disk {
+    /// Stores `state` as a snapshot without a log ID, from which this replica creates the group.
+    pub fn store_initial_state(
+        self,
+        group_id: &str,
+        replica_id: ReplicaId,
+        state: &impl ReplicatedState,
+    ) -> anyhow::Result<()> {
+        log_database::load_log(&self.log_database, group_id, replica_id)?;
+        let snapshot =
+            Snapshot { meta: SnapshotMeta::default(), snapshot: encode_stored(state).into() };
+        SnapshotStore::open(self.snapshot_database)?.save_snapshot(&snapshot)
+    }
+
+    /// Returns the state after every stored entry, committed or not; `None` without a log.
+    pub fn replay_log<S: ReplicatedState>(self, group_id: &str) -> anyhow::Result<Option<S>> {
+        let (_, log) =
+            log_database::load_log(&self.log_database, group_id, ReplicaId::generate_random())?;
+        let state_machine = StateMachine::<S>::open(self.snapshot_database, self.executor)?;
+        let snapshot_log_id = state_machine.get_meta().last_log_id;
+        for entry in log.entries.into_values().filter(|entry| Some(entry.log_id) > snapshot_log_id)
+        {
+            state_machine.apply_entry(entry)?;
+        }
+        Ok(snapshot_log_id.map(|_| state_machine.read_state(S::clone)))
+    }
+
+    /// Reads the log and the snapshot. `new_replica_id` is used only if the disk is empty.
+    pub fn load_stores<S: ReplicatedState>(
+        self,
+        group_id: &str,
+        new_replica_id: ReplicaId,
+    ) -> anyhow::Result<(LogStore, StateMachine<S>)> {
+        let log_store =
+            LogStore::open(self.log_database, self.executor.clone(), group_id, new_replica_id)?;
+        Ok((log_store, StateMachine::open(self.snapshot_database, self.executor)?))
+    }
+}

@@ -1,0 +1,114 @@
+//! The group file, which every replica and operator command shares, and the creation of a group.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use axum::http::uri::Authority;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::keys::{Secret, SecretHash};
+use trackmesh_support::{
+    generate_secret, load_or_create_secret, read_text_file, write_secret_file,
+};
+
+use crate::consensus::storage::Disk;
+use crate::consensus::{ReplicaId, ReplicatedState};
+
+const GROUP_FILE_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupFile {
+    version: u32,
+    /// Stored in each data directory, so that another group refuses the directory.
+    pub group_id: String,
+    /// Authenticates replicas and operator commands.
+    pub group_key: Secret,
+    #[serde(with = "hex")]
+    administrator_token_sha256: [u8; 32],
+    /// The first membership. Later it only tells a replica or a command whom to contact first.
+    pub replicas: Vec<String>,
+}
+
+impl GroupFile {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        Self::parse_text(&read_text_file(path)?)
+            .with_context(|| format!("invalid group_file={path:?}"))
+    }
+
+    fn parse_text(text: &str) -> anyhow::Result<Self> {
+        // The full error quotes the faulty line, which may hold the group key.
+        let mut group: Self =
+            toml::from_str(text).map_err(|error| anyhow::anyhow!("{}", error.message()))?;
+        let version = group.version;
+        ensure!(version == GROUP_FILE_VERSION, "version={version} must be {GROUP_FILE_VERSION}");
+        group.replicas = parse_replica_addresses(&group.replicas)?;
+        Ok(group)
+    }
+
+    pub fn administrator_token_hash(&self) -> SecretHash {
+        SecretHash(self.administrator_token_sha256)
+    }
+}
+
+/// Validates `HOST:PORT` and returns the form in which addresses are compared.
+pub fn parse_replica_address(text: &str) -> anyhow::Result<String> {
+    let authority = text.trim().parse::<Authority>().ok();
+    let (host, port) = (authority.as_ref())
+        .filter(|authority| !authority.as_str().contains('@') && !authority.host().is_empty())
+        .and_then(|authority| Some((authority.host(), authority.port_u16()?)))
+        .with_context(|| format!("replica address {text:?} must have the form HOST:PORT"))?;
+    ensure!(
+        port != 0 && !["0.0.0.0", "[::]"].contains(&host),
+        "replica address {text:?} must be one that the other replicas can connect to"
+    );
+    Ok(format!("{}:{port}", host.to_ascii_lowercase()))
+}
+
+fn parse_replica_addresses(texts: &[String]) -> anyhow::Result<Vec<String>> {
+    ensure!(!texts.is_empty(), "replicas=[] must hold at least one address");
+    let mut addresses = BTreeSet::new();
+    for text in texts {
+        let is_new = addresses.insert(parse_replica_address(text)?);
+        ensure!(is_new, "replica address {text:?} is listed twice");
+    }
+    Ok(addresses.into_iter().collect())
+}
+
+pub struct NewGroup {
+    pub group_file: PathBuf,
+    /// Holds the administrator token; created if missing.
+    pub token_file: PathBuf,
+    /// The data directory of any one replica, which receives the initial state.
+    pub data_directory: PathBuf,
+    pub replicas: Vec<String>,
+}
+
+impl NewGroup {
+    /// Writes the files of a group that starts from `initial_state`. Overwrites nothing.
+    pub fn create_files<S: ReplicatedState>(&self, initial_state: &S) -> anyhow::Result<()> {
+        let Self { group_file, token_file, data_directory, replicas } = self;
+        let replicas = parse_replica_addresses(replicas)?;
+        ensure!(
+            !group_file.exists(),
+            "group_file={group_file:?} already exists; a group is initialized only once"
+        );
+        ensure!(
+            !Disk::exists_in(data_directory),
+            "data_directory={data_directory:?} already holds the data of a replica"
+        );
+        let group = GroupFile {
+            version: GROUP_FILE_VERSION,
+            group_id: format!("{:016x}", rand::random::<u64>()),
+            group_key: generate_secret(),
+            administrator_token_sha256: load_or_create_secret(token_file)?.compute_hash().0,
+            replicas,
+        };
+        write_secret_file(group_file, &toml::to_string(&group)?)?;
+        let result = Disk::open_directory(data_directory).and_then(|disk| {
+            disk.store_initial_state(&group.group_id, ReplicaId::generate_random(), initial_state)
+        });
+        // Without the initial state the group could never form, and the file would block a retry.
+        result.inspect_err(|_| drop(std::fs::remove_file(group_file)))
+    }
+}

@@ -1,0 +1,84 @@
+//! One replica on one TCP port, which serves both the other replicas and the application.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use trackmesh_support::bind_tcp_listener;
+
+use crate::consensus::connection::{ConnectionPool, GroupKey, create_replica_router};
+use crate::consensus::storage::Disk;
+use crate::consensus::{Consensus, ReplicaConfig, ReplicaMessage, ReplicatedState};
+use crate::group::{GroupFile, parse_replica_address};
+
+/// How long requests in progress may take at shutdown. Event feeds never end by themselves.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct ServerConfig {
+    pub group: GroupFile,
+    pub data_directory: PathBuf,
+    pub listen_address: SocketAddr,
+    /// Where the other replicas reach this one; by default `listen_address`.
+    pub advertised_address: Option<String>,
+}
+
+pub struct ReplicaServer<S: ReplicatedState> {
+    pub consensus: Consensus<S>,
+    listener: TcpListener,
+    key: GroupKey,
+}
+
+impl<S: ReplicatedState> ReplicaServer<S> {
+    /// Binds the port and loads the data directory.
+    pub fn open(config: &ServerConfig) -> anyhow::Result<(Self, mpsc::Receiver<ReplicaMessage>)> {
+        let ServerConfig { group, data_directory, listen_address, advertised_address } = config;
+        let address = match advertised_address {
+            Some(address) => parse_replica_address(address)?,
+            None => parse_replica_address(&listen_address.to_string())
+                .with_context(|| format!("--listen {listen_address} requires --advertise"))?,
+        };
+        let listener = bind_tcp_listener(*listen_address)?;
+        let disk = Disk::open_directory(data_directory)?;
+        let key = GroupKey::new(&group.group_key);
+        let transport = Arc::new(ConnectionPool::new(key.clone())?);
+        let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
+        let (consensus, messages) = Consensus::open(replica, disk, transport)
+            .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
+        tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");
+        Ok((Self { consensus, listener, key }, messages))
+    }
+
+    /// Serves the other replicas and `application` until `shutdown` completes or storage fails.
+    pub async fn serve(
+        self,
+        application: Router,
+        shutdown: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        let Self { consensus, listener, key } = self;
+        let router = application.merge(create_replica_router(consensus.clone(), key));
+        let stop_accepting = CancellationToken::new();
+        let http_server =
+            axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>())
+                .with_graceful_shutdown(stop_accepting.clone().cancelled_owned());
+        let drain = async {
+            shutdown.await;
+            consensus.transfer_leadership().await;
+            stop_accepting.cancel();
+            tokio::time::sleep(DRAIN_TIMEOUT).await;
+        };
+        let result = tokio::select! {
+            result = consensus.run() => result.map(drop).context("the replica stopped"),
+            result = http_server => result.context("the HTTP server stopped"),
+            () = drain => Ok(()),
+        };
+        consensus.shut_down().await;
+        result
+    }
+}
