@@ -1,7 +1,20 @@
-//! Replicated state machine, host liveness and plan scheduling.
+//! The director without I/O: replicated state machine, host gateway and leader logic.
+//!
+//! Every replica applies [`Command`]s to its [`DirectorState`] and serves hosts from it through
+//! [`HostConnection`]s. The leader also runs a [`Leader`], which turns host reports into proposals.
 
+mod clock;
 mod command;
+mod gateway;
+mod leader;
+mod preview;
+mod rate_limit;
 mod state;
 
+pub use clock::SessionClock;
 pub use command::*;
+pub use gateway::*;
+pub use leader::*;
+pub use preview::preview_change;
+pub use rate_limit::RateLimiter;
 pub use state::*;

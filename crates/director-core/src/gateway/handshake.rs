@@ -1,0 +1,76 @@
+//! Authenticates a `Hello` and finds the incarnation that it joins or resumes.
+
+use trackmesh_protocol::control::{Hello, HelloIntent, Rejection};
+use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::validation::{InvalidValue, validate_range};
+
+use super::MAX_ADDRESSES_PER_HOST;
+use crate::{Action, DirectorState, HostCredentials, Session};
+
+/// Returns the action to commit and apply before [`super::HostConnection::open`], if there is one.
+///
+/// A host exits on most rejections, and a replica that lags may lack a valid invitation. Send a
+/// rejection only if `state` comes from a linearizable read, and `Unavailable` otherwise.
+pub fn prepare_hello(
+    state: &DirectorState,
+    hello: &Hello,
+    timestamp: SessionTimestamp,
+) -> Result<Option<Action>, Rejection> {
+    authenticate_hello(state, hello, timestamp)?;
+    let HelloIntent::Join { nonce, addresses } = &hello.intent else { return Ok(None) };
+    validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
+        .map_err(|error| Rejection::Unauthorized(error.to_string()))?;
+    Ok(Some(Action::Join {
+        session: hello.session.clone(),
+        credentials: derive_credentials(hello),
+        nonce: *nonce,
+        addresses: addresses.clone(),
+    }))
+}
+
+pub(super) fn authenticate_hello<'a>(
+    state: &'a DirectorState,
+    hello: &Hello,
+    timestamp: SessionTimestamp,
+) -> Result<(&'a Session, HostId), Rejection> {
+    // One message for both causes, so that it does not reveal which sessions exist.
+    let reject = || {
+        let reason = "does not exist, or the invitation is unknown or was revoked";
+        Rejection::Unauthorized(InvalidValue::new("session", &hello.session, reason).to_string())
+    };
+    let session = state.find_session(&hello.session).ok_or_else(reject)?;
+    let host =
+        session.authenticate_host(timestamp, &derive_credentials(hello)).ok_or_else(reject)??;
+    Ok((session, host))
+}
+
+pub(super) fn resolve_incarnation(
+    session: &Session,
+    host: HostId,
+    intent: &HelloIntent,
+) -> Result<Incarnation, Rejection> {
+    match (intent, session.members.get(&host)) {
+        (HelloIntent::Join { nonce, .. }, Some(member)) if member.join_nonces.contains(nonce) => {
+            let current = member.peer.incarnation;
+            let is_latest_join = member.join_nonces.last() == Some(nonce);
+            if is_latest_join { Ok(current) } else { Err(Rejection::Fenced(current)) }
+        }
+        (&HelloIntent::Resume { incarnation, revision }, Some(member))
+            if revision <= session.revision && incarnation <= member.peer.incarnation =>
+        {
+            Ok(incarnation)
+        }
+        _ => {
+            Err(Rejection::Unavailable(format!("revision={} is behind the host", session.revision)))
+        }
+    }
+}
+
+fn derive_credentials(hello: &Hello) -> HostCredentials {
+    HostCredentials {
+        invitation_hash: hello.invitation.compute_hash(),
+        public_key: hello.public_key,
+        key_proof_hash: hello.key_proof.compute_hash(),
+    }
+}

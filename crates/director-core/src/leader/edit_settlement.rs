@@ -1,0 +1,221 @@
+//! Finds the verdict of each pending edit. See `journal/edit-settlement.md`.
+//!
+//! A verdict comes from the publisher or from a subscriber that received a frame which shows it,
+//! never from a timeout. `Indeterminate` requires that the publisher's incarnation has ended, and
+//! that the subscribers answered after they learned so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
+use trackmesh_protocol::ids::{EditId, HostId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::host_tracker::HostTrackers;
+use super::{LeaderOutput, Outputs};
+use crate::{
+    Action, EditRecord, ForwardedReport, MemberChange, MemberStatus, MemberUpdate, Notice, Session,
+};
+
+/// The time that the publisher has to answer, and the first interval between queries.
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
+/// A publisher that stays down for this long with a pending edit loses its incarnation.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Reports of a verdict that was proposed within this time are duplicates.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(super) struct EditSettlement {
+    pending: BTreeMap<EditId, PendingEdit>,
+    /// No later than the earliest `PendingEdit::query_at`.
+    timeout: MonotonicTime,
+}
+
+#[derive(Debug)]
+struct PendingEdit {
+    /// When the edit became pending or orphaned. The query interval grows with the time since.
+    waiting_since: MonotonicTime,
+    query_at: MonotonicTime,
+    proposed_at: MonotonicTime,
+    /// A revision by which the edit's incarnation or track had ended.
+    orphaned_revision: Option<u64>,
+    /// The hosts that saw no deciding frame and had applied `orphaned_revision`.
+    responders: BTreeSet<HostId>,
+}
+
+impl EditSettlement {
+    pub fn new(now: MonotonicTime, session: &Session) -> Self {
+        let mut settlement = Self { pending: BTreeMap::new(), timeout: MonotonicTime::MAX };
+        settlement.handle_session_changed(now, session);
+        settlement
+    }
+
+    pub fn handle_session_changed(&mut self, now: MonotonicTime, session: &Session) {
+        let is_pending = |id| {
+            session.edits.get(id).is_some_and(|record| record.edit.verdict == Verdict::Pending)
+        };
+        self.pending.retain(|id, _| is_pending(*id));
+        self.timeout = MonotonicTime::MAX;
+        for record in session.edits.list_pending() {
+            let pending = self.pending.entry(record.edit.id).or_insert_with(|| PendingEdit {
+                waiting_since: now,
+                query_at: now + MIN_QUERY_INTERVAL,
+                proposed_at: MonotonicTime::MIN,
+                orphaned_revision: None,
+                responders: BTreeSet::new(),
+            });
+            let is_orphaned = session.find_publisher(record.edit.track).is_none()
+                || session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
+            if is_orphaned && pending.orphaned_revision.is_none() {
+                pending.orphaned_revision = Some(session.revision);
+                pending.waiting_since = now;
+                // Relays may still be forwarding the last frames.
+                pending.query_at = now + DELIVERY_DEADLINE;
+            }
+            self.timeout = self.timeout.min(pending.query_at);
+        }
+    }
+
+    /// Accepts reports of ended incarnations too, because what they saw remains true.
+    pub fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        session: &Session,
+        report: &ForwardedReport,
+    ) -> Option<LeaderOutput> {
+        let (id, verdict, is_decision) = match report.report {
+            HostReport::EditDecided { edit, verdict } => (edit, verdict, true),
+            HostReport::EditObserved { edit, verdict } => (edit, verdict, false),
+            _ => return None,
+        };
+        let (pending, record) = (self.pending.get_mut(&id)?, session.edits.get(id)?);
+        if is_decision
+            && (report.host, report.incarnation) != (record.publisher, record.edit.incarnation)
+        {
+            return None;
+        }
+        if is_possible_decision(&record.edit, verdict) {
+            return pending.propose_verdict(now, session, id, verdict);
+        }
+        if verdict == Verdict::Pending
+            && report.query_revision >= pending.orphaned_revision?
+            && pending.responders.insert(report.host)
+        {
+            self.timeout = now;
+        }
+        None
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.timeout
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        now: MonotonicTime,
+        session: &Session,
+        hosts: &HostTrackers,
+        outputs: &mut Outputs,
+    ) {
+        if self.timeout > now {
+            return;
+        }
+        self.timeout = MonotonicTime::MAX;
+        let mut expired_publishers = BTreeMap::new();
+        for (record, pending) in session.edits.list_pending().zip(self.pending.values_mut()) {
+            if pending.orphaned_revision.is_none()
+                && let Some(publisher) = hosts.get(&record.publisher)
+                && !publisher.is_up
+                && publisher.status_since + EXPIRY_TIMEOUT <= now
+            {
+                expired_publishers.insert(record.publisher, record.edit.incarnation);
+            }
+            outputs.extend(pending.advance_settlement(now, session, hosts, record));
+            self.timeout = self.timeout.min(pending.query_at);
+        }
+        for (host, incarnation) in expired_publishers {
+            let change = MemberChange::Status(MemberStatus::Expired);
+            let updates = vec![MemberUpdate { host, incarnation, change }];
+            outputs.push_back(LeaderOutput::Propose(Action::UpdateMembers {
+                session: session.id,
+                updates,
+            }));
+        }
+    }
+}
+
+impl PendingEdit {
+    fn advance_settlement(
+        &mut self,
+        now: MonotonicTime,
+        session: &Session,
+        hosts: &HostTrackers,
+        record: &EditRecord,
+    ) -> Option<LeaderOutput> {
+        let is_query_due = self.query_at <= now;
+        if is_query_due {
+            let interval = (now - self.waiting_since) / 10;
+            self.query_at = now + interval.clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL);
+        }
+        let edit = record.edit;
+        let hosts = self.list_outstanding_hosts(now, session, hosts, record);
+        if hosts.is_empty() && self.orphaned_revision.is_some() {
+            // A next-frame edit starts after the frames of the ended incarnation.
+            let target = edit.target.unwrap_or(session.updated_at);
+            return self.propose_verdict(now, session, edit.id, Verdict::Indeterminate { target });
+        }
+        (is_query_due && !hosts.is_empty()).then_some(LeaderOutput::Notify(Notice::EditQuery {
+            session: session.id,
+            revision: session.revision,
+            edit,
+            hosts,
+        }))
+    }
+
+    /// Lists the hosts that may have received a deciding frame and have not answered.
+    ///
+    /// A subscriber that is up must answer, however long its director connection is down. Any
+    /// other performer may have been a subscriber, and must answer if it is connected.
+    fn list_outstanding_hosts(
+        &self,
+        now: MonotonicTime,
+        session: &Session,
+        hosts: &HostTrackers,
+        record: &EditRecord,
+    ) -> Vec<HostId> {
+        let track = session.manifest.tracks.get(&record.edit.track);
+        let candidates = hosts.iter().filter(|(id, host)| {
+            let is_subscriber = track.is_none_or(|track| track.subscriptions.contains_key(id));
+            **id != record.publisher
+                && session.manifest.hosts[id].role == HostRole::Performer
+                && (host.is_reporting(now) || host.is_up && is_subscriber)
+        });
+        candidates.map(|(id, _)| *id).filter(|id| !self.responders.contains(id)).collect()
+    }
+
+    fn propose_verdict(
+        &mut self,
+        now: MonotonicTime,
+        session: &Session,
+        edit: EditId,
+        verdict: Verdict,
+    ) -> Option<LeaderOutput> {
+        (self.proposed_at + PROPOSAL_TIMEOUT <= now).then(|| {
+            self.proposed_at = now;
+            LeaderOutput::Propose(Action::SettleEdit { session: session.id, edit, verdict })
+        })
+    }
+}
+
+/// Returns whether a publisher can decide `edit` with `verdict`.
+fn is_possible_decision(edit: &Edit, verdict: Verdict) -> bool {
+    match verdict {
+        Verdict::Accepted { target } => edit.target.is_none_or(|requested| requested == target),
+        Verdict::Refused(refusal) => refusal != Refusal::PublisherUnavailable,
+        Verdict::Pending | Verdict::Indeterminate { .. } => false,
+    }
+}

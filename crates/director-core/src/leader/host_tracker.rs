@@ -1,0 +1,128 @@
+//! What the leader knows about one incarnation of a host.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::{Member, MemberStatus};
+
+/// A measurement is stale after this time, which spans two periodic reports.
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The hosts that are up or down.
+pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
+
+#[derive(Debug)]
+pub(super) struct HostTracker {
+    pub incarnation: Incarnation,
+    pub is_up: bool,
+    /// The time of the join, or of the election if that is later.
+    pub tracked_since: MonotonicTime,
+    pub status_since: MonotonicTime,
+    /// The host came up and has not had the time to open its links.
+    pub is_connecting: bool,
+    /// The host was an input of the latest planner run.
+    pub is_planned: bool,
+    pub measurement: Option<Arc<HostMeasurement>>,
+    /// `measurement` at the latest planner run.
+    pub planned_measurement: Option<Arc<HostMeasurement>>,
+    pub measured_at: MonotonicTime,
+    /// Since when `measurement` has been fresh without interruption.
+    pub reporting_since: MonotonicTime,
+    /// No frame follows a predecessor of the host's routes up to this ID.
+    pub retirable_through: Option<RouteId>,
+    /// Adopted routes, each with the time at which frames on their predecessors have expired.
+    adoptions: VecDeque<(RouteId, MonotonicTime)>,
+}
+
+impl HostTracker {
+    pub fn new(now: MonotonicTime, member: &Member) -> Self {
+        let is_up = member.status == MemberStatus::Up;
+        Self {
+            incarnation: member.peer.incarnation,
+            is_up,
+            tracked_since: now,
+            status_since: now,
+            is_connecting: is_up,
+            is_planned: false,
+            measurement: None,
+            planned_measurement: None,
+            measured_at: MonotonicTime::MIN,
+            reporting_since: now,
+            retirable_through: None,
+            adoptions: VecDeque::new(),
+        }
+    }
+
+    /// Combines this tracker with `committed`, a new tracker of the host's current `Member`.
+    pub fn merge_membership(self, committed: Self) -> Self {
+        if self.incarnation != committed.incarnation {
+            Self { is_planned: self.is_planned, ..committed }
+        } else if self.is_up != committed.is_up {
+            let Self { is_up, is_connecting, status_since, .. } = committed;
+            Self { is_up, is_connecting, status_since, ..self }
+        } else {
+            self
+        }
+    }
+
+    pub fn get_fresh_measurement(&self, now: MonotonicTime) -> Option<&Arc<HostMeasurement>> {
+        self.measurement.as_ref().filter(|_| now < self.measured_at + REPORT_TIMEOUT)
+    }
+
+    pub fn is_reporting(&self, now: MonotonicTime) -> bool {
+        self.get_fresh_measurement(now).is_some()
+    }
+
+    pub fn get_fresh_link(&self, now: MonotonicTime, peer: HostId) -> Option<LinkMeasurement> {
+        self.get_fresh_measurement(now)?.links.get(&peer).copied()
+    }
+
+    pub fn reaches_peer(&self, now: MonotonicTime, peer: HostId) -> bool {
+        self.get_fresh_link(now, peer).is_some_and(|link| link.reachable)
+    }
+
+    pub fn record_measurement(&mut self, now: MonotonicTime, measurement: HostMeasurement) {
+        if !self.is_reporting(now) {
+            self.reporting_since = now;
+        }
+        self.measurement = Some(Arc::new(measurement));
+        self.measured_at = now;
+    }
+
+    /// Returns the time at which the predecessors become retirable, unless the report is a repeat.
+    pub fn record_adoption(
+        &mut self,
+        now: MonotonicTime,
+        through: RouteId,
+    ) -> Option<MonotonicTime> {
+        let latest = self.adoptions.back().map(|(id, _)| *id).or(self.retirable_through);
+        (Some(through) > latest).then(|| {
+            self.adoptions.push_back((through, now + DELIVERY_DEADLINE));
+            now + DELIVERY_DEADLINE
+        })
+    }
+
+    /// Updates `retirable_through`, and returns the time of its next change.
+    pub fn advance_retirement(&mut self, now: MonotonicTime) -> MonotonicTime {
+        while let Some((through, _)) = self.adoptions.pop_front_if(|(_, time)| *time <= now) {
+            self.retirable_through = Some(through);
+        }
+        self.adoptions.front().map_or(MonotonicTime::MAX, |(_, time)| *time)
+    }
+}
+
+/// Lists the hosts that are up and may link to `host`.
+pub(super) fn list_up_neighbors<'a>(
+    session: &'a crate::Session,
+    hosts: &'a HostTrackers,
+    host: HostId,
+) -> impl Iterator<Item = (HostId, &'a HostTracker)> {
+    let trackers = hosts.iter().map(|(id, tracker)| (*id, tracker));
+    trackers.filter(move |(id, tracker)| tracker.is_up && session.may_link(host, *id))
+}

@@ -1,0 +1,159 @@
+//! Assembles the planner's inputs, and decides whether they are complete enough to plan from.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::ids::{HostId, StreamId};
+use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::plan::Plan;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::Measurements;
+use super::host_tracker::{HostTracker, HostTrackers, list_up_neighbors};
+use super::plan_schedule::PlanCause;
+use crate::Session;
+
+/// How long a host that came up may take to open all its links before it is planned with fewer.
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long a new leader waits for a host's report before it estimates the measurement.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(700);
+/// Smaller changes since the latest run do not start another.
+const UPLINK_CHANGE_PERCENT: u64 = 5;
+const ROUND_TRIP_CHANGE_US: u32 = 20_000;
+const LOSS_CHANGE_PERMILLE: u16 = 30;
+
+/// Returns whether `host` has opened its links, or has run out of time to do so.
+pub(super) fn has_finished_connecting(
+    now: MonotonicTime,
+    session: &Session,
+    hosts: &HostTrackers,
+    host: HostId,
+) -> bool {
+    let tracker = &hosts[&host];
+    let is_confirmed = |(id, neighbor): (HostId, &HostTracker)| {
+        !neighbor.is_reporting(now)
+            || neighbor.reaches_peer(now, host) && tracker.reaches_peer(now, id)
+    };
+    tracker.status_since + CONNECT_TIMEOUT <= now
+        || tracker.is_reporting(now) && list_up_neighbors(session, hosts, host).all(is_confirmed)
+}
+
+/// Returns the time until which a run would remove working hosts or links from the plan for lack
+/// of measurements. `MonotonicTime::MAX` means until further reports or status changes.
+pub(super) fn find_blocking_timeout(
+    now: MonotonicTime,
+    hosts: &HostTrackers,
+) -> Option<MonotonicTime> {
+    let planned_hosts = || hosts.values().filter(|host| host.is_up && host.is_planned);
+    let reporting_count = planned_hosts().filter(|host| host.is_reporting(now)).count();
+    if reporting_count * 2 < planned_hosts().count() {
+        return Some(MonotonicTime::MAX);
+    }
+    let timeouts = planned_hosts().filter_map(|host| match host.measurement {
+        _ if host.is_connecting => Some(host.status_since + CONNECT_TIMEOUT),
+        None => Some(host.tracked_since + FIRST_REPORT_TIMEOUT),
+        Some(_) => None,
+    });
+    timeouts.max().filter(|timeout| *timeout > now)
+}
+
+pub(super) fn collect_measurements(
+    now: MonotonicTime,
+    session: &Session,
+    hosts: &HostTrackers,
+) -> Measurements {
+    let usable_hosts =
+        hosts.iter().filter(|(_, host)| host.is_up && (host.is_planned || !host.is_connecting));
+    usable_hosts
+        .filter_map(|(id, host)| {
+            let reported = host.get_fresh_measurement(now).cloned();
+            let estimate = || estimate_measurement(now, session, hosts, *id).map(Arc::new);
+            Some((*id, reported.or_else(estimate)?))
+        })
+        .collect()
+}
+
+/// Derives the measurement of a host without a director connection from those of its neighbors.
+fn estimate_measurement(
+    now: MonotonicTime,
+    session: &Session,
+    hosts: &HostTrackers,
+    host: HostId,
+) -> Option<HostMeasurement> {
+    let uplink = session.members[&host].uplink?;
+    let mut measurement = hosts[&host].measurement.as_deref().cloned().unwrap_or(HostMeasurement {
+        uplink_limit_bps: uplink.limit_bps,
+        uplink_estimate_bps: uplink.estimate_bps,
+        ..HostMeasurement::default()
+    });
+    let links = &mut measurement.links;
+    let neighbors = list_up_neighbors(session, hosts, host);
+    links.extend(neighbors.filter_map(|(id, other)| Some((id, other.get_fresh_link(now, host)?))));
+    // Nobody measures a link between two such hosts. If the plan uses it, assume that it works.
+    let round_trip_us = links.values().map(|link| link.round_trip_us).min().unwrap_or(0);
+    for peer in find_planned_peers(&session.plan, host) {
+        links.entry(peer).or_insert(LinkMeasurement {
+            reachable: true,
+            round_trip_us,
+            loss_permille: 0,
+        });
+    }
+    Some(measurement)
+}
+
+/// Returns the hosts that supply `host` or that it supplies, as a parent or a backup.
+fn find_planned_peers(plan: &Plan, host: HostId) -> BTreeSet<HostId> {
+    let mut peers = BTreeSet::new();
+    for route in plan.streams.values().map(|routes| &routes.current) {
+        for node in &route.nodes {
+            for index in node.parent.into_iter().chain(node.backup) {
+                let edge = [route.get_node(index).host, node.host];
+                if edge.contains(&host) {
+                    peers.extend(edge);
+                }
+            }
+        }
+    }
+    peers.remove(&host);
+    peers
+}
+
+/// Lists the streams on whose previous route no frame travels any more.
+pub(super) fn list_retirable_streams<'a>(
+    plan: &'a Plan,
+    hosts: &'a HostTrackers,
+) -> impl Iterator<Item = StreamId> + 'a {
+    let in_transition = plan.streams.values().filter(|routes| routes.previous.is_some());
+    in_transition.map(|routes| &routes.current).filter_map(|route| {
+        let publisher = hosts.get(&route.publisher()).filter(|host| host.is_up);
+        publisher
+            .is_none_or(|host| host.retirable_through >= Some(route.id))
+            .then_some(route.stream)
+    })
+}
+
+/// Returns whether `first` reaches a peer that `second` does not.
+pub(super) fn has_additional_link(first: &HostMeasurement, second: &HostMeasurement) -> bool {
+    let is_missing = |peer| !second.links.get(peer).is_some_and(|link| link.reachable);
+    first.links.iter().any(|(peer, link)| link.reachable && is_missing(peer))
+}
+
+/// Compares the uplink and link quality with the values that the planner last saw.
+pub(super) fn find_quality_change(
+    planned: &HostMeasurement,
+    current: &HostMeasurement,
+) -> Option<PlanCause> {
+    let (old_bps, new_bps) = (planned.uplink_estimate_bps, current.uplink_estimate_bps);
+    let has_recovered = old_bps != new_bps && new_bps == current.uplink_limit_bps;
+    if has_recovered || old_bps.abs_diff(new_bps) > old_bps / 100 * UPLINK_CHANGE_PERCENT {
+        return Some(PlanCause::UplinkChanged);
+    }
+    let has_changed = |(peer, new): (&HostId, &LinkMeasurement)| {
+        planned.links.get(peer).is_some_and(|old| {
+            old.round_trip_us.abs_diff(new.round_trip_us) > ROUND_TRIP_CHANGE_US
+                || old.loss_permille.abs_diff(new.loss_permille) > LOSS_CHANGE_PERMILLE
+        })
+    };
+    current.links.iter().any(has_changed).then_some(PlanCause::LinkQualityChanged)
+}

@@ -1,0 +1,123 @@
+//! When one session is planned. All requests made during a run or its commit share the next run.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+/// A delta that is invalid, or not committed within this time, is planned again.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The order in which sessions get a planner worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PlanPriority {
+    Failure,
+    Change,
+    Routine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PlanCause {
+    HostStatusChanged,
+    ManifestChanged,
+    UplinkChanged,
+    /// A link or retired route became available while subscriptions are degraded.
+    CapacityReleased,
+    RouteRetirable,
+    LinkLost,
+    LinkQualityChanged,
+}
+
+impl PlanCause {
+    fn get_priority_and_delay(self) -> (PlanPriority, Duration) {
+        let (priority, delay_ms) = match self {
+            Self::HostStatusChanged | Self::UplinkChanged => (PlanPriority::Failure, 0),
+            Self::ManifestChanged => (PlanPriority::Change, 0),
+            // The reports of other hosts about the same event arrive within the delay.
+            Self::CapacityReleased => (PlanPriority::Change, 20),
+            Self::RouteRetirable => (PlanPriority::Routine, 200),
+            // If the cause is a failed host, its neighbors confirm that within the delay.
+            Self::LinkLost => (PlanPriority::Failure, 1000),
+            Self::LinkQualityChanged => (PlanPriority::Routine, 2000),
+        };
+        (priority, Duration::from_millis(delay_ms))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Idle,
+    Queued,
+    /// Measurements are missing.
+    Blocked {
+        until: MonotonicTime,
+    },
+    Running,
+    Committing {
+        until: MonotonicTime,
+    },
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PlanSchedule {
+    /// The highest priority and earliest due time of the requests since the last run started.
+    request: Option<(PlanPriority, MonotonicTime)>,
+    phase: Phase,
+}
+
+impl PlanSchedule {
+    pub fn request_run(&mut self, now: MonotonicTime, cause: PlanCause) {
+        let (priority, delay) = cause.get_priority_and_delay();
+        let (old_priority, old_due_at) = self.request.unwrap_or((priority, MonotonicTime::MAX));
+        self.request = Some((priority.min(old_priority), old_due_at.min(now + delay)));
+    }
+
+    pub fn get_queue_key(&self) -> Option<(PlanPriority, MonotonicTime)> {
+        self.request.filter(|_| self.phase == Phase::Queued)
+    }
+
+    pub fn is_in_progress(&self) -> bool {
+        matches!(self.phase, Phase::Running | Phase::Committing { .. })
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        match (self.phase, self.request) {
+            (Phase::Idle, Some((_, due_at))) => due_at,
+            (Phase::Blocked { until } | Phase::Committing { until }, _) => until,
+            _ => MonotonicTime::MAX,
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        if self.poll_timeout() <= now {
+            self.request.get_or_insert((PlanPriority::Change, now));
+            self.phase = Phase::Queued;
+        }
+    }
+
+    pub fn block_until(&mut self, until: MonotonicTime) {
+        self.phase = Phase::Blocked { until };
+    }
+
+    /// Makes a blocked run check its inputs again at `time`, unless it does so earlier.
+    pub fn unblock_at(&mut self, time: MonotonicTime) {
+        if let Phase::Blocked { until } = &mut self.phase {
+            *until = time.min(*until);
+        }
+    }
+
+    pub fn start_run(&mut self) {
+        *self = Self { request: None, phase: Phase::Running };
+    }
+
+    pub fn finish_run(&mut self, now: MonotonicTime, has_delta: bool) {
+        self.phase =
+            if has_delta { Phase::Committing { until: now + COMMIT_TIMEOUT } } else { Phase::Idle };
+    }
+
+    pub fn handle_commit(&mut self) {
+        if matches!(self.phase, Phase::Committing { .. }) {
+            self.phase = Phase::Idle;
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Dispatches the events of one session to liveness, planning and edit settlement.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::edit_settlement::EditSettlement;
+use super::host_tracker::{HostTracker, HostTrackers};
+use super::liveness::find_status_changes;
+use super::plan_input::{
+    CONNECT_TIMEOUT, collect_measurements, find_blocking_timeout, find_quality_change,
+    has_additional_link, has_finished_connecting, list_retirable_streams,
+};
+use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
+use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
+use crate::{Action, ForwardedReport, MemberChange, MemberStatus, MemberUpdate, Session};
+
+/// Reports that arrive within this time share one evaluation.
+const EVALUATION_DELAY: Duration = Duration::from_millis(5);
+/// While any host reports, hosts are evaluated this often, to notice stale measurements and to
+/// repeat a lost proposal.
+const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct SessionLeader {
+    session: Arc<Session>,
+    hosts: HostTrackers,
+    edits: EditSettlement,
+    schedule: PlanSchedule,
+    evaluate_at: MonotonicTime,
+    retire_at: MonotonicTime,
+}
+
+impl SessionLeader {
+    pub fn new(now: MonotonicTime, session: Arc<Session>) -> Self {
+        let mut leader = Self {
+            hosts: HostTrackers::new(),
+            edits: EditSettlement::new(now, &session),
+            schedule: PlanSchedule::default(),
+            evaluate_at: MonotonicTime::MAX,
+            retire_at: MonotonicTime::MAX,
+            session,
+        };
+        leader.synchronize_members(now);
+        for (id, host) in &mut leader.hosts {
+            host.is_planned = host.is_up && leader.session.members[id].uplink.is_some();
+            host.is_connecting &= !host.is_planned;
+        }
+        // The previous leader may have failed between a change and its plan.
+        leader.schedule.request_run(now, PlanCause::ManifestChanged);
+        leader
+    }
+
+    pub fn handle_session_changed(&mut self, now: MonotonicTime, session: Arc<Session>) {
+        let previous = std::mem::replace(&mut self.session, session);
+        if previous.manifest.version != self.session.manifest.version {
+            self.schedule.request_run(now, PlanCause::ManifestChanged);
+        }
+        if !Arc::ptr_eq(&previous.members, &self.session.members) {
+            self.synchronize_members(now);
+        }
+        if previous.plan.version != self.session.plan.version {
+            self.schedule.handle_commit();
+        }
+        self.edits.handle_session_changed(now, &self.session);
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        report: ForwardedReport,
+        outputs: &mut Outputs,
+    ) {
+        outputs.extend(self.edits.handle_report(now, &self.session, &report));
+        let ForwardedReport { host, incarnation, report, .. } = report;
+        let member = self.session.get_joined_member(host, incarnation);
+        let Some((member, tracker)) = member.zip(self.hosts.get_mut(&host)) else { return };
+        match report {
+            HostReport::Measurement(measurement) => self.handle_measurement(now, host, measurement),
+            HostReport::RoutesAdopted { through } if through < self.session.plan.next_route_id => {
+                if let Some(retirable_at) = tracker.record_adoption(now, through) {
+                    self.retire_at = self.retire_at.min(retirable_at);
+                }
+            }
+            HostReport::AddressesChanged(addresses) if addresses != member.peer.addresses => {
+                self.propose_changes([(host, MemberChange::Addresses(addresses))], outputs);
+            }
+            HostReport::Left => {
+                self.propose_changes([(host, MemberChange::Status(MemberStatus::Left))], outputs);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let timeout = self.evaluate_at.min(self.retire_at);
+        timeout.min(self.edits.poll_timeout()).min(self.schedule.poll_timeout())
+    }
+
+    pub fn handle_timeout(&mut self, now: MonotonicTime, outputs: &mut Outputs) {
+        if self.evaluate_at <= now {
+            self.evaluate_hosts(now, outputs);
+        }
+        if self.retire_at <= now {
+            self.advance_retirement(now);
+        }
+        self.edits.handle_timeout(now, &self.session, &self.hosts, outputs);
+        self.schedule.handle_timeout(now);
+    }
+
+    pub fn get_plan_queue_key(&self) -> Option<(PlanPriority, MonotonicTime)> {
+        self.schedule.get_queue_key()
+    }
+
+    pub fn get_measurements(&self, now: MonotonicTime) -> Measurements {
+        collect_measurements(now, &self.session, &self.hosts)
+    }
+
+    pub fn start_plan_job(&mut self, now: MonotonicTime) -> Option<PlanJob> {
+        if let Some(timeout) = find_blocking_timeout(now, &self.hosts) {
+            self.schedule.block_until(timeout);
+            return None;
+        }
+        self.schedule.start_run();
+        let measurements = self.get_measurements(now);
+        for (id, host) in &mut self.hosts {
+            host.is_planned = measurements.contains_key(id);
+            host.planned_measurement = measurements.get(id).cloned();
+        }
+        let retirable = list_retirable_streams(&self.session.plan, &self.hosts).collect();
+        Some(PlanJob { session: self.session.clone(), measurements, retirable })
+    }
+
+    pub fn finish_plan_job(&mut self, now: MonotonicTime, outcome: &PlanOutcome) {
+        self.schedule.finish_run(now, !matches!(outcome.proposal, Ok(None)));
+    }
+
+    /// Makes `hosts` match the committed members.
+    fn synchronize_members(&mut self, now: MonotonicTime) {
+        let mut previous_hosts = std::mem::take(&mut self.hosts);
+        for (id, member) in
+            self.session.members.iter().filter(|(_, member)| member.status.is_joined())
+        {
+            let joined = HostTracker::new(now, member);
+            let tracker = match previous_hosts.remove(id) {
+                None => joined,
+                Some(previous) => previous.merge_membership(joined),
+            };
+            self.hosts.insert(*id, tracker);
+        }
+        let down_hosts = self.hosts.values().filter(|host| !host.is_up);
+        if down_hosts.chain(previous_hosts.values()).any(|host| host.is_planned) {
+            self.schedule.request_run(now, PlanCause::HostStatusChanged);
+        }
+        self.request_evaluation(now);
+    }
+
+    fn handle_measurement(&mut self, now: MonotonicTime, id: HostId, measurement: HostMeasurement) {
+        let link_gained_cause = self.select_release_cause(PlanCause::LinkQualityChanged);
+        let Some(host) = self.hosts.get_mut(&id) else { return };
+        let previous = host.get_fresh_measurement(now);
+        let has_gained_link = previous.is_none_or(|old| has_additional_link(&measurement, old));
+        let has_lost_link = previous.is_some_and(|old| has_additional_link(old, &measurement));
+        if host.is_up && !host.is_connecting {
+            let planned = host.planned_measurement.as_deref();
+            let causes = [
+                (!host.is_planned).then_some(PlanCause::HostStatusChanged),
+                has_gained_link.then_some(link_gained_cause),
+                has_lost_link.then_some(PlanCause::LinkLost),
+                planned.and_then(|planned| find_quality_change(planned, &measurement)),
+            ];
+            causes.into_iter().flatten().for_each(|cause| self.schedule.request_run(now, cause));
+        }
+        host.record_measurement(now, measurement);
+        if has_gained_link || has_lost_link {
+            self.request_evaluation(now);
+        }
+    }
+
+    fn request_evaluation(&mut self, now: MonotonicTime) {
+        self.evaluate_at = self.evaluate_at.min(now + EVALUATION_DELAY);
+        self.schedule.unblock_at(self.evaluate_at);
+    }
+
+    fn evaluate_hosts(&mut self, now: MonotonicTime, outputs: &mut Outputs) {
+        let has_reports = self.hosts.values().any(|host| host.is_reporting(now));
+        self.evaluate_at = if has_reports { now + EVALUATION_INTERVAL } else { MonotonicTime::MAX };
+        self.admit_connected_hosts(now);
+        let changes = find_status_changes(now, &self.session, &self.hosts).into_iter();
+        let get_status = |is_up| if is_up { MemberStatus::Up } else { MemberStatus::Down };
+        let changes = changes.map(|(host, is_up)| (host, MemberChange::Status(get_status(is_up))));
+        self.propose_changes(changes, outputs);
+    }
+
+    fn admit_connected_hosts(&mut self, now: MonotonicTime) {
+        let connecting_hosts = self.hosts.iter().filter(|(_, host)| host.is_connecting);
+        let connected_ids: Vec<_> = connecting_hosts
+            .map(|(id, _)| *id)
+            .filter(|id| has_finished_connecting(now, &self.session, &self.hosts, *id))
+            .collect();
+        for (id, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_connecting) {
+            if connected_ids.contains(id) {
+                host.is_connecting = false;
+                self.schedule.request_run(now, PlanCause::HostStatusChanged);
+            } else {
+                self.evaluate_at = self.evaluate_at.min(host.status_since + CONNECT_TIMEOUT);
+            }
+        }
+    }
+
+    fn advance_retirement(&mut self, now: MonotonicTime) {
+        let timeouts = self.hosts.values_mut().map(|host| host.advance_retirement(now));
+        self.retire_at = timeouts.min().unwrap_or(MonotonicTime::MAX);
+        if list_retirable_streams(&self.session.plan, &self.hosts).next().is_some() {
+            self.schedule.request_run(now, self.select_release_cause(PlanCause::RouteRetirable));
+        }
+    }
+
+    /// Released capacity is urgent only if a subscription lacks it, or may lack it after the
+    /// run in progress.
+    fn select_release_cause(&self, routine_cause: PlanCause) -> PlanCause {
+        if self.session.plan.degradations.is_empty() && !self.schedule.is_in_progress() {
+            routine_cause
+        } else {
+            PlanCause::CapacityReleased
+        }
+    }
+
+    fn propose_changes(
+        &self,
+        changes: impl IntoIterator<Item = (HostId, MemberChange)>,
+        outputs: &mut Outputs,
+    ) {
+        let create_update = |(host, change)| MemberUpdate {
+            host,
+            incarnation: self.hosts[&host].incarnation,
+            change,
+        };
+        let updates: Vec<_> = changes.into_iter().map(create_update).collect();
+        if !updates.is_empty() {
+            let action = Action::UpdateMembers { session: self.session.id, updates };
+            outputs.push_back(LeaderOutput::Propose(action));
+        }
+    }
+}

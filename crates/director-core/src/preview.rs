@@ -1,0 +1,30 @@
+//! Dry runs of manifest changes.
+
+use std::collections::BTreeSet;
+
+use trackmesh_planner::{PlanInput, preview_plan};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::plan::Plan;
+
+use crate::{CommandError, Measurements, Session};
+
+/// Returns the manifest that the change would save, and the plan on which the session would settle.
+///
+/// `measurements` comes from [`crate::Leader::get_measurements`].
+pub fn preview_change(
+    session: &Session,
+    measurements: &Measurements,
+    operations: &[Operation],
+    expected_version: Option<u64>,
+) -> Result<(Manifest, Plan), CommandError> {
+    let manifest = session.derive_manifest(operations, expected_version)?;
+    let retirable = &BTreeSet::new();
+    let plan = preview_plan(&PlanInput {
+        manifest: &manifest,
+        plan: &session.plan,
+        measurements,
+        retirable,
+    });
+    Ok((manifest, plan))
+}
