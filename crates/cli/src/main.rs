@@ -1,5 +1,6 @@
 //! The `trackmesh` binary.
 
+mod host;
 mod logging;
 
 use std::process::ExitCode;
@@ -17,11 +18,16 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Join a session as a host
+    Host(Box<host::HostArguments>),
+}
 
 /// Each command builds the tokio runtime that suits it.
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Host(arguments) => host::run_host(*arguments),
+    }
 }
 
 fn main() -> ExitCode {

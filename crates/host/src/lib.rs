@@ -1,1 +1,114 @@
 //! Host daemon: sockets, local API, ingest and output.
+//!
+//! One task owns the host's state machine and its UDP socket. Everything else, the local API
+//! included, reaches it through a [`HostHandle`]. Many hosts can share a runtime.
+
+pub mod api;
+mod clock;
+mod director_link;
+mod driver;
+mod frame_reader;
+mod handle;
+mod publisher;
+mod socket;
+mod trace;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio_util::task::AbortOnDropHandle;
+use trackmesh_host_core::HostConfig;
+use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::invitation::Invitation;
+use trackmesh_protocol::keys::PrivateKey;
+use trackmesh_protocol::validation::validate_range;
+
+pub use frame_reader::FrameReader;
+pub use handle::{HostError, HostHandle};
+pub use publisher::Publisher;
+pub use trace::TraceRecord;
+
+use director_link::DirectorLink;
+use driver::Driver;
+use socket::MediaSocket;
+use trace::TraceWriter;
+
+/// The longest that a host waits for its handover before it exits.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_UPLINK_LIMIT_BPS: u64 = 100_000;
+const MAX_UPLINK_LIMIT_BPS: u64 = 100_000_000_000;
+
+#[derive(Clone, Debug)]
+pub struct HostOptions {
+    pub invitation: Invitation,
+    pub private_key: PrivateKey,
+    /// The UDP address to bind. `[::]` also accepts IPv4.
+    pub listen_address: SocketAddr,
+    /// The UDP addresses at which peers reach this host. If empty, the bound address or, if that
+    /// is unspecified, the local address on the route to the directors.
+    pub advertised_addresses: Vec<SocketAddr>,
+    pub uplink_limit_bps: u64,
+    /// The file to which the host appends a [`TraceRecord`] per line.
+    pub trace_file: Option<PathBuf>,
+}
+
+/// A running host. Dropping it stops the host without a handover, as a crash does.
+pub struct Host {
+    handle: HostHandle,
+    task: AbortOnDropHandle<Result<(), Rejection>>,
+}
+
+impl Host {
+    /// Binds the UDP socket and starts to join the session, retrying until a director answers.
+    pub async fn start(options: HostOptions) -> anyhow::Result<Self> {
+        let HostOptions { invitation, private_key, listen_address, uplink_limit_bps, .. } = options;
+        validate_range(
+            "uplink_limit_bps",
+            uplink_limit_bps,
+            MIN_UPLINK_LIMIT_BPS..=MAX_UPLINK_LIMIT_BPS,
+        )?;
+        let control_urls = director_link::parse_control_urls(&invitation.director_urls)?;
+        let socket = MediaSocket::bind(listen_address)
+            .with_context(|| format!("cannot listen on UDP address {listen_address}"))?;
+        let addresses = socket
+            .resolve_advertised_addresses(options.advertised_addresses, &control_urls)
+            .await?;
+        let trace = options.trace_file.as_deref().map(TraceWriter::open).transpose()?;
+        let config = HostConfig {
+            session: invitation.session,
+            invitation: invitation.secret,
+            private_key,
+            addresses,
+            uplink_limit_bps,
+            seed: rand::random(),
+            trace: trace.is_some(),
+        };
+        let (driver, handle) =
+            Driver::new(config, socket, DirectorLink::start(control_urls), trace);
+        Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
+    }
+
+    pub fn handle(&self) -> &HostHandle {
+        &self.handle
+    }
+
+    /// Runs until `shutdown` completes, then hands this host's children over to other hosts.
+    ///
+    /// Returns an error earlier if the director rejects the host.
+    pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+        let leave_timeout = async {
+            shutdown.await;
+            if self.handle.call(|state, now| state.core.begin_leave(now)).await.is_err() {
+                tracing::debug!("the host stopped before it could leave");
+            }
+            tokio::time::sleep(LEAVE_TIMEOUT).await;
+        };
+        tokio::select! {
+            result = &mut self.task => result??,
+            () = leave_timeout => tracing::warn!("handover exceeded timeout={LEAVE_TIMEOUT:?}"),
+        }
+        Ok(())
+    }
+}

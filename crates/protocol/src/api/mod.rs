@@ -2,6 +2,7 @@
 
 mod edit;
 mod event;
+mod host;
 mod manifest;
 mod plan;
 mod problem;
@@ -10,6 +11,7 @@ mod status;
 
 pub use edit::*;
 pub use event::*;
+pub use host::*;
 pub use manifest::*;
 pub use plan::*;
 pub use problem::*;

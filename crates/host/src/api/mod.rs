@@ -1,0 +1,84 @@
+//! The host's local HTTP and WebSocket API.
+
+mod access;
+mod frames;
+mod metrics;
+mod publish;
+mod state;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::middleware::from_fn_with_state;
+use axum::routing::get;
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+use trackmesh_host_core::PublishError;
+use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::http::add_problem_responses;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use access::AccessPolicy;
+
+use crate::handle::{HostError, HostHandle};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "trackmesh host API", description = "Publishes and reads the frames of one host."),
+    security(("bearer" = []))
+)]
+struct ApiDescription;
+
+/// Serves the API of `host` until the future is dropped.
+pub async fn serve_api(
+    listener: TcpListener,
+    host: HostHandle,
+    policy: AccessPolicy,
+) -> io::Result<()> {
+    crate::socket::limit_unsent_bytes(&listener)?;
+    axum::serve(listener, build_router(host, Arc::new(policy))).await
+}
+
+fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
+    let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(publish::publish_track))
+        .routes(routes!(frames::read_frames))
+        .routes(routes!(state::get_clock))
+        .routes(routes!(state::get_status))
+        .routes(routes!(state::get_manifest))
+        .routes(routes!(state::watch_events))
+        .routes(routes!(metrics::get_metrics))
+        .route_layer(from_fn_with_state(policy.clone(), access::require_token))
+        .routes(routes!(state::get_health))
+        .routes(routes!(state::get_readiness))
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("bearer", bearer);
+    let router = router.route("/openapi.json", get(Json(Arc::new(description))));
+    add_problem_responses(router)
+        .layer(from_fn_with_state(policy, access::require_trusted_origin))
+        .with_state(host)
+}
+
+impl From<HostError> for Problem {
+    fn from(error: HostError) -> Self {
+        let (status, code) = match &error {
+            HostError::Stopped => (503, "host_stopped"),
+            HostError::NotJoined | HostError::Publish(PublishError::NotJoined) => {
+                (503, "not_joined")
+            }
+            HostError::PublisherReplaced { .. } => (409, "publisher_replaced"),
+            HostError::Publish(PublishError::UnknownTrack { .. }) => (404, "unknown_track"),
+            HostError::Publish(PublishError::UnknownRendition { .. }) => (404, "unknown_rendition"),
+            HostError::Publish(PublishError::FrameTooLarge { .. }) => (413, "frame_too_large"),
+            HostError::Publish(PublishError::TimestampOutOfRange { .. }) => {
+                (422, "invalid_timestamp")
+            }
+            HostError::Publish(_) => (503, "frame_withheld"),
+        };
+        Self::new(status, code, error)
+    }
+}

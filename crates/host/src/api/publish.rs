@@ -1,0 +1,150 @@
+//! The WebSocket through which an encoder publishes one track.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
+use axum::response::Response;
+use bytes::Bytes;
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use trackmesh_protocol::api::{Problem, PublisherMessage};
+use trackmesh_protocol::frame::{PublishMetadata, decode_frame_message};
+use trackmesh_protocol::http::{ApiPath, ApiQuery};
+use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_FRAME_METADATA_BYTES};
+use trackmesh_protocol::validation::validate_name;
+use utoipa::IntoParams;
+
+use crate::handle::HostHandle;
+use crate::publisher::Publisher;
+
+const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_FRAME_METADATA_BYTES + MAX_FRAME_BYTES;
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// Further messages to an encoder that does not read are dropped, so it can still publish.
+const REPLY_QUEUE_LENGTH: usize = 64;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PublishQuery {
+    /// The name of a lower rendition; the full-quality encoding if absent.
+    rendition: Option<String>,
+}
+
+/// WebSocket: publishes one binary message per frame, in place of any earlier connection.
+///
+/// A message is a 4-byte big-endian metadata length, the JSON metadata, then the payload. The
+/// host sends keyframe requests and errors back as JSON text messages.
+#[utoipa::path(
+    get,
+    path = "/v1/publish/{track}",
+    params(("track" = String, Path, description = "Without the host prefix"), PublishQuery),
+    responses(
+        (status = 101, content(
+            (PublishMetadata = "application/octet-stream"),
+            (PublisherMessage = "application/json"),
+        )),
+        (status = "default", body = Problem),
+    ),
+)]
+pub async fn publish_track(
+    State(host): State<HostHandle>,
+    ApiPath(track): ApiPath<String>,
+    ApiQuery(PublishQuery { rendition }): ApiQuery<PublishQuery>,
+    upgrade: WebSocketUpgrade,
+) -> Result<Response, Problem> {
+    validate_name("track", &track)
+        .and_then(|()| rendition.iter().try_for_each(|name| validate_name("rendition", name)))
+        .map_err(|error| Problem::new(400, "invalid_name", error))?;
+    let publisher = Publisher::open(&host, track, rendition).await?;
+    Ok(upgrade
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_frame_size(MAX_MESSAGE_BYTES)
+        .max_message_size(MAX_MESSAGE_BYTES)
+        .on_upgrade(|socket| serve_publisher(socket, publisher)))
+}
+
+async fn serve_publisher(socket: WebSocket, publisher: Publisher) {
+    let (sink, stream) = socket.split();
+    let (replies, reply_queue) = mpsc::channel(REPLY_QUEUE_LENGTH);
+    let receive_and_close = async {
+        if let Err(problem) = receive_frames(stream, publisher, &replies).await {
+            let close =
+                CloseFrame { code: close_code::POLICY, reason: problem.code.as_str().into() };
+            queue_message(&replies, encode_reply(&problem.into()));
+            queue_message(&replies, Message::Close(Some(close)));
+            sleep(CLOSE_TIMEOUT).await;
+        }
+    };
+    tokio::select! {
+        () = receive_and_close => {}
+        () = send_replies(sink, reply_queue) => {}
+    }
+}
+
+/// Returns `Ok` if the encoder closed the connection.
+async fn receive_frames(
+    mut stream: SplitStream<WebSocket>,
+    mut publisher: Publisher,
+    replies: &mpsc::Sender<Message>,
+) -> Result<(), Problem> {
+    let mut next_warning_at = Instant::now();
+    loop {
+        let message = tokio::select! {
+            biased;
+            request = publisher.wait_for_keyframe_request() => {
+                request?;
+                queue_message(replies, encode_reply(&PublisherMessage::KeyframeRequest));
+                continue;
+            }
+            message = stream.next() => message,
+        };
+        let result = match message {
+            Some(Ok(Message::Binary(bytes))) => publish_message(&publisher, &bytes).await,
+            Some(Ok(Message::Text(_))) => Err(Problem::new(
+                400,
+                "invalid_frame",
+                "a frame must be a binary message, not text",
+            )),
+            Some(Ok(_)) => Ok(()),
+            Some(Err(error)) => return Err(Problem::new(400, "invalid_message", error)),
+            None => return Ok(()),
+        };
+        if let Err(problem) = result {
+            if Instant::now() >= next_warning_at {
+                next_warning_at = Instant::now() + WARNING_INTERVAL;
+                tracing::warn!(reason = problem.detail, "frame not published");
+            }
+            queue_message(replies, encode_reply(&problem.into()));
+        }
+    }
+}
+
+async fn publish_message(publisher: &Publisher, message: &Bytes) -> Result<(), Problem> {
+    let (metadata, payload) =
+        decode_frame_message(message).map_err(|error| Problem::new(400, "invalid_frame", error))?;
+    publisher.publish_frame(metadata, payload).await?;
+    Ok(())
+}
+
+fn encode_reply(reply: &PublisherMessage) -> Message {
+    Message::text(serde_json::to_string(reply).expect("replies serialize to JSON"))
+}
+
+fn queue_message(replies: &mpsc::Sender<Message>, message: Message) {
+    if replies.try_send(message).is_err() {
+        tracing::debug!("reply dropped because the encoder does not read");
+    }
+}
+
+async fn send_replies(mut sink: SplitSink<WebSocket, Message>, mut queue: mpsc::Receiver<Message>) {
+    while let Some(message) = queue.recv().await {
+        if let Err(error) = sink.send(message).await {
+            tracing::debug!(%error, "cannot reply to the encoder");
+        }
+    }
+}

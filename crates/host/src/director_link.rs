@@ -1,0 +1,193 @@
+//! The control connection, which moves to the next replica whenever it ends.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{SinkExt, StreamExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
+use tokio_util::task::AbortOnDropHandle;
+use trackmesh_protocol::codec::{decode, encode_wire};
+use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
+use url::Url;
+
+/// Doubles after each timeout, so that a slow path eventually connects.
+const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
+/// The delay before an attempt is random up to a limit, which doubles after each failure.
+const MIN_RETRY_LIMIT: Duration = Duration::from_millis(50);
+const MAX_RETRY_LIMIT: Duration = Duration::from_millis(800);
+/// A connection that lasted this long resets the retry limit.
+const STABLE_DURATION: Duration = Duration::from_secs(2);
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const EVENT_QUEUE_LENGTH: usize = 64;
+const OUTGOING_QUEUE_LENGTH: usize = 4096;
+const READ_BUFFER_BYTES: usize = 8 << 10;
+
+type Connection = WebSocketStream<MaybeTlsStream<TcpStream>>;
+
+pub enum LinkEvent {
+    Connected,
+    Message(DirectorMessage),
+    Disconnected,
+}
+
+enum TaskEvent {
+    Connected(mpsc::Sender<HostMessage>),
+    Message(DirectorMessage),
+    Disconnected,
+}
+
+pub struct DirectorLink {
+    events: mpsc::Receiver<TaskEvent>,
+    /// Dropping it closes the connection after the queued messages.
+    outgoing: Option<mpsc::Sender<HostMessage>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// Converts the replicas' base URLs to the URLs of their control WebSockets.
+pub fn parse_control_urls(base_urls: &[String]) -> anyhow::Result<Vec<Url>> {
+    ensure!(!base_urls.is_empty(), "director_urls is empty");
+    let parse_url = |text: &String| {
+        let mut url = Url::parse(text).ok().filter(|url| url.scheme() == "http")?;
+        url.set_scheme("ws").ok()?;
+        url.set_path(&format!("{}{CONTROL_PATH}", url.path().trim_end_matches('/')));
+        Some(url)
+    };
+    let urls = base_urls.iter().map(|text| {
+        parse_url(text)
+            .with_context(|| format!("director_url={text:?} must have the form http://HOST:PORT"))
+    });
+    urls.collect()
+}
+
+impl DirectorLink {
+    pub fn start(urls: Vec<Url>) -> Self {
+        let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let task = tokio::spawn(maintain_connection(urls, sender));
+        Self { events, outgoing: None, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Skips the messages of a connection that [`Self::disconnect`] ended. Cancel safe.
+    pub async fn receive_event(&mut self) -> LinkEvent {
+        loop {
+            match self.events.recv().await {
+                Some(TaskEvent::Connected(outgoing)) => {
+                    self.outgoing = Some(outgoing);
+                    return LinkEvent::Connected;
+                }
+                Some(TaskEvent::Message(_)) if self.outgoing.is_none() => {}
+                Some(TaskEvent::Message(message)) => return LinkEvent::Message(message),
+                Some(TaskEvent::Disconnected) | None => {
+                    self.disconnect();
+                    return LinkEvent::Disconnected;
+                }
+            }
+        }
+    }
+
+    /// Queues `message`. Disconnects if the queue is full, so no message is lost unnoticed.
+    pub fn send_message(&mut self, message: HostMessage) {
+        self.outgoing.take_if(|outgoing| outgoing.try_send(message).is_err());
+    }
+
+    /// Closes the current connection and connects to the next replica.
+    pub fn disconnect(&mut self) {
+        self.outgoing = None;
+    }
+
+    /// Sends the queued messages and stops reconnecting.
+    pub async fn close(mut self) {
+        if self.outgoing.take().is_some() {
+            self.receive_event().await;
+        }
+    }
+}
+
+async fn maintain_connection(urls: Vec<Url>, events: mpsc::Sender<TaskEvent>) {
+    let mut connect_timeout = MIN_CONNECT_TIMEOUT;
+    let mut retry_limit = MIN_RETRY_LIMIT;
+    let mut next_warning_at = Instant::now();
+    let first_index = rand::random_range(0..urls.len());
+    for url in urls.iter().cycle().skip(first_index) {
+        let started_at = Instant::now();
+        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+        let attempt = connect_async_with_config(url.as_str(), Some(config), true);
+        let result = match timeout(connect_timeout, attempt).await {
+            Ok(Ok((connection, _))) => {
+                connect_timeout = MIN_CONNECT_TIMEOUT + 2 * started_at.elapsed();
+                let result = exchange_messages(connection, &events).await;
+                if events.send(TaskEvent::Disconnected).await.is_err() {
+                    return;
+                }
+                if started_at.elapsed() >= STABLE_DURATION {
+                    retry_limit = MIN_RETRY_LIMIT;
+                }
+                result
+            }
+            Ok(Err(error)) => Err(error.into()),
+            Err(elapsed) => {
+                connect_timeout = MAX_CONNECT_TIMEOUT.min(2 * connect_timeout);
+                Err(elapsed.into())
+            }
+        };
+        if let Err(error) = result
+            && Instant::now() >= next_warning_at
+        {
+            next_warning_at = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(%url, %error, "director connection failed; trying the next replica");
+        }
+        sleep(retry_limit.mul_f64(rand::random())).await;
+        retry_limit = MAX_RETRY_LIMIT.min(2 * retry_limit);
+    }
+}
+
+/// Returns `Ok` if the driver ended the connection.
+async fn exchange_messages(
+    mut connection: Connection,
+    events: &mpsc::Sender<TaskEvent>,
+) -> anyhow::Result<()> {
+    let (sender, mut outgoing) = mpsc::channel(OUTGOING_QUEUE_LENGTH);
+    events.send(TaskEvent::Connected(sender)).await?;
+    loop {
+        tokio::select! {
+            message = outgoing.recv() => {
+                let Some(message) = message else { break };
+                let message = Message::binary(encode_wire(&message));
+                timeout(SEND_TIMEOUT, connection.send(message)).await??;
+            }
+            message = connection.next() => {
+                let message = message.context("the replica closed the connection")??;
+                if let Message::Binary(bytes) = message {
+                    forward_message(decode(&bytes)?, events).await?;
+                }
+            }
+        }
+    }
+    // Closing with unread data would reset the connection and could discard the last message.
+    let closing_handshake = async {
+        connection.close(None).await?;
+        while let Some(Ok(_)) = connection.next().await {}
+        Ok(())
+    };
+    timeout(CLOSE_TIMEOUT, closing_handshake).await.context("the replica does not respond")?
+}
+
+/// Passes `message` to the driver, then fails if it ends the connection.
+async fn forward_message(
+    message: DirectorMessage,
+    events: &mpsc::Sender<TaskEvent>,
+) -> anyhow::Result<()> {
+    let rejection = match &message {
+        DirectorMessage::Rejected(rejection) => Some(rejection.clone()),
+        _ => None,
+    };
+    events.send(TaskEvent::Message(message)).await?;
+    rejection.map_or(Ok(()), |rejection| bail!(rejection))
+}

@@ -1,0 +1,198 @@
+//! The task that feeds the host core its inputs and carries out its outputs.
+
+use std::ops::ControlFlow;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{broadcast, mpsc};
+use tokio::time::sleep_until;
+use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent};
+use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::clock::Clock;
+use crate::director_link::{DirectorLink, LinkEvent};
+use crate::handle::HostHandle;
+use crate::publisher::PublisherRegistry;
+use crate::socket::MediaSocket;
+use crate::trace::TraceWriter;
+
+const CALL_QUEUE_LENGTH: usize = 64;
+/// More than the socket buffer holds, and finite so that a flood cannot starve the timers.
+const MAX_DATAGRAMS_PER_ITERATION: usize = 8192;
+/// A timer this late indicates a stall, after which the runtime's socket readiness is outdated.
+const STALL_THRESHOLD: Duration = Duration::from_millis(5);
+
+/// A function that a [`HostHandle`] runs on the driver's task.
+pub type Call = Box<dyn FnOnce(&mut HostState, MonotonicTime) + Send>;
+
+/// What a [`Call`] may access.
+pub struct HostState {
+    pub core: HostCore,
+    /// `None` until the host has joined.
+    pub manifest: Option<Arc<Manifest>>,
+    pub manifests: Feed<Arc<Manifest>, 256>,
+    /// Holds one delivery deadline of frames at 5,000 frames a second.
+    pub frames: Feed<Arc<DeliveredFrame>, 2048>,
+    pub publishers: PublisherRegistry,
+}
+
+/// A broadcast channel that is allocated for its first receiver. A receiver that falls
+/// `CAPACITY` values behind loses the oldest ones, and never delays the sender.
+pub struct Feed<T, const CAPACITY: usize>(Option<broadcast::Sender<T>>);
+
+impl<T: Clone, const CAPACITY: usize> Feed<T, CAPACITY> {
+    pub fn subscribe(&mut self) -> broadcast::Receiver<T> {
+        self.0.get_or_insert_with(|| broadcast::Sender::new(CAPACITY)).subscribe()
+    }
+
+    fn send(&mut self, value: T) {
+        self.0.take_if(|sender| sender.send(value).is_err());
+    }
+}
+
+pub struct Driver {
+    state: HostState,
+    clock: Clock,
+    socket: MediaSocket,
+    director: DirectorLink,
+    calls: mpsc::Receiver<Call>,
+    trace: Option<TraceWriter>,
+    transmit_buffer: Vec<u8>,
+}
+
+enum Input {
+    Director(LinkEvent),
+    Call(Call),
+    DatagramOrTimeout,
+}
+
+type Exit = Result<(), Rejection>;
+
+impl Driver {
+    pub fn new(
+        config: HostConfig,
+        socket: MediaSocket,
+        director: DirectorLink,
+        trace: Option<TraceWriter>,
+    ) -> (Self, HostHandle) {
+        let clock = Clock::start();
+        let state = HostState {
+            core: HostCore::new(config, clock.now()),
+            manifest: None,
+            manifests: Feed(None),
+            frames: Feed(None),
+            publishers: PublisherRegistry::default(),
+        };
+        let (sender, calls) = mpsc::channel(CALL_QUEUE_LENGTH);
+        let driver = Self { state, clock, socket, director, calls, trace, transmit_buffer: vec![] };
+        (driver, HostHandle::new(sender, clock))
+    }
+
+    /// Runs until the host has left or the director has rejected it.
+    pub async fn run(mut self) -> Exit {
+        let mut timer = pin!(sleep_until(self.clock.to_instant(MonotonicTime::MAX)));
+        loop {
+            let timeout = self.state.core.poll_timeout();
+            let deadline = self.clock.to_instant(timeout);
+            if timer.deadline() != deadline {
+                timer.as_mut().reset(deadline);
+            }
+            let input = tokio::select! {
+                biased;
+                event = self.director.receive_event() => Input::Director(event),
+                Some(call) = self.calls.recv() => Input::Call(call),
+                () = self.socket.wait_readable() => Input::DatagramOrTimeout,
+                () = &mut timer => Input::DatagramOrTimeout,
+            };
+            self.receive_datagrams(timeout);
+            self.handle_input(input);
+            if let ControlFlow::Break(exit) = self.flush_outputs() {
+                self.director.close().await;
+                return exit;
+            }
+        }
+    }
+
+    fn receive_datagrams(&mut self, timeout: MonotonicTime) {
+        let now = self.clock.now();
+        let handle_datagram = |source, datagram: &[u8]| {
+            if let Err(error) = self.state.core.handle_datagram(now, source, datagram) {
+                tracing::trace!(%source, %error, "datagram discarded");
+            }
+        };
+        if now - timeout > STALL_THRESHOLD {
+            self.socket.receive_datagrams(MAX_DATAGRAMS_PER_ITERATION, handle_datagram);
+        } else {
+            self.socket.receive_ready_datagrams(MAX_DATAGRAMS_PER_ITERATION, handle_datagram);
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let now = self.clock.now();
+        let core = &mut self.state.core;
+        match input {
+            Input::Director(LinkEvent::Connected) => core.handle_director_connected(now),
+            Input::Director(LinkEvent::Message(message)) => {
+                core.handle_director_message(now, message)
+            }
+            Input::Director(LinkEvent::Disconnected) => core.handle_director_disconnected(),
+            Input::Call(call) => call(&mut self.state, now),
+            Input::DatagramOrTimeout => {}
+        }
+        if now >= self.state.core.poll_timeout() {
+            self.state.core.handle_timeout(now);
+        }
+    }
+
+    fn flush_outputs(&mut self) -> ControlFlow<Exit> {
+        let buffer = &mut self.transmit_buffer;
+        let now = self.clock.now();
+        while let Some(transmit) = self.state.core.poll_transmit(now, buffer) {
+            self.socket.send_datagrams(
+                transmit.destination,
+                &buffer[transmit.range],
+                transmit.segment_size,
+            );
+            buffer.clear();
+        }
+        while let Some(message) = self.state.core.poll_director_message() {
+            self.director.send_message(message);
+        }
+        while let Some(event) = self.state.core.poll_event() {
+            self.handle_event(event)?;
+        }
+        if let Some(trace) = &mut self.trace {
+            trace.flush_if_due(now);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn handle_event(&mut self, event: HostEvent) -> ControlFlow<Exit> {
+        let state = &mut self.state;
+        match event {
+            HostEvent::Joined { name, incarnation } => {
+                tracing::info!(?name, %incarnation, "joined the session");
+            }
+            HostEvent::ManifestApplied(manifest) => {
+                state.manifest = Some(manifest.clone());
+                state.manifests.send(manifest);
+            }
+            HostEvent::Frame(frame) => state.frames.send(Arc::new(frame)),
+            HostEvent::KeyframeRequested { track, rendition } => {
+                state.publishers.request_keyframe(track, rendition)
+            }
+            HostEvent::DirectorUnresponsive => self.director.disconnect(),
+            HostEvent::Trace(event) => {
+                if let Some(trace) = &mut self.trace {
+                    trace.write_event(event);
+                }
+            }
+            HostEvent::Rejected(rejection) => return ControlFlow::Break(Err(rejection)),
+            HostEvent::Left => return ControlFlow::Break(Ok(())),
+        }
+        ControlFlow::Continue(())
+    }
+}

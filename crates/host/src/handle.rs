@@ -1,0 +1,84 @@
+//! The interface through which the local API, ingest and output use a running host.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use futures_util::{Stream, StreamExt, stream};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{mpsc, oneshot};
+use trackmesh_host_core::{HostStatus, PublishError};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use crate::clock::Clock;
+use crate::driver::{Call, HostState};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HostError {
+    #[error("the host has stopped")]
+    Stopped,
+    #[error("the host has not joined its session yet")]
+    NotJoined,
+    #[error("a newer connection publishes track={track:?}")]
+    PublisherReplaced { track: String },
+    #[error(transparent)]
+    Publish(#[from] PublishError),
+}
+
+#[derive(Clone)]
+pub struct HostHandle {
+    pub(crate) calls: mpsc::Sender<Call>,
+    pub(crate) clock: Clock,
+    /// Frames that local readers lost by reading too slowly.
+    pub(crate) reader_dropped_frames: Arc<AtomicU64>,
+}
+
+impl HostHandle {
+    pub(crate) fn new(calls: mpsc::Sender<Call>, clock: Clock) -> Self {
+        Self { calls, clock, reader_dropped_frames: Arc::default() }
+    }
+
+    /// Runs `function` on the driver's task.
+    pub(crate) async fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut HostState, MonotonicTime) -> T + Send + 'static,
+    ) -> Result<T, HostError> {
+        let (sender, reply) = oneshot::channel();
+        let call: Call = Box::new(move |state, now| drop(sender.send(function(state, now))));
+        self.calls.send(call).await.map_err(|_| HostError::Stopped)?;
+        reply.await.map_err(|_| HostError::Stopped)
+    }
+
+    pub async fn get_status(&self) -> Result<HostStatus, HostError> {
+        self.call(|state, now| state.core.get_status(now)).await
+    }
+
+    pub async fn get_session_timestamp(&self) -> Result<SessionTimestamp, HostError> {
+        self.call(|state, now| state.core.get_session_timestamp(now))
+            .await?
+            .ok_or(HostError::NotJoined)
+    }
+
+    pub async fn get_manifest(&self) -> Result<Arc<Manifest>, HostError> {
+        self.call(|state, _| state.manifest.clone()).await?.ok_or(HostError::NotJoined)
+    }
+
+    /// Yields the current manifest once the host has joined, then each one that it applies. A
+    /// consumer that falls far behind skips versions. The stream ends when the host stops.
+    pub async fn watch_manifests(
+        &self,
+    ) -> Result<impl Stream<Item = Arc<Manifest>> + use<>, HostError> {
+        let (current, receiver) =
+            self.call(|state, _| (state.manifest.clone(), state.manifests.subscribe())).await?;
+        let updates = stream::unfold(receiver, |mut receiver| async {
+            loop {
+                match receiver.recv().await {
+                    Ok(manifest) => return Some((manifest, receiver)),
+                    Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => return None,
+                }
+            }
+        });
+        Ok(stream::iter(current).chain(updates))
+    }
+}

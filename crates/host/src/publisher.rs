@@ -1,0 +1,95 @@
+//! The one source that may publish each rendition of a track.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use trackmesh_host_core::PublishReceipt;
+use trackmesh_protocol::frame::PublishMetadata;
+
+use crate::handle::{HostError, HostHandle};
+
+#[derive(PartialEq, Eq, Hash)]
+struct StreamName {
+    track: String,
+    rendition: Option<String>,
+}
+
+/// Sends keyframe requests to the current [`Publisher`] of each stream.
+#[derive(Default)]
+pub struct PublisherRegistry {
+    keyframe_requests: HashMap<Arc<StreamName>, watch::Sender<()>>,
+}
+
+impl PublisherRegistry {
+    /// Closes the channel of the stream's previous publisher.
+    fn register_publisher(&mut self, stream: Arc<StreamName>) -> watch::Receiver<()> {
+        let (sender, receiver) = watch::channel(());
+        self.keyframe_requests.retain(|_, sender| !sender.is_closed());
+        self.keyframe_requests.insert(stream, sender);
+        receiver
+    }
+
+    pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
+        if let Some(sender) = self.keyframe_requests.get(&StreamName { track, rendition }) {
+            sender.send_replace(());
+        }
+    }
+}
+
+pub struct Publisher {
+    host: HostHandle,
+    stream: Arc<StreamName>,
+    keyframe_requests: watch::Receiver<()>,
+}
+
+impl Publisher {
+    /// Becomes the source of `track`, named without the host prefix, in place of any earlier
+    /// one. The track need not be in the manifest yet.
+    pub async fn open(
+        host: &HostHandle,
+        track: String,
+        rendition: Option<String>,
+    ) -> Result<Self, HostError> {
+        let stream = Arc::new(StreamName { track, rendition });
+        let key = stream.clone();
+        let keyframe_requests =
+            host.call(|state, _| state.publishers.register_publisher(key)).await?;
+        Ok(Self { host: host.clone(), stream, keyframe_requests })
+    }
+
+    /// After [`HostError::Publish`] only this frame is lost; every other error is final.
+    pub async fn publish_frame(
+        &self,
+        metadata: PublishMetadata,
+        payload: Bytes,
+    ) -> Result<PublishReceipt, HostError> {
+        self.keyframe_requests.has_changed().map_err(|_| self.get_close_reason())?;
+        let stream = self.stream.clone();
+        let result = self.host.call(move |state, now| {
+            state.core.publish_frame(
+                now,
+                &stream.track,
+                stream.rendition.as_deref(),
+                metadata,
+                &payload,
+            )
+        });
+        Ok(result.await??)
+    }
+
+    /// Waits until a subscriber needs a keyframe. Fails when the publisher is replaced or the
+    /// host stops. Cancel safe.
+    pub async fn wait_for_keyframe_request(&mut self) -> Result<(), HostError> {
+        self.keyframe_requests.changed().await.map_err(|_| self.get_close_reason())
+    }
+
+    fn get_close_reason(&self) -> HostError {
+        if self.host.calls.is_closed() {
+            HostError::Stopped
+        } else {
+            HostError::PublisherReplaced { track: self.stream.track.clone() }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The media socket, and every socket option that depends on the platform.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
+
+use anyhow::{bail, ensure};
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::Interest;
+use tokio::net::{TcpListener, UdpSocket};
+use url::{Position, Url};
+
+/// Holds more than one delivery deadline of traffic. The system may grant less.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// The most that the kernel coalesces into one received message.
+const RECEIVE_SLOT_BYTES: usize = 64 << 10;
+/// Keeps one segmented send below the 64 KiB limit of an IP packet.
+const MAX_SEND_BYTES: usize = 60_000;
+
+thread_local! {
+    /// Shared by all hosts on a thread, because it is used only within one call.
+    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_SIZE * RECEIVE_SLOT_BYTES]);
+}
+
+/// A UDP socket that batches datagrams where the platform can.
+pub struct MediaSocket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    local_address: SocketAddr,
+}
+
+impl MediaSocket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        let state = UdpSocketState::new((&socket).into())?;
+        let socket = UdpSocket::from_std(socket.into())?;
+        Ok(Self { local_address: socket.local_addr()?, socket, state })
+    }
+
+    /// Validates `configured` or, if it is empty, finds the address that reaches a director.
+    pub async fn resolve_advertised_addresses(
+        &self,
+        configured: Vec<SocketAddr>,
+        director_urls: &[Url],
+    ) -> anyhow::Result<Vec<SocketAddr>> {
+        for address in &configured {
+            ensure!(
+                !address.ip().is_unspecified() && address.port() != 0,
+                "advertised address={address} needs a specific IP address and port"
+            );
+        }
+        if !configured.is_empty() {
+            return Ok(configured);
+        }
+        if !self.local_address.ip().is_unspecified() {
+            return Ok(vec![self.local_address]);
+        }
+        for url in director_urls {
+            match self.find_source_ip(url).await {
+                Ok(ip) => return Ok(vec![SocketAddr::new(ip, self.local_address.port())]),
+                Err(error) => tracing::warn!(%url, %error, "no route to the director"),
+            }
+        }
+        bail!("no director has a route from {}; set the advertised address", self.local_address)
+    }
+
+    /// Looks the route up by connecting a UDP socket, which sends nothing.
+    async fn find_source_ip(&self, url: &Url) -> io::Result<IpAddr> {
+        let host = &url[Position::BeforeHost..Position::AfterHost];
+        let port = url.port_or_known_default().unwrap_or_default();
+        let destinations = tokio::net::lookup_host(format!("{host}:{port}")).await?;
+        let destinations: Vec<_> = destinations.map(|address| self.map_address(address)).collect();
+        let probe = Self::bind(SocketAddr::new(self.local_address.ip(), 0))?.socket;
+        probe.connect(&destinations[..]).await?;
+        Ok(probe.local_addr()?.ip().to_canonical())
+    }
+
+    fn map_address(&self, address: SocketAddr) -> SocketAddr {
+        match address.ip() {
+            IpAddr::V4(ip) if self.local_address.is_ipv6() => {
+                (ip.to_ipv6_mapped(), address.port()).into()
+            }
+            _ => address,
+        }
+    }
+
+    pub async fn wait_readable(&self) {
+        let readiness = std::future::poll_fn(|context| self.socket.poll_recv_ready(context));
+        if readiness.await.is_err() {
+            // The runtime is shutting down and will drop this task.
+            std::future::pending().await
+        }
+    }
+
+    /// Like [`Self::receive_datagrams`], but makes no system call unless the runtime has seen
+    /// the socket become readable.
+    pub fn receive_ready_datagrams(
+        &self,
+        max_count: usize,
+        handle_datagram: impl FnMut(SocketAddr, &[u8]),
+    ) {
+        // `WouldBlock` clears the readiness, and is the only possible error.
+        let _ = self.socket.try_io(Interest::READABLE, || {
+            let is_drained = self.receive_datagrams(max_count, handle_datagram);
+            if is_drained { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        });
+    }
+
+    /// Handles up to about `max_count` queued messages. Returns true if none is left.
+    pub fn receive_datagrams(
+        &self,
+        max_count: usize,
+        mut handle_datagram: impl FnMut(SocketAddr, &[u8]),
+    ) -> bool {
+        for _ in 0..max_count.div_ceil(BATCH_SIZE) {
+            match RECEIVE_BUFFER
+                .with_borrow_mut(|buffer| self.receive_batch(buffer, &mut handle_datagram))
+            {
+                Ok(BATCH_SIZE) => {}
+                Ok(_) => return true,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return true,
+                // Windows reports an ICMP error for an earlier send here.
+                Err(error) => tracing::debug!(%error, "UDP receive failed"),
+            }
+        }
+        false
+    }
+
+    fn receive_batch(
+        &self,
+        buffer: &mut [u8],
+        handle_datagram: &mut impl FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<usize> {
+        let mut chunks = buffer.chunks_mut(RECEIVE_SLOT_BYTES);
+        let mut slots: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut messages = [RecvMeta::default(); BATCH_SIZE];
+        let count = self.state.recv((&self.socket).into(), &mut slots, &mut messages)?;
+        for (message, slot) in messages[..count].iter().zip(&slots) {
+            let mut source = message.addr;
+            source.set_ip(source.ip().to_canonical());
+            for datagram in slot[..message.len].chunks(message.stride.max(1)) {
+                handle_datagram(source, datagram);
+            }
+        }
+        Ok(count)
+    }
+
+    /// Sends `contents` as datagrams of `segment_size` bytes. What the system refuses is lost,
+    /// as on the network, so that no queue forms below the scheduler.
+    pub fn send_datagrams(&self, destination: SocketAddr, contents: &[u8], segment_size: usize) {
+        let segment_count = self.state.max_gso_segments().min(MAX_SEND_BYTES / segment_size);
+        for contents in contents.chunks(segment_count * segment_size) {
+            let transmit = Transmit {
+                destination: self.map_address(destination),
+                ecn: None,
+                contents,
+                segment_size: Some(segment_size),
+                src_ip: None,
+            };
+            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
+                tracing::debug!(%destination, %error, "UDP send failed");
+            }
+        }
+    }
+}
+
+/// Limits the unsent bytes that the kernel holds for each accepted connection, so that frames
+/// for a slow reader wait where they can expire.
+pub fn limit_unsent_bytes(listener: &TcpListener) -> io::Result<()> {
+    let socket = SockRef::from(listener);
+    // On Linux, a send buffer of few loopback segments would wait for delayed acknowledgements.
+    #[cfg(target_os = "linux")]
+    return socket.set_tcp_notsent_lowat(16 << 10);
+    #[cfg(not(target_os = "linux"))]
+    return socket.set_send_buffer_size(64 << 10);
+}
