@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod consensus;
+pub mod driver;
 pub mod group;
 pub mod operator;
 pub mod server;

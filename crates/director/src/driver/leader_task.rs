@@ -1,0 +1,107 @@
+//! The timer, proposals and planner workers of the leader of one term.
+
+use std::num::NonZero;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinSet;
+use trackmesh_director_core::{Action, Command, Leader, LeaderOutput, PlanJob, PlanOutcome};
+
+use super::Driver;
+use super::replica_messages::broadcast_notices;
+
+/// Further proposals are dropped, and `Leader` repeats them.
+const MAX_PROPOSALS_IN_FLIGHT: usize = 8192;
+const MAX_SLEEP: Duration = Duration::from_secs(3600);
+
+pub(super) struct LeaderTask {
+    pub core: Leader,
+    pub term: u64,
+    driver: Driver,
+    proposals: JoinSet<()>,
+    plan_jobs: JoinSet<PlanOutcome>,
+    worker_count: usize,
+}
+
+impl LeaderTask {
+    pub fn new(driver: Driver, term: u64) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self {
+            core: Leader::new(driver.get_monotonic_time(), &driver.read_state()),
+            term,
+            driver,
+            proposals: JoinSet::new(),
+            plan_jobs: JoinSet::new(),
+            // The other cores keep Raft heartbeats on time when all sessions change at once.
+            worker_count: core_count.div_ceil(2),
+        }
+    }
+
+    /// Returns when the timer expires or a planner run finishes. Safe to cancel.
+    pub async fn wait_for_event(&mut self) {
+        let delay = self.core.poll_timeout() - self.driver.get_monotonic_time();
+        tokio::select! {
+            () = tokio::time::sleep(delay.min(MAX_SLEEP)) => {}
+            Some(result) = self.plan_jobs.join_next() => match result {
+                Ok(outcome) => self.handle_plan_outcome(outcome),
+                Err(error) => tracing::error!(%error, "a planner run did not finish"),
+            },
+        }
+    }
+
+    /// Handles an expired timer and starts everything that `core` requests.
+    pub fn dispatch_outputs(&mut self) {
+        let now = self.driver.get_monotonic_time();
+        self.core.handle_timeout(now);
+        while self.plan_jobs.len() < self.worker_count
+            && let Some(job) = self.core.poll_plan_job(now)
+        {
+            self.plan_jobs.spawn_blocking(move || run_plan_job(job));
+        }
+        let mut notices = Vec::new();
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                LeaderOutput::Propose(action) => self.spawn_proposal(action),
+                LeaderOutput::Notify(notice) => notices.push(notice),
+            }
+        }
+        if !notices.is_empty() {
+            broadcast_notices(&self.driver.inner.consensus, notices);
+        }
+    }
+
+    fn handle_plan_outcome(&mut self, outcome: PlanOutcome) {
+        let session_id = outcome.session;
+        if let Err(violation) =
+            self.core.handle_plan_outcome(self.driver.get_monotonic_time(), outcome)
+        {
+            tracing::error!(%session_id, %violation, "the validator rejected a plan delta");
+        }
+    }
+
+    fn spawn_proposal(&mut self, action: Action) {
+        while self.proposals.try_join_next().is_some() {}
+        if self.proposals.len() >= MAX_PROPOSALS_IN_FLIGHT {
+            return;
+        }
+        if let Action::UpdateMembers { session, updates } = &action {
+            tracing::info!(session_id = %session, ?updates, "proposing a change of host status");
+        }
+        let command = Command { timestamp: self.driver.get_timestamp(), action };
+        let (consensus, term) = (self.driver.inner.consensus.clone(), self.term);
+        self.proposals.spawn(async move {
+            match consensus.propose_as_leader(term, &command).await {
+                Ok(Ok(_)) => {}
+                Ok(Err(error)) => tracing::debug!(%error, "a proposal of the leader had no effect"),
+                Err(error) => tracing::debug!(%error, "a proposal of the leader was not confirmed"),
+            }
+        });
+    }
+}
+
+fn run_plan_job(job: PlanJob) -> PlanOutcome {
+    let (started_at, manifest_version) = (Instant::now(), job.session.manifest.version);
+    let outcome = job.run();
+    let duration = started_at.elapsed();
+    tracing::debug!(session_id = %outcome.session, manifest_version, ?duration, "ran the planner");
+    outcome
+}

@@ -1,0 +1,166 @@
+//! Runs `trackmesh-director-core` on tokio and Raft.
+
+mod control_socket;
+mod event_loop;
+mod leader_task;
+mod replica_messages;
+mod session_hub;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::Instant;
+use trackmesh_director_core::{
+    Action, Command, CommandError, CommandResult, DirectorState, ForwardedReport, Measurements,
+    RateLimiter, Response, Session, SessionClock, SessionId, preview_change,
+};
+use trackmesh_protocol::codec::{decode, encode_wire};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::plan::Plan;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
+
+use self::replica_messages::DriverMessage;
+use self::session_hub::SessionHub;
+use crate::consensus::{Consensus, ConsensusError, ReplicaMessage, ReplicatedState};
+
+/// Holds two reports from each of 25,000 hosts after an election.
+const REPORT_QUEUE_CAPACITY: usize = 65_536;
+/// Dry runs have their own workers, so that they never delay the plan of a running show.
+const PREVIEW_WORKER_COUNT: usize = 2;
+const PREVIEW_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl ReplicatedState for DirectorState {
+    type Command = Command;
+    type Response = CommandResult;
+    type Update = SessionId;
+
+    fn apply_command(&mut self, command: Command) -> (CommandResult, Vec<SessionId>) {
+        let (result, session) = DirectorState::apply_command(self, &command);
+        (result, Vec::from_iter(session))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    #[error(transparent)]
+    Consensus(#[from] ConsensusError),
+}
+
+/// A handle to the tasks of one replica.
+#[derive(Clone)]
+pub struct Driver {
+    inner: Arc<Shared>,
+}
+
+struct Shared {
+    consensus: Consensus<DirectorState>,
+    hub: SessionHub,
+    reports: mpsc::Sender<ForwardedReport>,
+    started_at: Instant,
+    clock: Mutex<SessionClock>,
+    rate_limiter: Mutex<RateLimiter>,
+    preview_workers: Arc<Semaphore>,
+}
+
+impl Driver {
+    /// Spawns the tasks, which run until the runtime shuts down.
+    pub fn start(
+        consensus: Consensus<DirectorState>,
+        messages: mpsc::Receiver<ReplicaMessage>,
+    ) -> Self {
+        let (reports, report_queue) = mpsc::channel(REPORT_QUEUE_CAPACITY);
+        tokio::spawn(replica_messages::forward_reports(consensus.clone(), report_queue));
+        let shared = Shared {
+            hub: SessionHub::new(consensus.clone()),
+            consensus,
+            reports,
+            started_at: Instant::now(),
+            clock: Mutex::new(SessionClock::new(MonotonicTime(0), read_unix_time())),
+            rate_limiter: Mutex::default(),
+            preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
+        };
+        let driver = Self { inner: Arc::new(shared) };
+        driver.observe_clock_floor();
+        tokio::spawn(event_loop::EventLoop::new(driver.clone()).run(messages));
+        driver
+    }
+
+    /// Commits `action` through the leader. On success the local state has applied it.
+    pub async fn submit_action(&self, action: Action) -> Result<Response, SubmitError> {
+        let Shared { consensus, rate_limiter, .. } = &*self.inner;
+        let now = self.get_monotonic_time();
+        consensus.read_local(|state| rate_limiter.lock().admit_action(now, state, &action))?;
+        Ok(consensus.propose(&Command { timestamp: self.get_timestamp(), action }).await??)
+    }
+
+    /// Reads this replica's session clock.
+    pub fn get_timestamp(&self) -> SessionTimestamp {
+        self.advance_clock(read_unix_time())
+    }
+
+    /// Follows the local state of a session, from its current value; `None` means that it ended.
+    pub fn watch_session(&self, session: SessionId) -> watch::Receiver<Option<Arc<Session>>> {
+        self.inner.hub.subscribe(session).state
+    }
+
+    /// Asks the leader for the measurements of the hosts that are up.
+    pub async fn fetch_measurements(
+        &self,
+        session: SessionId,
+    ) -> Result<Measurements, ConsensusError> {
+        let request = encode_wire(&DriverMessage::GetMeasurements(session));
+        decode(&self.inner.consensus.call_leader(request).await?)
+            .map_err(ConsensusError::from_rejection)
+    }
+
+    /// Returns the manifest that the change would save, and the plan that would result.
+    pub async fn preview_change(
+        &self,
+        session: Arc<Session>,
+        operations: Vec<Operation>,
+        expected_version: Option<u64>,
+    ) -> Result<(Manifest, Plan), SubmitError> {
+        let worker = self.inner.preview_workers.clone().acquire_owned();
+        let worker = tokio::time::timeout(PREVIEW_QUEUE_TIMEOUT, worker).await.map_err(|_| {
+            ConsensusError::Unavailable(format!(
+                "no dry-run worker was idle within {PREVIEW_QUEUE_TIMEOUT:?}"
+            ))
+        })?;
+        let measurements = self.fetch_measurements(session.id).await?;
+        let preview = tokio::task::spawn_blocking(move || {
+            let _worker = worker;
+            preview_change(&session, &measurements, &operations, expected_version)
+        });
+        Ok(preview.await.map_err(ConsensusError::from_rejection)??)
+    }
+
+    fn get_monotonic_time(&self) -> MonotonicTime {
+        MonotonicTime(to_microseconds(self.inner.started_at.elapsed()))
+    }
+
+    fn read_state(&self) -> DirectorState {
+        self.inner.consensus.read_local(DirectorState::clone)
+    }
+
+    fn observe_clock_floor(&self) {
+        self.advance_clock(self.inner.consensus.read_local(DirectorState::get_clock_floor));
+    }
+
+    /// Reads the monotonic clock after `lower_bound` was read, so that a preemption in between
+    /// cannot set the session clock ahead.
+    fn advance_clock(&self, lower_bound: SessionTimestamp) -> SessionTimestamp {
+        let mut clock = self.inner.clock.lock();
+        let now = self.get_monotonic_time();
+        clock.observe_lower_bound(now, lower_bound);
+        clock.get_timestamp(now)
+    }
+}
+
+fn read_unix_time() -> SessionTimestamp {
+    SessionTimestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+}
