@@ -1,0 +1,133 @@
+use trackmesh_host_core::PublishError;
+use trackmesh_protocol::control::{DirectorMessage, HostReport, SessionUpdate};
+use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
+use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::network::Network;
+
+fn start_chain() -> Network {
+    let mut network = Network::new(3);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(5);
+    network
+}
+
+fn build_edit(network: &Network, id: u64, lead_us: Option<i64>, operation: EditOperation) -> Edit {
+    Edit {
+        id: EditId(id),
+        track: network.get_track_id(),
+        incarnation: Incarnation(1),
+        target: lead_us
+            .map(|lead_us| SessionTimestamp(network.get_timestamp().0.strict_add_signed(lead_us))),
+        operation,
+        verdict: Verdict::Pending,
+    }
+}
+
+fn decide_edit(network: &mut Network, edit: Edit) -> Verdict {
+    network.hosts[0].reports.clear();
+    network.send_update(0, SessionUpdate::EditChanged(edit));
+    find_verdict(network, 0, edit.id)
+}
+
+fn query_edit(network: &mut Network, edit: Edit) -> Verdict {
+    network.hosts[1].core.handle_director_message(network.now, DirectorMessage::EditQuery(edit));
+    find_verdict(network, 1, edit.id)
+}
+
+fn find_verdict(network: &mut Network, host_index: usize, id: EditId) -> Verdict {
+    network.advance_time(1);
+    let verdict = network.hosts[host_index].reports.iter().find_map(|report| match *report {
+        HostReport::EditDecided { edit, verdict } | HostReport::EditObserved { edit, verdict }
+            if edit == id =>
+        {
+            Some(verdict)
+        }
+        _ => None,
+    });
+    verdict.unwrap()
+}
+
+#[test]
+fn a_blank_applies_to_exactly_its_frames_also_for_a_late_joiner() {
+    let mut network = start_chain();
+    let blank = build_edit(&network, 1, Some(101_000), EditOperation::Blank);
+    let clear = build_edit(&network, 2, Some(332_000), EditOperation::Clear { edit_id: blank.id });
+    for edit in [blank, clear] {
+        assert_eq!(
+            decide_edit(&mut network, edit),
+            Verdict::Accepted { target: edit.target.unwrap() }
+        );
+    }
+    network.publish_frames(6);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(30);
+    assert_eq!(network.get_sequences(2)[0], 11);
+    for frame in network.hosts[1].frames.iter().chain(&network.hosts[2].frames) {
+        let is_blank = (8..15).contains(&frame.metadata.sequence);
+        assert_eq!(
+            (frame.metadata.edits.len(), frame.payload.is_empty()),
+            (usize::from(is_blank), is_blank),
+            "{:?}",
+            frame.metadata
+        );
+    }
+}
+
+#[test]
+fn an_edit_at_a_sent_timestamp_is_refused_and_a_repeated_command_keeps_its_verdict() {
+    let mut network = start_chain();
+    let late = build_edit(&network, 1, Some(-33_000), EditOperation::Blank);
+    let in_time = build_edit(&network, 2, Some(-32_999), EditOperation::Blank);
+    for _ in 0..2 {
+        assert_eq!(
+            decide_edit(&mut network, late),
+            Verdict::Refused(Refusal::TooLate { late_by_us: 0 })
+        );
+        assert_eq!(
+            decide_edit(&mut network, in_time),
+            Verdict::Accepted { target: in_time.target.unwrap() }
+        );
+        network.publish_frames(3);
+    }
+}
+
+#[test]
+fn a_subscriber_reports_the_decision_that_its_frames_show() {
+    let mut network = start_chain();
+    let accepted = build_edit(&network, 1, None, EditOperation::Blank);
+    let lost = build_edit(&network, 2, Some(0), EditOperation::Blank);
+    let future = build_edit(&network, 3, Some(5_000_000), EditOperation::Blank);
+    let verdict = decide_edit(&mut network, accepted);
+    network.publish_frames(3);
+    assert_eq!(network.hosts[1].frames[5].metadata.edits.len(), 1);
+    assert_eq!(query_edit(&mut network, accepted), verdict);
+    assert!(matches!(query_edit(&mut network, lost), Verdict::Refused(Refusal::TooLate { .. })));
+    assert_eq!(query_edit(&mut network, future), Verdict::Pending);
+}
+
+#[test]
+fn a_restarted_publisher_withholds_frames_until_its_pending_edit_is_settled() {
+    let mut network = start_chain();
+    let edit = build_edit(&network, 1, Some(1_000_000), EditOperation::Blank);
+    network.hosts[0] = network.start_host(0, 2, vec![edit]);
+    network.set_route(&[(1, 0, None)]);
+    network.advance_time(999);
+    network.publish_frames(1);
+    assert_eq!(
+        network.publish_frame(None, true, &[1]),
+        Err(PublishError::EditUnsettled { edit: edit.id })
+    );
+
+    let verdict = Verdict::Indeterminate { target: edit.target.unwrap() };
+    network.send_update(0, SessionUpdate::EditChanged(Edit { verdict, ..edit }));
+    network.publish_frames(1);
+    let actual: Vec<_> = network.hosts[1].frames[5..]
+        .iter()
+        .map(|frame| {
+            (frame.metadata.incarnation.0, frame.metadata.sequence, frame.payload.is_empty())
+        })
+        .collect();
+    assert_eq!(actual, [(2, 0, false), (2, 2, true)]);
+}

@@ -1,0 +1,114 @@
+use trackmesh_host_core::{HostEvent, PublishError};
+use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::network::Network;
+
+#[test]
+fn reversing_a_chain_causes_no_gap_or_duplicate() {
+    let mut network = Network::new(4);
+    for _ in 0..3 {
+        network.set_route(&[(1, 0, None), (2, 1, Some(0)), (3, 2, Some(1))]);
+        network.publish_frames(4);
+        network.set_route(&[(3, 0, None), (2, 1, Some(0)), (1, 2, Some(1))]);
+        network.publish_frames(4);
+    }
+    network.assert_all_delivered(&[1, 2, 3]);
+    assert!((1..4).all(|index| network.get_counters(index).duplicate_fragments == 0));
+}
+
+#[test]
+fn a_host_receives_only_the_frames_of_routes_that_include_it() {
+    let mut network = Network::new(3);
+    for subscribers in
+        [&[(1, 0, None), (2, 1, Some(0))][..], &[(1, 0, None)], &[(1, 0, None), (2, 1, Some(0))]]
+    {
+        network.set_route(subscribers);
+        network.publish_frames(3);
+    }
+    network.advance_time(100);
+    assert_eq!(network.get_sequences(2), [0, 1, 2, 6, 7, 8]);
+    assert!(network.hosts[2].frames[3].metadata.gap);
+    assert!(
+        network.hosts[0]
+            .events
+            .iter()
+            .any(|event| matches!(event, HostEvent::KeyframeRequested { .. }))
+    );
+    network.assert_all_delivered(&[1]);
+}
+
+#[test]
+fn an_outage_skips_frames_and_flags_the_gap() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(10);
+    network.isolate_hosts(&[1]);
+    network.publish_frames(20);
+    network.isolate_hosts(&[]);
+    network.publish_frames(30);
+    let sequences = network.get_sequences(1);
+    assert!(sequences.is_sorted_by(|earlier, later| earlier < later));
+    assert!(sequences.ends_with(&Vec::from_iter(35..60)), "sequences={sequences:?}");
+    assert!(sequences[10] > 10 && network.hosts[1].frames[10].metadata.gap);
+}
+
+#[test]
+fn a_rendition_changes_at_a_keyframe_without_a_gap() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    for index in 0..40 {
+        if index == 10 {
+            let routes = vec![network.build_route(0, &[]), network.build_route(1, &[(1, 0, None)])];
+            network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+        }
+        for rendition in [None, Some("low")] {
+            network.publish_frame(rendition, index % 20 == 0, &[0; 1000]).unwrap();
+        }
+        network.advance_time(33);
+    }
+    let actual: Vec<_> = network.hosts[1]
+        .frames
+        .iter()
+        .map(|frame| (frame.metadata.sequence, frame.metadata.rendition, frame.metadata.gap))
+        .collect();
+    let expected: Vec<_> =
+        (0..40).map(|sequence| (sequence, u8::from(sequence >= 20), sequence == 0)).collect();
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn an_encoder_above_its_bitrate_is_reported_and_builds_no_queue() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    for _ in 0..200 {
+        network.publish_frame(None, true, &[0; 50_000]).unwrap();
+        network.advance_time(10);
+    }
+    assert_eq!(network.hosts[0].core.get_status(network.now).tracks_over_bitrate, ["h0/camera"]);
+    let transport = network.hosts[0].core.get_status(network.now).transport;
+    assert_eq!(transport.expired_messages, 0);
+}
+
+#[test]
+fn invalid_frames_are_refused() {
+    let mut network = Network::new(1);
+    let oversized = network.publish_frame(None, true, &vec![0; MAX_FRAME_BYTES + 1]);
+    assert_eq!(oversized, Err(PublishError::FrameTooLarge { payload_bytes: MAX_FRAME_BYTES + 1 }));
+    assert!(matches!(
+        network.publish_frame(Some("tiny"), true, &[]),
+        Err(PublishError::UnknownRendition { .. })
+    ));
+    let core = &mut network.hosts[0].core;
+    let metadata = PublishMetadata { keyframe: true, timestamp_us: Some(SessionTimestamp(5)) };
+    assert!(matches!(
+        core.publish_frame(network.now, "screen", None, metadata, &[]),
+        Err(PublishError::UnknownTrack { .. })
+    ));
+    assert!(matches!(
+        core.publish_frame(network.now, "camera", None, metadata, &[]),
+        Err(PublishError::TimestampOutOfRange { .. })
+    ));
+}

@@ -1,0 +1,8 @@
+//! Several host cores on a virtual network, with the test in the director's role.
+
+mod edits;
+mod forwarding;
+mod messages;
+mod network;
+mod repair;
+mod session;

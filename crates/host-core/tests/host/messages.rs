@@ -1,0 +1,27 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+use trackmesh_host_core::message::*;
+use trackmesh_protocol::ids::{Incarnation, StreamId, TrackId};
+use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
+
+proptest! {
+    #[test]
+    fn fragments_round_trip(track: u32, rendition in 0..4_u8, segment: u32, frame in 0..1_u64 << 48, timestamp_offset_us: i64, excess: bool, payload in vec(any::<u8>(), 0..50_000)) {
+        let stream = StreamId { track: TrackId(track), rendition };
+        let header = FragmentHeader { stream, incarnation: Incarnation(3), segment, frame, index: 0, last: false, excess };
+        let frame_header = FrameHeader { timestamp_offset_us, sequence_offset: 7, keyframe: true };
+        let fragments = encode_fragments(header, &frame_header, &payload);
+        for (header, message) in &fragments {
+            prop_assert_eq!(decode_message(message), Some(PeerMessage::Fragment(*header)));
+            prop_assert!(message.len() == MAX_MEDIA_MESSAGE_BYTES || (header.last && message.len() < MAX_MEDIA_MESSAGE_BYTES));
+        }
+        prop_assert_eq!(assemble_frame(fragments.iter().map(|(_, message)| message)), Some((frame_header, payload.into())));
+    }
+
+    #[test]
+    fn a_decoded_signal_encodes_to_an_equal_one(tag in 0..3_u8, rest in vec(prop_oneof![0..6_u8, any::<u8>()], 0..40)) {
+        if let Some(PeerMessage::Signal(stream, signal)) = decode_message(&[&[tag], &rest[..]].concat()) {
+            prop_assert_eq!(decode_message(&encode_signal(stream, &signal)), Some(PeerMessage::Signal(stream, signal)));
+        }
+    }
+}

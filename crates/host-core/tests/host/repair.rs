@@ -1,0 +1,107 @@
+use trackmesh_host_core::HostEvent;
+
+use crate::network::Network;
+
+/// Host 2 relays to hosts 3 and 4, and host 3 to host 5. Host 4's backup is its sibling.
+fn start_tree() -> Network {
+    let mut network = Network::new(6);
+    network.set_route(&[
+        (1, 0, None),
+        (2, 0, None),
+        (3, 2, Some(1)),
+        (4, 2, Some(3)),
+        (5, 3, Some(1)),
+    ]);
+    network.publish_frames(30);
+    network
+}
+
+#[test]
+fn a_silent_relay_costs_no_frame_and_grandchildren_stay() {
+    let mut network = start_tree();
+    network.isolate_hosts(&[2]);
+    network.publish_frames(90);
+    network.assert_all_delivered(&[1, 3, 4, 5]);
+    assert_eq!(network.get_counters(5).repair_requests, 0);
+}
+
+#[test]
+fn a_relay_that_heartbeats_without_forwarding_is_bypassed() {
+    let mut network = start_tree();
+    network.drop_rule = Box::new(|source, _, length| source == 2 && length > 200);
+    network.publish_frames(90);
+    network.assert_all_delivered(&[1, 3]);
+    for index in [4, 5] {
+        assert!(
+            network.get_sequences(index).ends_with(&Vec::from_iter(45..120)),
+            "host_index={index}"
+        );
+    }
+}
+
+#[test]
+fn a_route_planned_through_a_failed_host_costs_no_frame() {
+    let mut network = Network::new(4);
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 0, None)]);
+    network.publish_frames(30);
+    network.isolate_hosts(&[2]);
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 2, Some(1))]);
+    network.publish_frames(60);
+    network.assert_all_delivered(&[1, 3]);
+}
+
+#[test]
+fn an_orphan_whose_backup_fails_finds_another_supplier() {
+    let mut network = start_tree();
+    network.isolate_hosts(&[2]);
+    network.publish_frames(60);
+    network.isolate_hosts(&[1, 2]);
+    network.publish_frames(60);
+    network.assert_all_delivered(&[3, 4, 5]);
+}
+
+#[test]
+fn a_child_cut_from_the_publisher_receives_from_a_later_node() {
+    let mut network = start_tree();
+    network.drop_rule = Box::new(|source, destination, _| source + destination == 1);
+    network.publish_frames(60);
+    network.assert_all_delivered(&[1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_false_suspicion_costs_no_frame_and_the_lease_ends() {
+    let mut network = start_tree();
+    network.isolate_hosts(&[2]);
+    network.publish_frames(6);
+    network.isolate_hosts(&[]);
+    network.publish_frames(60);
+    let counters = network.get_counters(3);
+    assert!(counters.repair_requests > 0);
+    network.publish_frames(30);
+    assert_eq!(network.get_counters(3).duplicate_fragments, counters.duplicate_fragments);
+    network.assert_all_delivered(&[1, 3, 4, 5]);
+}
+
+#[test]
+fn a_leaving_relay_hands_over_before_it_exits() {
+    let mut network = start_tree();
+    network.hosts[2].core.begin_leave(network.now);
+    network.publish_frames(13);
+    assert!(network.hosts[2].events.iter().any(|event| matches!(event, HostEvent::Left)));
+    network.isolate_hosts(&[2]);
+    network.publish_frames(30);
+    network.assert_all_delivered(&[1, 3, 4, 5]);
+    assert!(network.hosts[3].frames.iter().all(|frame| frame.metadata.delay_us < 70_000));
+}
+
+#[test]
+fn a_full_backup_declines_and_keeps_its_own_children() {
+    // Each uplink carries two copies. Host 1 is full, and host 3 has room.
+    let mut network = Network::with_uplink(6, 4_000_000);
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 1, None), (4, 1, None), (5, 2, Some(1))]);
+    network.publish_frames(30);
+    network.isolate_hosts(&[2]);
+    network.publish_frames(60);
+    assert!(network.get_counters(1).declined_outputs > 0);
+    network.assert_all_delivered(&[1, 3, 4, 5]);
+}

@@ -1,0 +1,55 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_host_core::{HostEvent, PublishError};
+use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::network::Network;
+
+#[test]
+fn an_older_snapshot_or_a_repeated_update_is_ignored() {
+    let mut network = Network::new(1);
+    let operations = Arc::from([Operation::RemoveTrack { track: "h0/camera".into() }]);
+    let update = SessionUpdate::ManifestChanged { version: 2, operations };
+    network.send_update(0, update.clone());
+    let old_snapshot =
+        HostSnapshot { revision: 1, manifest: network.manifest.clone(), ..HostSnapshot::default() };
+    for message in [
+        DirectorMessage::Snapshot(Box::new(old_snapshot)),
+        DirectorMessage::Update { revision: network.revision, update },
+    ] {
+        network.hosts[0].core.handle_director_message(network.now, message);
+    }
+    network.advance_time(1);
+    let versions = network.hosts[0].events.iter().filter_map(|event| match event {
+        HostEvent::ManifestApplied(manifest) => Some(manifest.version),
+        _ => None,
+    });
+    assert_eq!(versions.collect::<Vec<_>>(), [1, 2]);
+}
+
+#[test]
+fn the_session_clock_slews_after_the_director_steps_back() {
+    let mut network = Network::new(1);
+    let (now, start) = (network.now, network.get_timestamp());
+    let core = &mut network.hosts[0].core;
+    core.handle_director_message(
+        now,
+        DirectorMessage::Pong { sent_at: now, timestamp: SessionTimestamp(start.0 - 1_000_000) },
+    );
+    let elapsed_us = [0, 1, 30].map(|seconds| {
+        core.get_session_timestamp(now + Duration::from_secs(seconds)).unwrap().0 - start.0
+    });
+    assert_eq!(elapsed_us, [0, 950_000, 29_000_000]);
+}
+
+#[test]
+fn a_paused_publisher_hears_the_director_before_its_next_frame() {
+    let mut network = Network::new(1);
+    network.now += Duration::from_secs(5);
+    assert_eq!(network.publish_frame(None, true, &[1]), Err(PublishError::CatchingUp));
+    network.advance_time(1);
+    assert!(network.publish_frame(None, true, &[1]).is_ok());
+}
