@@ -1,11 +1,9 @@
 //! The host's side of the director protocol.
 
-mod catch_up;
 mod connection;
 mod reporter;
 mod session_clock;
 
-pub(crate) use catch_up::CatchUpGuard;
 pub(crate) use connection::DirectorConnection;
 pub(crate) use reporter::Reporter;
 pub(crate) use session_clock::SessionClock;

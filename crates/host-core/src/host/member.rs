@@ -12,7 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
 
 use super::HostConfig;
-use crate::control::{CatchUpGuard, DirectorConnection, Reporter, SessionClock};
+use crate::control::{DirectorConnection, Reporter, SessionClock};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{PeerMessage, Signal, decode_message};
@@ -40,7 +40,6 @@ pub(super) struct Member {
     pub relay: Relay,
     pub publisher: Publisher,
     pub clock: SessionClock,
-    pub catch_up: CatchUpGuard,
     pub reporter: Reporter,
     uplink_limit_bps: u64,
     reported_route_id: Option<RouteId>,
@@ -73,7 +72,6 @@ impl Member {
             relay: Relay::new(config.uplink_limit_bps, now),
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
-            catch_up: CatchUpGuard::new(now),
             reporter: Reporter::new(now),
             uplink_limit_bps: config.uplink_limit_bps,
             reported_route_id: None,
@@ -150,19 +148,6 @@ impl Member {
         let (mut links, relay, _) = self.split_media_path(outputs, now);
         relay.handle_link_change(&mut links);
         self.reporter.handle_link_change(now);
-        let link_count = self.iter_links().count();
-        let reachable_count = self.iter_links().filter(|(_, link)| link.reachable).count();
-        if self.catch_up.record_isolation(now, 2 * reachable_count < link_count) {
-            outputs.director.send_ping(now);
-        }
-    }
-
-    pub fn detect_pause(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
-        if self.catch_up.record_running(now) {
-            // The director's silence during the pause says nothing about the replica.
-            outputs.director.record_message(now);
-            outputs.director.send_ping(now);
-        }
     }
 
     pub fn begin_leave(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
@@ -180,7 +165,6 @@ impl Member {
     }
 
     pub fn handle_timeout(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
-        self.detect_pause(outputs, now);
         self.endpoint.handle_timeout(now);
         self.process_transport_events(outputs, now);
         let (mut links, relay, _) = self.split_media_path(outputs, now);

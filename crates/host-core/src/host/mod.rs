@@ -157,11 +157,8 @@ impl HostCore {
             .as_mut()
             .filter(|member| member.revision.is_some())
             .ok_or(PublishError::NotJoined)?;
-        member.detect_pause(&mut self.outputs, now);
         let session_time = member.clock.get_timestamp(now);
-        let is_catching_up = member.catch_up.is_catching_up(now);
-        let frame =
-            SubmittedFrame { track, rendition, metadata, payload, session_time, is_catching_up };
+        let frame = SubmittedFrame { track, rendition, metadata, payload, session_time };
         member.publish_frame(&mut self.outputs, now, &frame)
     }
 

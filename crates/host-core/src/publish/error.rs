@@ -24,6 +24,4 @@ pub enum PublishError {
     },
     #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
     EditUnsettled { edit: EditId },
-    #[error("frame withheld while the host catches up with the director after an interruption")]
-    CatchingUp,
 }

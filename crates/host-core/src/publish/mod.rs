@@ -48,8 +48,6 @@ pub(crate) struct SubmittedFrame<'a> {
     pub metadata: PublishMetadata,
     pub payload: &'a [u8],
     pub session_time: SessionTimestamp,
-    /// Whether an edit may have been put in force without this host's knowledge.
-    pub is_catching_up: bool,
 }
 
 pub(crate) struct Publisher {
@@ -246,9 +244,6 @@ fn validate_frame(
     }
     if let Some(edit) = edits.find_unsettled_edit(timestamp) {
         return Err(PublishError::EditUnsettled { edit });
-    }
-    if frame.is_catching_up {
-        return Err(PublishError::CatchingUp);
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_host_core::{HostEvent, PublishError};
+use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -33,7 +33,8 @@ fn an_older_snapshot_or_a_repeated_update_is_ignored() {
 #[test]
 fn the_session_clock_slews_after_the_director_steps_back() {
     let mut network = Network::new(1);
-    let (now, start) = (network.now, network.get_timestamp());
+    let (now, start) =
+        (network.now, network.hosts[0].core.get_session_timestamp(network.now).unwrap());
     let core = &mut network.hosts[0].core;
     core.handle_director_message(
         now,
@@ -43,13 +44,4 @@ fn the_session_clock_slews_after_the_director_steps_back() {
         core.get_session_timestamp(now + Duration::from_secs(seconds)).unwrap().0 - start.0
     });
     assert_eq!(elapsed_us, [0, 950_000, 29_000_000]);
-}
-
-#[test]
-fn a_paused_publisher_hears_the_director_before_its_next_frame() {
-    let mut network = Network::new(1);
-    network.now += Duration::from_secs(5);
-    assert_eq!(network.publish_frame(None, true, &[1]), Err(PublishError::CatchingUp));
-    network.advance_time(1);
-    assert!(network.publish_frame(None, true, &[1]).is_ok());
 }
