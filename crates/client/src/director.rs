@@ -1,0 +1,191 @@
+//! The client of a director group's HTTP API.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trackmesh_protocol::api::*;
+use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::keys::Secret;
+
+use crate::failover::ReplicaSet;
+use crate::http::{
+    build_http_client, check_status, decode_events, decode_json, join_path, parse_base_url,
+};
+use crate::{ClientError, EventStream};
+
+/// Spans several elections.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// Each call tries the replicas in turn until one responds or the timeout expires. All attempts
+/// of one call carry the same idempotency key, so a write takes effect once.
+#[derive(Clone)]
+pub struct DirectorClient {
+    http: reqwest::Client,
+    replicas: Arc<ReplicaSet>,
+    token: Secret,
+    timeout: Duration,
+    idempotency_key: Option<String>,
+}
+
+impl DirectorClient {
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: Secret) -> Result<Self> {
+        let urls = urls.into_iter().map(|url| parse_base_url(url.as_ref()));
+        let replicas = Arc::new(ReplicaSet::new(urls.collect::<Result<_>>()?)?);
+        let http = build_http_client()?;
+        Ok(Self { http, replicas, token, timeout: DEFAULT_TIMEOUT, idempotency_key: None })
+    }
+
+    /// Sets the timeout of each call, retries included.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Uses `key` in place of a random key per call, to repeat one write after a timeout.
+    pub fn with_idempotency_key(self, key: impl Into<String>) -> Self {
+        Self { idempotency_key: Some(key.into()), ..self }
+    }
+
+    pub async fn create_session(&self, session: &str) -> Result<SessionSummary> {
+        self.post_json(&["sessions"], &CreateSessionRequest { name: session.to_owned() }).await
+    }
+
+    pub async fn list_sessions(&self) -> Result<SessionList> {
+        self.get_json(&["sessions"]).await
+    }
+
+    pub async fn end_session(&self, session: &str) -> Result<()> {
+        self.delete_resource(&["sessions", session]).await
+    }
+
+    pub async fn create_invitation(
+        &self,
+        session: &str,
+        request: &InvitationRequest,
+    ) -> Result<InvitationResponse> {
+        self.post_json(&["sessions", session, "invitations"], request).await
+    }
+
+    pub async fn revoke_invitation(&self, session: &str, host: &str) -> Result<()> {
+        self.delete_resource(&["sessions", session, "invitations", host]).await
+    }
+
+    pub async fn create_token(&self, description: &TokenDescription) -> Result<TokenResponse> {
+        self.post_json(&["tokens"], description).await
+    }
+
+    pub async fn list_tokens(&self) -> Result<TokenList> {
+        self.get_json(&["tokens"]).await
+    }
+
+    pub async fn revoke_token(&self, name: &str) -> Result<()> {
+        self.delete_resource(&["tokens", name]).await
+    }
+
+    pub async fn get_manifest(&self, session: &str) -> Result<ManifestView> {
+        self.get_json(&["sessions", session, "manifest"]).await
+    }
+
+    /// Returns once a majority of the replicas has saved the change.
+    pub async fn submit_change(
+        &self,
+        session: &str,
+        change: &ChangeRequest,
+    ) -> Result<ChangeResponse> {
+        self.post_json(&["sessions", session, "changes"], change).await
+    }
+
+    /// Reports the plan that `change` would produce, and saves nothing.
+    pub async fn preview_change(
+        &self,
+        session: &str,
+        change: &ChangeRequest,
+    ) -> Result<ChangeResponse> {
+        let configure = |request: RequestBuilder| request.query(&[("dry_run", true)]).json(change);
+        self.send_request(Method::POST, &["sessions", session, "changes"], configure, decode_json)
+            .await
+    }
+
+    /// Returns at most `limit` changes: those that follow `after_version`, or else the latest.
+    pub async fn get_history(
+        &self,
+        session: &str,
+        after_version: Option<u64>,
+        limit: usize,
+    ) -> Result<History> {
+        let query = [("after_version", after_version), ("limit", Some(limit as u64))];
+        let configure = |request: RequestBuilder| request.query(&query);
+        self.send_request(Method::GET, &["sessions", session, "history"], configure, decode_json)
+            .await
+    }
+
+    /// Waits for the verdict. A refused edit is `Ok`.
+    pub async fn submit_edit(&self, session: &str, edit: &EditRequest) -> Result<EditView> {
+        self.post_json(&["sessions", session, "edits"], edit).await
+    }
+
+    pub async fn list_edits(&self, session: &str) -> Result<EditList> {
+        self.get_json(&["sessions", session, "edits"]).await
+    }
+
+    pub async fn get_edit(&self, session: &str, id: EditId) -> Result<EditView> {
+        self.get_json(&["sessions", session, "edits", &id.to_string()]).await
+    }
+
+    pub async fn get_plan(&self, session: &str) -> Result<PlanView> {
+        self.get_json(&["sessions", session, "plan"]).await
+    }
+
+    pub async fn get_status(&self, session: &str) -> Result<SessionStatus> {
+        self.get_json(&["sessions", session, "status"]).await
+    }
+
+    /// The stream ends or fails with its replica; call again to continue on another.
+    pub async fn watch_events(&self, session: &str) -> Result<EventStream<SessionEvent>> {
+        let decode = async |response| Ok(decode_events(response));
+        self.send_request(Method::GET, &["sessions", session, "events"], |request| request, decode)
+            .await
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
+        self.send_request(Method::GET, path, |request| request, decode_json).await
+    }
+
+    async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.send_request(Method::POST, path, |request| request.json(body), decode_json).await
+    }
+
+    async fn delete_resource(&self, path: &[&str]) -> Result<()> {
+        self.send_request(Method::DELETE, path, |request| request, async |_| Ok(())).await
+    }
+
+    /// `path` is relative to `/v1`.
+    async fn send_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        method: Method,
+        path: &[&str],
+        configure: impl Fn(RequestBuilder) -> RequestBuilder,
+        decode: impl Fn(Response) -> F,
+    ) -> Result<T> {
+        let idempotency_key = (self.idempotency_key.clone())
+            .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let path = [&["v1"], path].concat();
+        let decode = &decode;
+        let attempt = |base_url| {
+            let request = (self.http.request(method.clone(), join_path(base_url, &path)))
+                .bearer_auth(&self.token.0)
+                .header(IDEMPOTENCY_KEY_HEADER, &idempotency_key);
+            let response = configure(request).send();
+            async move { decode(check_status(response.await?).await?).await }
+        };
+        self.replicas.run_attempts(self.timeout, attempt).await
+    }
+}

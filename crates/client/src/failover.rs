@@ -1,0 +1,90 @@
+//! Repeats an idempotent request on the replicas of a group until one completes it.
+
+use std::error::Error;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::Url;
+use tokio::time::{Instant, sleep_until};
+
+use crate::ClientError;
+
+/// An attempt without a response after this delay continues while the next replica is tried.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The delay after each replica has failed once.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct ReplicaSet {
+    urls: Vec<Url>,
+    /// The index of the replica that responded last.
+    preferred_index: AtomicUsize,
+}
+
+impl ReplicaSet {
+    pub fn new(urls: Vec<Url>) -> Result<Self, ClientError> {
+        if urls.is_empty() {
+            return Err(ClientError::InvalidUrl(String::new()));
+        }
+        Ok(Self { urls, preferred_index: AtomicUsize::new(0) })
+    }
+
+    /// Returns the first result of `attempt` that is not a transient failure. Each replica has at
+    /// most one attempt in progress.
+    pub async fn run_attempts<'a, T, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        timeout: Duration,
+        attempt: impl Fn(&'a Url) -> F,
+    ) -> Result<T, ClientError> {
+        let deadline = Instant::now() + timeout;
+        let mut idle_indices: std::collections::VecDeque<usize> = (0..self.urls.len()).collect();
+        idle_indices.rotate_left(self.preferred_index.load(Ordering::Relaxed));
+        let mut attempts = FuturesUnordered::new();
+        let mut next_attempt_at = Instant::now();
+        let mut failure_count = 0;
+        let mut last_failure = String::from("no response");
+        loop {
+            if Instant::now() >= next_attempt_at
+                && let Some(index) = idle_indices.pop_front()
+            {
+                let response = attempt(&self.urls[index]);
+                attempts.push(async move { (index, response.await) });
+                next_attempt_at = Instant::now() + HEDGE_DELAY;
+            }
+            let (index, result) = tokio::select! {
+                Some(completion) = attempts.next() => completion,
+                () = sleep_until(next_attempt_at), if !idle_indices.is_empty() => continue,
+                () = sleep_until(deadline) => {
+                    return Err(ClientError::Timeout { timeout, last_failure });
+                }
+            };
+            match result {
+                Err(error) if is_transient(&error) => last_failure = format_causes(&error),
+                result => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return result;
+                }
+            }
+            idle_indices.push_back(index);
+            failure_count += 1;
+            next_attempt_at = Instant::now();
+            if failure_count % self.urls.len() == 0 {
+                next_attempt_at += RETRY_DELAY;
+            }
+        }
+    }
+}
+
+fn is_transient(error: &ClientError) -> bool {
+    match error {
+        ClientError::Http(error) => !error.is_builder(),
+        ClientError::Problem(problem) => matches!(problem.status, 429 | 502..=504),
+        _ => false,
+    }
+}
+
+fn format_causes(error: &(dyn Error + 'static)) -> String {
+    let causes = std::iter::successors(Some(error), |error| (*error).source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
