@@ -1,0 +1,7 @@
+//! Tests of the checker on a small valid recording and on altered copies of it.
+
+mod completeness;
+mod files;
+mod fixture;
+mod metrics;
+mod promises;

@@ -1,0 +1,6 @@
+//! Tests of two hosts on loopback sockets, with a mock director.
+
+mod access;
+mod fixture;
+mod lifecycle;
+mod media;

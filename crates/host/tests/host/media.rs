@@ -1,0 +1,153 @@
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use tokio_tungstenite::tungstenite::Message;
+use trackmesh_host::FrameReader;
+use trackmesh_protocol::api::PublisherMessage;
+use trackmesh_protocol::frame::{
+    FrameMetadata, PublishMetadata, decode_frame_message, encode_frame_message,
+};
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+
+use crate::fixture::*;
+
+const PUBLISH_PATH: &str = "/v1/publish/camera";
+
+fn build_payload() -> Vec<u8> {
+    (0..5_000_u32).flat_map(u32::to_le_bytes).collect()
+}
+
+fn build_frame(keyframe: bool, payload: &[u8]) -> Message {
+    Message::Binary(encode_frame_message(
+        &PublishMetadata { keyframe, timestamp_us: None },
+        payload,
+    ))
+}
+
+/// Publishes until the connection ends, and returns the host's messages.
+fn start_encoder(socket: ApiSocket, keyframe: bool) -> impl ApiStream {
+    let (mut sink, stream) = socket.split();
+    tokio::spawn(async move {
+        while sink.send(build_frame(keyframe, &build_payload())).await.is_ok() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    });
+    stream
+}
+
+type SocketItem = tokio_tungstenite::tungstenite::Result<Message>;
+trait ApiStream: StreamExt<Item = SocketItem> + Unpin {}
+impl<T: StreamExt<Item = SocketItem> + Unpin> ApiStream for T {}
+
+async fn read_message(socket: &mut impl ApiStream) -> Bytes {
+    run_with_timeout(socket.next()).await.unwrap().unwrap().into_data()
+}
+
+async fn read_frame(socket: &mut ApiSocket) -> FrameMetadata {
+    let (metadata, payload) = decode_frame_message(&read_message(socket).await).unwrap();
+    assert_eq!(payload, build_payload());
+    metadata
+}
+
+async fn read_reply(socket: &mut impl ApiStream) -> PublisherMessage {
+    serde_json::from_slice(&read_message(socket).await).unwrap()
+}
+
+async fn read_error_code(socket: &mut ApiSocket) -> String {
+    loop {
+        if let PublisherMessage::Error { code, .. } = read_reply(socket).await {
+            return code;
+        }
+    }
+}
+
+#[tokio::test]
+async fn frames_pass_over_ipv4_and_dual_stack_sockets() {
+    for listen_address in ["127.0.0.1:0", "0.0.0.0:0", "[::]:0"] {
+        let session =
+            TestSession::start(|options| options.listen_address = listen_address.parse().unwrap())
+                .await;
+        let mut reader = session.bob.open_socket("/v1/frames?track=alice/camera").await;
+        let filter = ["alice/screen".into()].into();
+        let mut other_reader = FrameReader::open(session.bob.host.handle(), filter).await.unwrap();
+        let _replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, true);
+
+        let (first, second) = (read_frame(&mut reader).await, read_frame(&mut reader).await);
+        assert_eq!(&*first.track, "alice/camera");
+        assert!(first.keyframe && first.sequence < second.sequence);
+        assert!(other_reader.read_frame().now_or_never().is_none());
+    }
+}
+
+#[tokio::test]
+async fn stalled_readers_lose_expired_frames_and_delay_no_other_reader() {
+    let session = TestSession::start(|_| {}).await;
+    let mut active = session.bob.open_socket("/v1/frames").await;
+    let mut stalled_socket = session.bob.open_socket("/v1/frames").await;
+    let mut stalled_reader =
+        FrameReader::open(session.bob.host.handle(), BTreeSet::new()).await.unwrap();
+    let _replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, true);
+
+    // 2 MB exceeds the socket buffers. Each frame in it has expired one second later.
+    let mut expired = read_frame(&mut active).await;
+    for _ in 0..100 {
+        expired = read_frame(&mut active).await;
+    }
+    while read_frame(&mut active).await.timestamp_us.0 < expired.timestamp_us.0 + 1_000_000 {}
+
+    let resumed = stalled_reader.read_frame().await.unwrap().metadata;
+    assert!(resumed.gap && resumed.sequence > expired.sequence, "{resumed:?}");
+
+    let mut buffered_count = 0;
+    let resumed = loop {
+        match read_frame(&mut stalled_socket).await {
+            frame if frame.sequence > expired.sequence => break frame,
+            _ => buffered_count += 1,
+        }
+    };
+    assert!(resumed.gap && buffered_count < 25, "buffered_count={buffered_count}, {resumed:?}");
+}
+
+#[tokio::test]
+async fn a_subscriber_without_a_keyframe_requests_one() {
+    let session = TestSession::start(|_| {}).await;
+    let _reader = session.bob.open_socket("/v1/frames").await;
+    let mut replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, false);
+    run_with_timeout(async {
+        while read_reply(&mut replies).await != PublisherMessage::KeyframeRequest {}
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_new_publisher_replaces_the_old_one() {
+    let session = TestSession::start(|_| {}).await;
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    let mut old = session.alice.open_socket(PUBLISH_PATH).await;
+    let new = session.alice.open_socket(PUBLISH_PATH).await;
+    old.send(build_frame(true, b"from the replaced encoder")).await.unwrap();
+    assert_eq!(read_error_code(&mut old).await, "publisher_replaced");
+
+    let _replies = start_encoder(new, true);
+    assert!(read_frame(&mut reader).await.keyframe);
+}
+
+#[tokio::test]
+async fn an_invalid_frame_gets_an_error_and_keeps_the_connection() {
+    let session = TestSession::start(|_| {}).await;
+    let mut unknown = session.alice.open_socket("/v1/publish/screen").await;
+    unknown.send(build_frame(true, b"picture")).await.unwrap();
+    assert_eq!(read_error_code(&mut unknown).await, "unknown_track");
+
+    let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;
+    for (message, expected_code) in [
+        (Message::text("picture"), "invalid_frame"),
+        (Message::binary(&b"\x00\x00\x00\x01{"[..]), "invalid_frame"),
+        (Message::binary(&b"\x00\x00\x00\x12{\"timestamp_us\":1}"[..]), "invalid_timestamp"),
+        (build_frame(true, &vec![0; MAX_FRAME_BYTES + 1]), "frame_too_large"),
+    ] {
+        encoder.send(message).await.unwrap();
+        assert_eq!(read_error_code(&mut encoder).await, expected_code);
+    }
+}
