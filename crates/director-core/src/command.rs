@@ -53,6 +53,16 @@ pub enum Action {
         session: String,
         host: String,
     },
+    /// Applies one of the actions above, unless `idempotency_key` was used before. Responds with
+    /// [`Response::AppliedOnce`].
+    ApplyOnce {
+        idempotency_key: String,
+        /// Equal for all attempts of one request.
+        request_hash: SecretHash,
+        /// The value from which this attempt derived the secret of `action`.
+        nonce: [u64; 2],
+        action: Box<Action>,
+    },
     /// Responds with [`Response::Changed`].
     ChangeManifest {
         request: CrewRequest,
@@ -131,6 +141,10 @@ pub enum MemberChange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     Done,
+    /// `nonce` belongs to the attempt that took effect.
+    AppliedOnce {
+        nonce: [u64; 2],
+    },
     Changed {
         version: u64,
     },

@@ -1,5 +1,6 @@
 //! Director replica: Raft, storage and the HTTP API.
 
+pub mod api;
 pub mod backup;
 pub mod consensus;
 pub mod driver;

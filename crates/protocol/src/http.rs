@@ -1,18 +1,25 @@
 //! Extractors and middleware with which an axum server reports every error as a [`Problem`].
 
+use std::sync::Arc;
+
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use utoipa::openapi::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::api::Problem;
 use crate::keys::Secret;
 use crate::limits::MAX_REQUEST_BYTES;
 
+pub const OPENMETRICS_CONTENT_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// Bytes of an axum rejection's text that are kept as `Problem::detail`.
 const MAX_REJECTION_BYTES: usize = 4096;
@@ -88,6 +95,16 @@ pub fn get_bearer_token(headers: &HeaderMap) -> Result<Secret, Problem> {
         .ok_or_else(|| {
             Problem::new(401, "unauthorized", "header \"Authorization: Bearer TOKEN\" is missing")
         })
+}
+
+/// Serves `description` at `/openapi.json`, with the security scheme named `bearer` added.
+pub fn add_openapi_route<S: Clone + Send + Sync + 'static>(
+    router: Router<S>,
+    mut description: OpenApi,
+) -> Router<S> {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("bearer", bearer);
+    router.route("/openapi.json", get(Json(Arc::new(description))))
 }
 
 /// Limits request bodies to [`MAX_REQUEST_BYTES`], and converts the error responses that axum

@@ -1,4 +1,4 @@
-//! Returns the first result when a change or edit is repeated with its idempotency key.
+//! Returns the first result when a request is repeated with its idempotency key.
 
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -27,15 +27,39 @@ pub(super) enum Receipt {
     Edit(EditId),
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct IdempotencyTable {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct IdempotencyTable<R: Copy = Receipt> {
     /// Maps the digest of a key to the digest of the request body and its receipt.
-    receipts: OrdMap<Digest, (Digest, Receipt)>,
+    receipts: OrdMap<Digest, (Digest, R)>,
     insertion_order: Vector<(SessionTimestamp, Digest)>,
 }
 
-impl IdempotencyTable {
-    fn insert(&mut self, now: SessionTimestamp, key: Digest, body: Digest, receipt: Receipt) {
+impl<R: Copy> Default for IdempotencyTable<R> {
+    fn default() -> Self {
+        Self { receipts: OrdMap::new(), insertion_order: Vector::new() }
+    }
+}
+
+impl<R: Copy> IdempotencyTable<R> {
+    /// Returns the receipt of `key`, and calls `apply` for one if the key is unused.
+    pub fn get_or_insert(
+        &mut self,
+        now: SessionTimestamp,
+        key: &str,
+        body: &impl Serialize,
+        apply: impl FnOnce() -> Result<R, CommandError>,
+    ) -> Result<R, CommandError> {
+        validate_range("idempotency_key.length", key.len(), 1..=MAX_KEY_BYTES)?;
+        let key_digest = compute_digest(key.as_bytes());
+        let body_digest = compute_digest(&encode_wire(body));
+        match self.receipts.get(&key_digest) {
+            Some(&(stored_digest, receipt)) if stored_digest == body_digest => Ok(receipt),
+            Some(_) => Err(CommandError::IdempotencyConflict(key.to_owned())),
+            None => apply().inspect(|receipt| self.insert(now, key_digest, body_digest, *receipt)),
+        }
+    }
+
+    fn insert(&mut self, now: SessionTimestamp, key: Digest, body: Digest, receipt: R) {
         self.receipts.insert(key, (body, receipt));
         self.insertion_order.push_back((now, key));
         while self.receipts.len() > MIN_RETAINED_KEYS
@@ -59,18 +83,9 @@ impl Session {
         let Some(key) = &request.idempotency_key else {
             return apply(self).and_then(|receipt| self.build_response(receipt));
         };
-        validate_range("idempotency_key.length", key.len(), 1..=MAX_KEY_BYTES)?;
-        let key_digest = compute_digest(key.as_bytes());
-        let body_digest = compute_digest(&encode_wire(body));
-        let receipt = match self.idempotency.receipts.get(&key_digest) {
-            Some(&(stored_digest, receipt)) if stored_digest == body_digest => receipt,
-            Some(_) => return Err(CommandError::IdempotencyConflict(key.clone())),
-            None => {
-                let receipt = apply(self)?;
-                self.idempotency.insert(self.updated_at, key_digest, body_digest, receipt);
-                receipt
-            }
-        };
+        let (mut table, now) = (self.idempotency.clone(), self.updated_at);
+        let receipt = table.get_or_insert(now, key, body, || apply(self))?;
+        self.idempotency = table;
         self.build_response(receipt)
     }
 

@@ -36,6 +36,8 @@ pub struct DirectorState {
     session_ids: OrdMap<Arc<str>, SessionId>,
     next_session_id: SessionId,
     tokens: OrdMap<SecretHash, CrewToken>,
+    /// The nonce of each `Action::ApplyOnce`.
+    idempotency: idempotency::IdempotencyTable<[u64; 2]>,
     clock_floor: SessionTimestamp,
 }
 
@@ -93,6 +95,16 @@ impl DirectorState {
                 .update_session(self.resolve_session(session)?, |session| {
                     session.revoke_invitation(host)
                 }),
+            Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
+                let command = Command { timestamp: command.timestamp, action: (**action).clone() };
+                let (mut table, mut session) = (self.idempotency.clone(), None);
+                let nonce = table.get_or_insert(now, idempotency_key, request_hash, || {
+                    (_, session) = self.apply_action(now, &command)?;
+                    Ok(*nonce)
+                })?;
+                self.idempotency = table;
+                Ok((Response::AppliedOnce { nonce }, session))
+            }
             Action::ChangeManifest { request, operations, expected_version } => self
                 .update_session(self.resolve_session(&request.session)?, |session| {
                     session.apply_once(request, &(operations, expected_version), |session| {

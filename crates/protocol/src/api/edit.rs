@@ -52,10 +52,12 @@ pub struct EditView {
     /// Null for a next-frame command until the publisher has chosen the timestamp.
     pub target_timestamp_us: Option<SessionTimestamp>,
     pub operation: EditOperation,
+    /// The name of the token that submitted the command.
+    pub author: String,
 }
 
 impl EditView {
-    pub fn new(edit: &Edit, track_name: &str) -> Self {
+    pub fn new(edit: &Edit, track_name: &str, author: &str) -> Self {
         let (verdict, reason, late_by_us) = match edit.verdict {
             Verdict::Pending => (VerdictKind::Pending, None, None),
             Verdict::Accepted { .. } => (VerdictKind::Accepted, None, None),
@@ -75,6 +77,7 @@ impl EditView {
             track: track_name.to_owned(),
             target_timestamp_us: edit.verdict.effective_target().or(edit.target),
             operation: edit.operation,
+            author: author.to_owned(),
         }
     }
 }

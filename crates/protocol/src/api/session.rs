@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::keys::Secret;
-use crate::time::SessionTimestamp;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -41,12 +40,25 @@ pub struct InvitationResponse {
     pub host: String,
     /// The value for `trackmesh host --invitation`. It cannot be retrieved again.
     pub invitation: Secret,
-    pub expires_at_us: SessionTimestamp,
+    pub expires_in_seconds: u64,
 }
 
 /// Each role includes the permissions of the roles before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    derive_more::Display,
+)]
 #[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
 pub enum TokenRole {
     /// Reads one session.
     Viewer,

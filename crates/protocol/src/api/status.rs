@@ -31,7 +31,12 @@ pub struct SessionStatus {
 pub enum HostState {
     NotJoined,
     Up,
+    /// Most of its neighbors do not reach the host.
     Down,
+    /// The host exited on purpose.
+    Left,
+    /// The host's invitation was revoked or replaced.
+    Revoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,0 +1,146 @@
+//! Authentication by bearer token, and authorization by role.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use serde::Deserialize;
+use trackmesh_director_core::{CommandError, CrewToken, DirectorState, Role, Session};
+use trackmesh_protocol::api::{Problem, TokenRole};
+use trackmesh_protocol::http::{ApiPath, get_bearer_token};
+use trackmesh_protocol::keys::Secret;
+use utoipa::IntoParams;
+
+use super::ApiState;
+use super::problem::convert_error;
+
+/// The name of the token from `trackmesh director init`.
+pub(super) const ADMINISTRATOR_TOKEN_NAME: &str = "administrator";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct SessionPath {
+    /// The name of the session.
+    pub session: String,
+}
+
+/// The holder of a valid token.
+pub(super) struct Caller {
+    pub token: CrewToken,
+    pub secret: Secret,
+    /// Whether authentication took a linearizable read, which then serves the whole request.
+    is_state_current: bool,
+}
+
+impl FromRequestParts<ApiState> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        let secret = get_bearer_token(&parts.headers)?;
+        let hash = secret.compute_hash();
+        if hash == api.administrator_token_hash {
+            let token =
+                CrewToken { name: ADMINISTRATOR_TOKEN_NAME.into(), role: Role::Administrator };
+            return Ok(Self { token, secret, is_state_current: false });
+        }
+        // A local read could miss that the token was just created or revoked on another replica.
+        let token =
+            (api.consensus.read_linearizable(|state| state.find_token(&hash).cloned()).await?)
+                .ok_or_else(|| {
+                    Problem::new(401, "unauthorized", "the bearer token is unknown or revoked")
+                })?;
+        Ok(Self { token, secret, is_state_current: true })
+    }
+}
+
+impl Caller {
+    pub fn require_role(&self, required_role: TokenRole) -> Result<(), Problem> {
+        let (name, role) = (&self.token.name, get_token_role(&self.token.role));
+        if role >= required_role {
+            return Ok(());
+        }
+        let detail =
+            format!("token={name:?} has role={role}, and the request needs role={required_role}");
+        Err(Problem::new(403, "forbidden", detail))
+    }
+
+    pub fn may_access(&self, session: &str) -> bool {
+        self.token.role.get_session().is_none_or(|own_session| own_session == session)
+    }
+
+    /// Checks the local state, for responses that outlast their authentication.
+    pub fn is_revoked(&self, api: &ApiState) -> bool {
+        let hash = self.secret.compute_hash();
+        hash != api.administrator_token_hash
+            && api.consensus.read_local(|state| state.find_token(&hash).is_none())
+    }
+
+    /// Returns a state that includes every write acknowledged before the request.
+    pub async fn read_state(&self, api: &ApiState) -> Result<DirectorState, Problem> {
+        if self.is_state_current {
+            return Ok(api.consensus.read_local(DirectorState::clone));
+        }
+        Ok(api.consensus.read_linearizable(DirectorState::clone).await?)
+    }
+}
+
+pub(super) fn get_token_role(role: &Role) -> TokenRole {
+    match role {
+        Role::Administrator => TokenRole::Administrator,
+        Role::Crew { .. } => TokenRole::Crew,
+        Role::Viewer { .. } => TokenRole::Viewer,
+    }
+}
+
+/// A caller with the role `administrator`.
+pub(super) struct AdministratorAccess(pub Caller);
+
+impl FromRequestParts<ApiState> for AdministratorAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(parts, api).await?;
+        caller.require_role(TokenRole::Administrator).map(|()| Self(caller))
+    }
+}
+
+/// A caller that may read the session named in the path.
+pub(super) struct SessionAccess {
+    pub caller: Caller,
+    pub session: String,
+}
+
+impl FromRequestParts<ApiState> for SessionAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(parts, api).await?;
+        let ApiPath(SessionPath { session }) = ApiPath::from_request_parts(parts, api).await?;
+        if !caller.may_access(&session) {
+            let detail =
+                format!("token={:?} has no access to session={session:?}", caller.token.name);
+            return Err(Problem::new(403, "forbidden", detail));
+        }
+        Ok(Self { caller, session })
+    }
+}
+
+impl SessionAccess {
+    /// Reads the session linearizably.
+    pub async fn read_session(&self, api: &ApiState) -> Result<Arc<Session>, Problem> {
+        let session = self.caller.read_state(api).await?.find_session(&self.session).cloned();
+        session.ok_or_else(|| convert_error(CommandError::not_found("session", &self.session)))
+    }
+}
+
+/// A caller that may change the session named in the path.
+pub(super) struct CrewAccess(pub SessionAccess);
+
+impl FromRequestParts<ApiState> for CrewAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        let access = SessionAccess::from_request_parts(parts, api).await?;
+        access.caller.require_role(TokenRole::Crew).map(|()| Self(access))
+    }
+}

@@ -1,0 +1,122 @@
+//! The event feed.
+//!
+//! A feed holds no queue. When its reader is ready, it compares the session that it reported
+//! last with the current one, so a slow reader costs constant memory and delays nobody.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures_util::{StreamExt, stream};
+use tokio::sync::watch;
+use trackmesh_director_core::Session;
+use trackmesh_protocol::api::{Problem, SessionEvent};
+
+use super::ApiState;
+use super::access::{Caller, SessionAccess, SessionPath};
+use super::edits::describe_edit;
+use super::manifest::describe_change;
+use super::plan::describe_degradations;
+use super::status::get_host_state;
+
+/// How often an idle feed confirms that its replica still reaches a leader.
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+struct EventFeed {
+    api: ApiState,
+    caller: Caller,
+    updates: watch::Receiver<Option<Arc<Session>>>,
+    /// `None` once the end of the session has been reported.
+    reported: Option<Arc<Session>>,
+}
+
+/// Streams server-sent events until the session ends or the token is revoked.
+#[utoipa::path(get, path = "/v1/sessions/{session}/events", tag = "monitoring", params(SessionPath),
+    responses((status = 200, content_type = "text/event-stream", body = SessionEvent)))]
+pub(super) async fn watch_events(
+    State(api): State<ApiState>,
+    access: SessionAccess,
+) -> Result<impl IntoResponse, Problem> {
+    let session = access.read_session(&api).await?;
+    let first_event = create_synchronized_event(&session);
+    let mut updates = api.driver.watch_session(session.id);
+    updates.mark_changed();
+    let feed = EventFeed { api, caller: access.caller, updates, reported: Some(session) };
+    let batches = stream::unfold(feed, |mut feed| async move {
+        Some((stream::iter(feed.wait_for_events().await?), feed))
+    });
+    let events = stream::iter([first_event]).chain(batches.flatten());
+    Ok(Sse::new(events.map(|event| Event::default().json_data(event)))
+        .keep_alive(KeepAlive::default()))
+}
+
+impl EventFeed {
+    /// Returns `None` at the end of the feed.
+    async fn wait_for_events(&mut self) -> Option<Vec<SessionEvent>> {
+        let previous = self.reported.take()?;
+        tokio::select! {
+            result = self.updates.changed() => result.ok()?,
+            () = wait_for_isolation(&self.api) => return None,
+        }
+        self.reported = self.updates.borrow_and_update().clone();
+        let is_revoked = self.caller.is_revoked(&self.api);
+        // The end of a session also revokes its tokens, and may be applied before `updates` has it.
+        if self.api.consensus.read_local(|state| state.get_session(previous.id).is_none()) {
+            self.reported = None;
+        }
+        match &self.reported {
+            None => Some(vec![SessionEvent::SessionEnded]),
+            Some(_) if is_revoked => None,
+            Some(current) => Some(list_events(&previous, current)),
+        }
+    }
+}
+
+/// Completes when the replica has lost its leader and finds no other, so that the reader
+/// reconnects instead of following a stale state.
+async fn wait_for_isolation(api: &ApiState) {
+    loop {
+        tokio::time::sleep(ISOLATION_CHECK_INTERVAL).await;
+        if api.consensus.read_linearizable(|_| ()).await.is_err() {
+            return;
+        }
+    }
+}
+
+fn create_synchronized_event(session: &Session) -> SessionEvent {
+    SessionEvent::Synchronized {
+        manifest_version: session.manifest.version,
+        plan_version: session.plan.version,
+    }
+}
+
+fn list_events(previous: &Session, current: &Session) -> Vec<SessionEvent> {
+    let previous_version = previous.manifest.version;
+    if current.manifest.version > previous_version
+        && current.history.get(previous_version + 1).is_none()
+    {
+        return vec![create_synchronized_event(current)];
+    }
+    let changes = (current.history.list_after(previous_version))
+        .map(|record| SessionEvent::ManifestChanged(describe_change(record)));
+    let hosts =
+        current.manifest.hosts.iter().filter_map(|(id, host)| {
+            let (state, incarnation) = get_host_state(current, *id);
+            (get_host_state(previous, *id) != (state, incarnation))
+                .then(|| SessionEvent::HostChanged { host: host.name.clone(), state, incarnation })
+        });
+    let plan = (current.plan.version != previous.plan.version).then(|| SessionEvent::PlanChanged {
+        version: current.plan.version,
+        manifest_version: current.plan.manifest_version,
+        degradations: describe_degradations(&current.manifest, &current.plan),
+    });
+    let edits = (current.edits.list_records())
+        .filter(|record| {
+            previous.edits.get(record.edit.id).map(|old| old.edit.verdict)
+                != Some(record.edit.verdict)
+        })
+        .map(|record| SessionEvent::EditChanged(describe_edit(record)));
+    changes.chain(hosts).chain(plan).chain(edits).collect()
+}

@@ -1,0 +1,129 @@
+//! Reading and changing a manifest.
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use trackmesh_director_core::{Action, ChangeRecord, Response};
+use trackmesh_protocol::api::{
+    ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
+};
+use trackmesh_protocol::http::{ApiJson, ApiPath, ApiQuery};
+use trackmesh_protocol::operation::Operation;
+use utoipa::IntoParams;
+
+use super::ApiState;
+use super::access::{CrewAccess, SessionAccess, SessionPath};
+use super::idempotency::IdempotencyKey;
+use super::plan::describe_plan;
+
+const DEFAULT_HISTORY_LIMIT: usize = 100;
+
+/// Unknown parameters are refused, so that a misspelled `dry_run` does not save the change.
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ChangeQuery {
+    /// Reports what would fit, and saves nothing.
+    dry_run: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HistoryQuery {
+    /// Lists the retained changes that follow this version; by default the latest changes.
+    after_version: Option<u64>,
+    /// The maximum number of changes; 100 by default.
+    limit: Option<usize>,
+}
+
+/// Returns the current manifest.
+#[utoipa::path(get, path = "/v1/sessions/{session}/manifest", tag = "manifest",
+    params(SessionPath), responses((status = 200, body = ManifestView)))]
+pub(super) async fn get_manifest(
+    State(api): State<ApiState>,
+    access: SessionAccess,
+) -> Result<Json<ManifestView>, Problem> {
+    Ok(Json(ManifestView::from(&*access.read_session(&api).await?.manifest)))
+}
+
+/// Saves all operations or none, and responds once a majority of the replicas has them on disk.
+#[utoipa::path(post, path = "/v1/sessions/{session}/changes", tag = "manifest",
+    params(SessionPath, ChangeQuery, IdempotencyKey), request_body = ChangeRequest,
+    responses((status = 200, body = ChangeResponse)))]
+pub(super) async fn submit_change(
+    State(api): State<ApiState>,
+    CrewAccess(access): CrewAccess,
+    ApiQuery(query): ApiQuery<ChangeQuery>,
+    key: IdempotencyKey,
+    ApiJson(change): ApiJson<ChangeRequest>,
+) -> Result<Json<ChangeResponse>, Problem> {
+    if query.dry_run {
+        return preview_change(&api, &access, change).await.map(Json);
+    }
+    let action = Action::ChangeManifest {
+        request: key.into_crew_request(access),
+        operations: change.operations.into(),
+        expected_version: change.expected_version,
+    };
+    match api.driver.submit_action(action).await? {
+        Response::Changed { version } => {
+            Ok(Json(ChangeResponse { version, fits: None, plan: None }))
+        }
+        response => unreachable!("ChangeManifest returned response={response:?}"),
+    }
+}
+
+/// Takes a scene: a change with the single operation `take_scene`, and no request body.
+#[utoipa::path(post, path = "/v1/sessions/{session}/scenes/{scene}/take", tag = "manifest",
+    params(SessionPath, ("scene" = String, Path), ChangeQuery, IdempotencyKey),
+    responses((status = 200, body = ChangeResponse)))]
+pub(super) async fn take_scene(
+    api: State<ApiState>,
+    access: CrewAccess,
+    ApiPath((_, name)): ApiPath<(String, String)>,
+    query: ApiQuery<ChangeQuery>,
+    key: IdempotencyKey,
+) -> Result<Json<ChangeResponse>, Problem> {
+    let change = ChangeRequest::from(vec![Operation::TakeScene { name }]);
+    submit_change(api, access, query, key, ApiJson(change)).await
+}
+
+/// Lists saved changes with their authors. Only recent changes are retained.
+#[utoipa::path(get, path = "/v1/sessions/{session}/history", tag = "manifest",
+    params(SessionPath, HistoryQuery), responses((status = 200, body = History)))]
+pub(super) async fn get_history(
+    State(api): State<ApiState>,
+    access: SessionAccess,
+    ApiQuery(query): ApiQuery<HistoryQuery>,
+) -> Result<Json<History>, Problem> {
+    let session = access.read_session(&api).await?;
+    let limit = query.limit.unwrap_or(DEFAULT_HISTORY_LIMIT);
+    let after_version =
+        query.after_version.unwrap_or(session.manifest.version.saturating_sub(limit as u64));
+    let changes = session.history.list_after(after_version).take(limit).map(describe_change);
+    Ok(Json(History { changes: changes.collect() }))
+}
+
+async fn preview_change(
+    api: &ApiState,
+    access: &SessionAccess,
+    change: ChangeRequest,
+) -> Result<ChangeResponse, Problem> {
+    let session = access.read_session(api).await?;
+    let version = session.manifest.version;
+    let (manifest, plan) =
+        api.driver.preview_change(session, change.operations, change.expected_version).await?;
+    let plan = describe_plan(&manifest, &plan);
+    let fits = plan.degradations.shed.is_empty() && plan.degradations.downgraded.is_empty();
+    Ok(ChangeResponse { version, fits: Some(fits), plan: Some(plan) })
+}
+
+pub(super) fn describe_change(record: &ChangeRecord) -> HistoryEntry {
+    HistoryEntry {
+        version: record.version,
+        timestamp_us: record.timestamp,
+        author: record.author.clone(),
+        operations: record.operations.to_vec(),
+    }
+}

@@ -1,0 +1,128 @@
+//! Prometheus metrics. They need no token, so they contain no session, host or track name.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{Method, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use trackmesh_director_core::{DirectorState, MemberStatus, Session};
+use trackmesh_protocol::http::OPENMETRICS_CONTENT_TYPE;
+use trackmesh_protocol::plan::DegradationState;
+
+use super::ApiState;
+use crate::consensus::{ReplicaRole, ReplicaStatus};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RequestLabels {
+    method: String,
+    /// The path template, such as `/v1/sessions/{session}/changes`.
+    route: String,
+    status: u16,
+}
+
+pub(super) struct RequestMetrics {
+    durations: Family<RequestLabels, Histogram>,
+}
+
+impl Default for RequestMetrics {
+    fn default() -> Self {
+        // From 0.5 ms to 4 s.
+        let create_histogram = || Histogram::new(exponential_buckets(0.0005, 2.0, 14));
+        Self { durations: Family::new_with_constructor(create_histogram) }
+    }
+}
+
+pub(super) async fn record_request(
+    State(metrics): State<Arc<RequestMetrics>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (method, started_at) = (request.method().clone(), Instant::now());
+    let response = next.run(request).await;
+    // A client can invent methods, and each would add a time series.
+    if [Method::GET, Method::POST, Method::DELETE].contains(&method) {
+        let labels = RequestLabels {
+            method: method.to_string(),
+            route: route.as_str().to_owned(),
+            status: response.status().as_u16(),
+        };
+        metrics.durations.get_or_create(&labels).observe(started_at.elapsed().as_secs_f64());
+    }
+    response
+}
+
+/// Returns this replica's metrics in the OpenMetrics text format, with or without a leader.
+#[utoipa::path(get, path = "/metrics", tag = "monitoring", security(()),
+    responses((status = 200, body = String)))]
+pub(super) async fn get_metrics(State(api): State<ApiState>) -> impl IntoResponse {
+    let mut registry = Registry::with_prefix("trackmesh_director");
+    let durations = api.metrics.durations.clone();
+    registry.register("request_duration_seconds", "Time until the response starts", durations);
+    let replica_gauges = list_replica_gauges(&api.consensus.get_status());
+    let session_gauges = list_session_gauges(&api.consensus.read_local(DirectorState::clone));
+    for (name, help, value) in replica_gauges.into_iter().chain(session_gauges) {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut body = String::new();
+    text::encode(&mut body, &registry).expect("writing to a String succeeds");
+    ([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], body)
+}
+
+/// The name, help text and value of a gauge.
+type GaugeSample = (&'static str, &'static str, u64);
+
+fn list_replica_gauges(status: &ReplicaStatus) -> Vec<GaugeSample> {
+    let voter_count = status.members.iter().filter(|member| member.is_voter).count();
+    vec![
+        ("is_leader", "Whether this replica leads", (status.role == ReplicaRole::Leader).into()),
+        ("has_leader", "Whether this replica knows a leader", status.leader.is_some().into()),
+        ("raft_term", "The current Raft term", status.term),
+        ("raft_last_log_index", "The last log entry", status.last_log_index.unwrap_or(0)),
+        ("raft_applied_index", "The last applied log entry", status.applied_index.unwrap_or(0)),
+        ("voters", "Voting replicas of the group", voter_count as u64),
+    ]
+}
+
+fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
+    let sum_sessions = |count: &dyn Fn(&Session) -> usize| {
+        state.list_sessions().map(|session| count(session) as u64).sum::<u64>()
+    };
+    let count_hosts = |status| {
+        sum_sessions(&|session| {
+            session.members.values().filter(|host| host.status == status).count()
+        })
+    };
+    let count_degraded = |state| {
+        sum_sessions(&|session| {
+            session.plan.degradations.iter().filter(|entry| entry.state == state).count()
+        })
+    };
+    let subscription_count = sum_sessions(&|session| {
+        session.manifest.tracks.values().map(|track| track.subscriptions.len()).sum()
+    });
+    vec![
+        ("sessions", "Sessions that have not ended", sum_sessions(&|_| 1)),
+        ("hosts_up", "Joined hosts that are up", count_hosts(MemberStatus::Up)),
+        ("hosts_down", "Joined hosts that are unreachable", count_hosts(MemberStatus::Down)),
+        ("subscriptions", "Subscriptions of all manifests", subscription_count),
+        ("subscriptions_shed", "Not served", count_degraded(DegradationState::Shed)),
+        (
+            "subscriptions_downgraded",
+            "At a lower rendition",
+            count_degraded(DegradationState::Downgraded),
+        ),
+        (
+            "subscriptions_unprotected",
+            "Without a backup",
+            count_degraded(DegradationState::Unprotected),
+        ),
+    ]
+}

@@ -1,0 +1,83 @@
+//! The HTTP API. Any replica accepts any request, and reads are linearizable.
+
+mod access;
+mod edits;
+mod events;
+mod idempotency;
+mod invitations;
+mod manifest;
+mod metrics;
+mod plan;
+mod problem;
+mod replica;
+mod sessions;
+mod status;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::middleware::from_fn_with_state;
+use trackmesh_director_core::DirectorState;
+use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::http::{add_openapi_route, add_problem_responses};
+use trackmesh_protocol::keys::SecretHash;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::consensus::Consensus;
+use crate::driver::Driver;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "trackmesh director API", description = "Manages sessions, manifests and edits."),
+    components(schemas(Problem)),
+    security(("bearer" = []))
+)]
+struct ApiDescription;
+
+#[derive(Clone)]
+struct ApiState {
+    consensus: Consensus<DirectorState>,
+    driver: Driver,
+    /// The token from `trackmesh director init`, which is not in the replicated state.
+    administrator_token_hash: SecretHash,
+    metrics: Arc<metrics::RequestMetrics>,
+}
+
+/// Returns the routes of the crew API and of the hosts' control connection.
+pub fn create_router(
+    consensus: Consensus<DirectorState>,
+    driver: Driver,
+    administrator_token_hash: SecretHash,
+) -> Router {
+    let state = ApiState { consensus, driver, administrator_token_hash, metrics: Arc::default() };
+    let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(sessions::create_session, sessions::list_sessions))
+        .routes(routes!(sessions::get_session, sessions::end_session))
+        .routes(routes!(invitations::create_invitation))
+        .routes(routes!(invitations::revoke_invitation))
+        .routes(routes!(tokens::create_token, tokens::list_tokens))
+        .routes(routes!(tokens::revoke_token))
+        .routes(routes!(manifest::get_manifest))
+        .routes(routes!(manifest::submit_change))
+        .routes(routes!(manifest::take_scene))
+        .routes(routes!(manifest::get_history))
+        .routes(routes!(edits::submit_edit, edits::list_edits))
+        .routes(routes!(edits::get_edit))
+        .routes(routes!(plan::get_plan))
+        .routes(routes!(status::get_status))
+        .routes(routes!(events::watch_events))
+        .routes(routes!(replica::get_clock))
+        .routes(routes!(replica::get_replica_status))
+        .routes(routes!(replica::get_health))
+        .routes(routes!(replica::get_readiness))
+        .routes(routes!(metrics::get_metrics))
+        .route_layer(from_fn_with_state(state.metrics.clone(), metrics::record_request))
+        .split_for_parts();
+    problem::describe_problem_responses(&mut description);
+    let control_router = state.driver.create_control_router();
+    let router = add_openapi_route(router, description).with_state(state);
+    add_problem_responses(router.merge(control_router))
+}

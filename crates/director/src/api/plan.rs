@@ -1,0 +1,92 @@
+//! The plan with names in place of IDs.
+//!
+//! Until the next planner run a plan may refer to hosts and tracks that the manifest has lost.
+//! Such tracks are omitted. Such a host may still be another's parent, so it gets a placeholder.
+
+use axum::Json;
+use axum::extract::State;
+use trackmesh_planner::compute_host_loads;
+use trackmesh_protocol::api::{
+    Degradations, DegradedSubscription, HostLoadView, PlanView, Problem, RouteNodeView, RouteView,
+};
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::plan::{DegradationState, Plan};
+use trackmesh_protocol::route::Route;
+
+use super::ApiState;
+use super::access::{SessionAccess, SessionPath};
+
+/// Returns the routes, each host's load, and the subscriptions that are shed or unprotected.
+#[utoipa::path(get, path = "/v1/sessions/{session}/plan", tag = "monitoring", params(SessionPath),
+    responses((status = 200, body = PlanView)))]
+pub(super) async fn get_plan(
+    State(api): State<ApiState>,
+    access: SessionAccess,
+) -> Result<Json<PlanView>, Problem> {
+    let session = access.read_session(&api).await?;
+    Ok(Json(describe_plan(&session.manifest, &session.plan)))
+}
+
+pub(super) fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
+    let routes = (plan.streams.iter())
+        .filter(|(stream, _)| manifest.tracks.contains_key(&stream.track))
+        .map(|(_, routes)| describe_route(manifest, &routes.current));
+    let load = compute_host_loads(plan).into_iter().map(|(host, load)| HostLoadView {
+        host: get_host_name(manifest, host),
+        planned_bps: load.planned_bps,
+        reserve_bps: load.reserve_bps,
+    });
+    PlanView {
+        version: plan.version,
+        manifest_version: plan.manifest_version,
+        routes: routes.collect(),
+        load: load.collect(),
+        degradations: describe_degradations(manifest, plan),
+    }
+}
+
+pub(super) fn describe_degradations(manifest: &Manifest, plan: &Plan) -> Degradations {
+    let mut lists = Degradations::default();
+    for degradation in &plan.degradations {
+        let Some(track) = manifest.tracks.get(&degradation.track) else { continue };
+        if !track.subscriptions.contains_key(&degradation.host) {
+            continue;
+        }
+        let list = match degradation.state {
+            DegradationState::Shed => &mut lists.shed,
+            DegradationState::Downgraded => &mut lists.downgraded,
+            DegradationState::Unprotected => &mut lists.unprotected,
+            DegradationState::Staged => &mut lists.staged,
+            DegradationState::Inactive => &mut lists.inactive,
+        };
+        list.push(DegradedSubscription {
+            host: get_host_name(manifest, degradation.host),
+            track: track.name.clone(),
+            cause: degradation.cause,
+        });
+    }
+    lists
+}
+
+fn describe_route(manifest: &Manifest, route: &Route) -> RouteView {
+    let get_node_name = |index| get_host_name(manifest, route.get_node(index).host);
+    let nodes = route.nodes.iter().map(|node| RouteNodeView {
+        host: get_host_name(manifest, node.host),
+        parent: node.parent.map(get_node_name),
+        backup: node.backup.map(get_node_name),
+        subscriber: node.subscriber,
+    });
+    RouteView {
+        id: route.id,
+        track: route.track_name.to_string(),
+        rendition: route.stream.rendition,
+        bitrate_bps: route.bitrate_bps,
+        nodes: nodes.collect(),
+    }
+}
+
+/// The placeholder contains `/`, which no host name does.
+fn get_host_name(manifest: &Manifest, id: HostId) -> String {
+    manifest.hosts.get(&id).map_or_else(|| format!("removed/{id}"), |host| host.name.clone())
+}

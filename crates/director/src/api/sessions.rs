@@ -1,0 +1,74 @@
+//! Creating, listing and ending sessions.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use trackmesh_director_core::Action;
+use trackmesh_protocol::api::{CreateSessionRequest, Problem, SessionList, SessionSummary};
+use trackmesh_protocol::http::{ApiJson, ApiPath};
+use trackmesh_protocol::manifest::Manifest;
+
+use super::ApiState;
+use super::access::{AdministratorAccess, Caller, SessionAccess, SessionPath};
+use super::idempotency::IdempotencyKey;
+
+/// Creates a session with an empty manifest. Needs the role `administrator`.
+#[utoipa::path(post, path = "/v1/sessions", tag = "sessions", params(IdempotencyKey),
+    request_body = CreateSessionRequest, responses((status = 201, body = SessionSummary)))]
+pub(super) async fn create_session(
+    State(api): State<ApiState>,
+    AdministratorAccess(caller): AdministratorAccess,
+    key: IdempotencyKey,
+    ApiJson(request): ApiJson<CreateSessionRequest>,
+) -> Result<(StatusCode, Json<SessionSummary>), Problem> {
+    let summary = summarize_session(&request.name, &Manifest::default());
+    key.submit_action(&api, &caller, Action::CreateSession { session: request.name }).await?;
+    Ok((StatusCode::CREATED, Json(summary)))
+}
+
+/// Lists the sessions to which the token gives access.
+#[utoipa::path(get, path = "/v1/sessions", tag = "sessions",
+    responses((status = 200, body = SessionList)))]
+pub(super) async fn list_sessions(
+    State(api): State<ApiState>,
+    caller: Caller,
+) -> Result<Json<SessionList>, Problem> {
+    let state = caller.read_state(&api).await?;
+    let sessions = (state.list_sessions().filter(|session| caller.may_access(&session.name)))
+        .map(|session| summarize_session(&session.name, &session.manifest));
+    Ok(Json(SessionList { sessions: sessions.collect() }))
+}
+
+/// Returns the size of a session.
+#[utoipa::path(get, path = "/v1/sessions/{session}", tag = "sessions", params(SessionPath),
+    responses((status = 200, body = SessionSummary)))]
+pub(super) async fn get_session(
+    State(api): State<ApiState>,
+    access: SessionAccess,
+) -> Result<Json<SessionSummary>, Problem> {
+    let session = access.read_session(&api).await?;
+    Ok(Json(summarize_session(&session.name, &session.manifest)))
+}
+
+/// Disconnects the hosts of a session and deletes it and its tokens. Needs the role `administrator`.
+#[utoipa::path(delete, path = "/v1/sessions/{session}", tag = "sessions",
+    params(SessionPath, IdempotencyKey), responses((status = 204)))]
+pub(super) async fn end_session(
+    State(api): State<ApiState>,
+    AdministratorAccess(caller): AdministratorAccess,
+    ApiPath(path): ApiPath<SessionPath>,
+    key: IdempotencyKey,
+) -> Result<StatusCode, Problem> {
+    key.submit_action(&api, &caller, Action::EndSession { session: path.session }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn summarize_session(name: &str, manifest: &Manifest) -> SessionSummary {
+    SessionSummary {
+        name: name.to_owned(),
+        manifest_version: manifest.version,
+        host_count: manifest.hosts.len(),
+        track_count: manifest.tracks.len(),
+        subscription_count: manifest.tracks.values().map(|track| track.subscriptions.len()).sum(),
+    }
+}

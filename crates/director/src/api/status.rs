@@ -1,0 +1,79 @@
+//! The live state of a session's hosts and links.
+
+use axum::Json;
+use axum::extract::State;
+use trackmesh_director_core::{MemberStatus, Session};
+use trackmesh_planner::compute_host_loads;
+use trackmesh_protocol::api::{
+    HostState, HostStatusView, LinkView, MeasurementView, Problem, SessionStatus,
+};
+use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::measurement::HostMeasurement;
+
+use super::ApiState;
+use super::access::{SessionAccess, SessionPath};
+use super::plan::describe_degradations;
+
+/// Returns each host's state, uplink and links, and the subscriptions that are not fully served.
+#[utoipa::path(get, path = "/v1/sessions/{session}/status", tag = "monitoring",
+    params(SessionPath), responses((status = 200, body = SessionStatus)))]
+pub(super) async fn get_status(
+    State(api): State<ApiState>,
+    access: SessionAccess,
+) -> Result<Json<SessionStatus>, Problem> {
+    let session = access.read_session(&api).await?;
+    let measurements = api.driver.fetch_measurements(session.id).await?;
+    let (manifest, loads) = (&session.manifest, compute_host_loads(&session.plan));
+    let hosts = manifest.hosts.iter().map(|(id, host)| {
+        let (state, incarnation) = get_host_state(&session, *id);
+        HostStatusView {
+            host: host.name.clone(),
+            role: host.role,
+            state,
+            incarnation,
+            planned_bps: loads.get(id).map_or(0, |load| load.planned_bps),
+            reserve_bps: loads.get(id).map_or(0, |load| load.reserve_bps),
+            measurement: measurements.get(id).map(|report| describe_measurement(manifest, report)),
+        }
+    });
+    Ok(Json(SessionStatus {
+        session: access.session,
+        timestamp_us: api.driver.get_timestamp(),
+        manifest_version: manifest.version,
+        plan_version: session.plan.version,
+        current_scene: manifest.current_scene.clone(),
+        hosts: hosts.collect(),
+        degradations: describe_degradations(manifest, &session.plan),
+    }))
+}
+
+pub(super) fn get_host_state(session: &Session, id: HostId) -> (HostState, Option<Incarnation>) {
+    let Some(member) = session.members.get(&id) else { return (HostState::NotJoined, None) };
+    let state = match member.status {
+        MemberStatus::Up => HostState::Up,
+        MemberStatus::Down | MemberStatus::Expired => HostState::Down,
+        MemberStatus::Left => HostState::Left,
+        MemberStatus::Revoked => HostState::Revoked,
+    };
+    (state, Some(member.peer.incarnation))
+}
+
+fn describe_measurement(manifest: &Manifest, report: &HostMeasurement) -> MeasurementView {
+    let links = report.links.iter().filter_map(|(peer, link)| {
+        Some(LinkView {
+            peer: manifest.hosts.get(peer)?.name.clone(),
+            reachable: link.reachable,
+            round_trip_us: link.round_trip_us,
+            loss_permille: link.loss_permille,
+        })
+    });
+    let tracks = report.tracks_over_bitrate.iter().filter_map(|id| manifest.tracks.get(id));
+    MeasurementView {
+        uplink_limit_bps: report.uplink_limit_bps,
+        uplink_estimate_bps: report.uplink_estimate_bps,
+        send_rate_bps: report.send_rate_bps,
+        links: links.collect(),
+        tracks_over_bitrate: tracks.map(|track| track.name.clone()).collect(),
+    }
+}
