@@ -30,7 +30,6 @@ impl Member {
             }
             DirectorMessage::Pong { sent_at, timestamp } => {
                 self.clock.record_exchange(now, sent_at, timestamp);
-                self.catch_up.record_exchange(sent_at);
                 outputs.director.record_round_trip(now - sent_at);
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
