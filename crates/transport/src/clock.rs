@@ -20,6 +20,7 @@ const MAX_DRIFT_PPM: i64 = 1000;
 const MAX_SAMPLE_INTERVAL: i64 = 1_000_000;
 /// A minimum round trip below this cannot come from rounding, so one of the clocks has stepped.
 const STEP_THRESHOLD: i64 = -2000;
+const MAX_ROUND_TRIP_INCREASE: i64 = 50_000;
 
 pub fn to_ticks(time: MonotonicTime) -> i64 {
     time.0.div_euclid(TICK_MICROSECONDS)
@@ -32,14 +33,21 @@ fn to_duration(microseconds: i64) -> Duration {
 struct MinimumTransit {
     value: i64,
     updated_at: MonotonicTime,
+    /// Whether `value` was derived from a clock step instead of measured.
+    inferred: bool,
 }
 
 impl MinimumTransit {
+    fn new(now: MonotonicTime, value: i64) -> Self {
+        Self { value, updated_at: now, inferred: false }
+    }
+
     /// Records `transit` and returns its excess over the minimum. A clock step, as after a system
     /// suspend, lowers one direction and raises `opposite` by the same amount.
     fn record_sample(&mut self, now: MonotonicTime, transit: i64, opposite: &mut Self) -> Duration {
         if transit + opposite.value < STEP_THRESHOLD {
             opposite.value = (self.value + opposite.value).max(0) - transit;
+            opposite.inferred = true;
         }
         let elapsed = (now.0 - self.updated_at.0).clamp(0, MAX_SAMPLE_INTERVAL);
         let rise = elapsed * MAX_DRIFT_PPM / 1_000_000;
@@ -62,8 +70,8 @@ pub struct LinkClock {
 impl LinkClock {
     pub fn new(now: MonotonicTime, inbound_transit: i64, round_trip: i64) -> Self {
         Self {
-            inbound: MinimumTransit { value: inbound_transit, updated_at: now },
-            outbound: MinimumTransit { value: round_trip - inbound_transit, updated_at: now },
+            inbound: MinimumTransit::new(now, inbound_transit),
+            outbound: MinimumTransit::new(now, round_trip - inbound_transit),
             latest_inbound_transit: inbound_transit,
             smoothed_round_trip: None,
         }
@@ -86,7 +94,12 @@ impl LinkClock {
         let queue_delay = self.outbound.record_sample(now, transit, &mut self.inbound);
         let smoothed = self.smoothed_round_trip.unwrap_or(self.sum_minimums());
         // The clamp bounds the effect of a sample that spans a pause of either process.
-        let sample = (transit + self.latest_inbound_transit).clamp(0, smoothed + 50_000);
+        let max_sample = smoothed + MAX_ROUND_TRIP_INCREASE;
+        let sample = (transit + self.latest_inbound_transit).clamp(0, max_sample);
+        if (self.inbound.inferred || self.outbound.inferred) && (1..max_sample).contains(&sample) {
+            self.inbound = MinimumTransit::new(now, self.latest_inbound_transit);
+            self.outbound = MinimumTransit::new(now, transit);
+        }
         self.smoothed_round_trip = Some(smoothed + (sample - smoothed) / 8);
         queue_delay
     }

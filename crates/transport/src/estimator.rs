@@ -17,8 +17,8 @@ use crate::send_history::DeliveryInterval;
 pub const QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
 /// The estimate decreases only if the newer half of an episode met at least this delay.
 const DECREASE_THRESHOLD: Duration = Duration::from_millis(30);
-const MIN_EPISODE_DURATION: Duration = Duration::from_millis(60);
-const MIN_EPISODE_REPORTS: usize = 6;
+const MIN_EPISODE_DURATION: Duration = Duration::from_millis(45);
+const MIN_EPISODE_REPORTS: usize = 4;
 const MAX_EPISODE_REPORTS: usize = 1024;
 /// A delay that neither grows nor causes loss for this long is attributed to the path.
 const MAX_EPISODE_DURATION: Duration = Duration::from_millis(800);
@@ -29,6 +29,7 @@ const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
 const TARGET_UTILIZATION: f64 = 0.9;
 /// After a decrease, the pacing rate is lower by one part in this many until the queue is empty.
 const DRAIN_DIVISOR: u32 = 5;
+const MAX_DRAIN_DURATION: Duration = Duration::from_millis(700);
 const MIN_ESTIMATE_BPS: u64 = 500_000;
 
 const PROBE_DURATION: Duration = Duration::from_millis(80);
@@ -59,6 +60,17 @@ pub enum Evaluation {
     FeedbackNeeded,
 }
 
+/// What has happened since the queue was last empty.
+#[derive(Clone, Copy)]
+enum QueueHistory {
+    /// The delay appeared at once, as it also does when the path changes.
+    Abrupt,
+    /// The delay fell steadily, or stayed below `DECREASE_THRESHOLD` for `MAX_EPISODE_DURATION`.
+    Gradual,
+    /// The estimate has decreased.
+    Decreased,
+}
+
 /// A short period of sending above the estimate, filled with padding.
 struct CapacityProbe {
     started_at: MonotonicTime,
@@ -75,6 +87,7 @@ pub struct UplinkEstimator {
     /// Packets sent until this time belong to no episode.
     episode_start: MonotonicTime,
     evaluate_at: MonotonicTime,
+    queue_history: QueueHistory,
     /// Delay on all links that does not respond to the sending rate.
     base_delay: Duration,
     drain_until: MonotonicTime,
@@ -91,6 +104,7 @@ impl UplinkEstimator {
             episode: VecDeque::new(),
             episode_start: MonotonicTime::MIN,
             evaluate_at: MonotonicTime::MAX,
+            queue_history: QueueHistory::Abrupt,
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
             probe: None,
@@ -116,7 +130,7 @@ impl UplinkEstimator {
     pub fn handle_report(&mut self, now: MonotonicTime, mut report: DelayReport) {
         self.base_delay = self.base_delay.min(report.queue_delay);
         report.queue_delay -= self.base_delay;
-        self.measure_probe(&report);
+        self.measure_probe(now, &report);
         let sent_at = report.get_send_time();
         if sent_at <= self.episode_start {
             return;
@@ -124,6 +138,8 @@ impl UplinkEstimator {
         let index = self.episode.partition_point(|other| other.get_send_time() <= sent_at);
         if report.queue_delay < QUEUE_THRESHOLD {
             self.episode_start = sent_at;
+            self.drain_until = MonotonicTime::MIN;
+            self.queue_history = QueueHistory::Abrupt;
             self.episode.drain(..index);
         } else {
             self.episode.insert(index, report);
@@ -180,7 +196,7 @@ impl UplinkEstimator {
     }
 
     /// Raises the estimate if `report` shows how fast the bytes of the last probe left the queue.
-    fn measure_probe(&mut self, report: &DelayReport) {
+    fn measure_probe(&mut self, now: MonotonicTime, report: &DelayReport) {
         let Some(probe) = &self.probe else { return };
         let elapsed = report.get_send_time() - probe.started_at;
         if elapsed.abs_diff(PROBE_DURATION) > PROBE_TOLERANCE || report.interval.lost_bytes > 0 {
@@ -199,6 +215,9 @@ impl UplinkEstimator {
             self.probe_interval = MIN_PROBE_INTERVAL;
             self.probe_at = self.probe_at.min(probe.started_at + MIN_PROBE_INTERVAL);
         }
+        if report.queue_delay >= QUEUE_THRESHOLD && report.get_send_time() >= self.episode_start {
+            self.drain_until = now + MAX_DRAIN_DURATION.min(report.queue_delay * DRAIN_DIVISOR);
+        }
     }
 
     fn evaluate_episode(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
@@ -215,15 +234,33 @@ impl UplinkEstimator {
         };
         // A longer episode has less noise, so a smaller deficit is significant.
         let min_deficit = (0.012 / duration.as_secs_f64()).max(0.03);
-        if measurement.queue_delay >= DECREASE_THRESHOLD
-            && measurement.delivery_ratio < 1.0 - min_deficit
-        {
-            let capacity_bps = measurement.send_rate_bps * measurement.delivery_ratio.max(0.25);
-            return self.decrease_estimate(now, capacity_bps, measurement.queue_delay);
+        let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
+        if is_long_queue && measurement.delivery_ratio < 1.0 - min_deficit {
+            return self.decrease_estimate(now, &measurement);
         }
-        if duration >= MAX_EPISODE_DURATION {
+        if measurement.delivery_ratio > 1.0 + 2.0 * min_deficit
+            && duration >= 3 * MIN_EPISODE_DURATION
+        {
+            // Reports of a draining queue would cancel out later growth.
+            self.episode.drain(..self.episode.len() / 2);
+            self.queue_history = QueueHistory::Gradual;
+            return Evaluation::Unchanged;
+        }
+        if duration < MAX_EPISODE_DURATION {
+            return Evaluation::Unchanged;
+        }
+        let is_path_delay = match self.queue_history {
+            QueueHistory::Abrupt => measurement.delivery_ratio > 0.99,
+            QueueHistory::Gradual => false,
+            QueueHistory::Decreased => true,
+        };
+        if !is_long_queue {
+            self.queue_history = QueueHistory::Gradual;
+        } else if is_path_delay {
             self.base_delay += measurement.queue_delay;
             self.restart_episode(now);
+        } else {
+            return self.decrease_estimate(now, &measurement);
         }
         Evaluation::Unchanged
     }
@@ -231,13 +268,14 @@ impl UplinkEstimator {
     fn decrease_estimate(
         &mut self,
         now: MonotonicTime,
-        capacity_bps: f64,
-        queue_delay: Duration,
+        measurement: &EpisodeMeasurement,
     ) -> Evaluation {
+        let capacity_bps = measurement.send_rate_bps * measurement.delivery_ratio.max(0.25);
         let estimate_bps = ((capacity_bps * TARGET_UTILIZATION) as u64).max(MIN_ESTIMATE_BPS);
         self.estimate_bps = self.estimate_bps.min(estimate_bps);
-        self.drain_until = now + (queue_delay * DRAIN_DIVISOR).min(MAX_PROBE_INTERVAL);
+        self.drain_until = now + MAX_DRAIN_DURATION;
         self.probe = None;
+        self.queue_history = QueueHistory::Decreased;
         self.probe_interval = MIN_PROBE_INTERVAL;
         self.probe_at = self.drain_until + MIN_PROBE_INTERVAL;
         self.restart_episode(now);

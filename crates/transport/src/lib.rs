@@ -21,6 +21,8 @@ mod receive_history;
 mod scheduler;
 mod send_history;
 mod send_queue;
+#[cfg(test)]
+mod tests;
 mod types;
 
 pub use endpoint::Endpoint;

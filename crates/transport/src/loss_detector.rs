@@ -12,7 +12,9 @@ use crate::frame::Frame;
 const MAX_GAPS: usize = 128;
 /// Doubles with each repetition. A NACK is idempotent, so repetition need not await a round trip.
 const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(12);
-const MAX_NACKS_PER_GAP: u8 = 8;
+const MAX_BACKOFF_EXPONENT: u8 = 4;
+/// Bounds the outage that a lost `Control` message can outlast.
+const GAP_RETENTION: Duration = Duration::from_secs(10);
 const MAX_REORDER_DELAY: Duration = Duration::from_millis(40);
 
 #[derive(Clone)]
@@ -61,15 +63,20 @@ impl LossDetector {
     /// Appends the NACKs that are due and returns their count.
     pub fn write_nacks(&mut self, now: MonotonicTime, plaintext: &mut Vec<u8>) -> u64 {
         let mut written_count = 0;
+        let has_due_old_gap = self
+            .gaps
+            .iter()
+            .any(|gap| gap.nack_at <= now && gap.nack_count == MAX_BACKOFF_EXPONENT);
         self.gaps.retain_mut(|gap| {
-            if gap.nack_at <= now {
+            // Old gaps share one datagram, so their count does not multiply the packet rate.
+            if gap.nack_at <= now || (has_due_old_gap && gap.nack_count == MAX_BACKOFF_EXPONENT) {
                 let count = (gap.numbers.end - gap.numbers.start) as u16;
                 Frame::Nack { first_number: gap.numbers.start as u32, count }.encode(plaintext);
                 gap.nack_at = now + FIRST_REPEAT_INTERVAL * (1 << gap.nack_count);
-                gap.nack_count += 1;
+                gap.nack_count = MAX_BACKOFF_EXPONENT.min(gap.nack_count + 1);
                 written_count += 1;
             }
-            gap.nack_count < MAX_NACKS_PER_GAP
+            now - gap.detected_at < GAP_RETENTION
         });
         written_count
     }

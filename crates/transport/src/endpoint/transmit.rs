@@ -120,3 +120,13 @@ fn charge_datagram(
     counters.sent_ip_bytes += ip_bytes as u64;
     counters.sent_datagrams += 1;
 }
+
+#[cfg(test)]
+impl Endpoint {
+    pub(crate) fn encrypt_for_first_link(&self, packet_number: i64, plaintext: &[u8]) -> Vec<u8> {
+        let mut datagram = Vec::new();
+        let key = self.links[0].as_ref().and_then(|link| link.keys.get_send_key());
+        key.expect("link 0 is established").encrypt_packet(packet_number, plaintext, &mut datagram);
+        datagram
+    }
+}

@@ -1,0 +1,11 @@
+//! Tests of whole endpoints on a virtual clock and network.
+
+mod clock;
+mod delivery;
+mod estimator;
+mod handshake;
+mod liveness;
+mod malformed;
+mod network;
+mod scheduling;
+mod workload;

@@ -1,0 +1,54 @@
+use super::network::Network;
+use crate::MessageClass;
+
+/// Asserts that node 1 places the origin of a message from node 0 within `tolerance_us`.
+#[track_caller]
+fn assert_origin_time(network: &mut Network, pause_ms: i64, tolerance_us: i64) {
+    let expected = network.get_local_time(1);
+    network.send_message(0, 1, MessageClass::Audio, vec![1]);
+    network.nodes[1].paused = true;
+    network.advance_ms(pause_ms);
+    network.nodes[1].paused = false;
+    network.advance_ms(300);
+    let (_, message) = network.nodes[1].messages.pop().expect("the message arrived");
+    let error_us = message.origin_time.0 - expected.0;
+    assert!(error_us.abs() <= tolerance_us, "error_us={error_us}");
+}
+
+#[test]
+fn offset_tracks_drift_under_jitter() {
+    for drift_ppm in [-500, 0, 500] {
+        let mut network = Network::new(2);
+        (network.nodes[0].drift_ppm, network.jitter_us) = (drift_ppm, 2000.0);
+        network.advance_ms(100_000);
+        assert_origin_time(&mut network, 0, 2000);
+        assert!((39..=44).contains(&network.get_status(0, 1).min_round_trip.as_millis()));
+    }
+}
+
+#[test]
+fn queue_in_one_direction_barely_moves_the_offset() {
+    let mut network = Network::create_connected(2);
+    network.nodes[0].extra_delay_us = 100_000;
+    network.advance_ms(5000);
+    assert_origin_time(&mut network, 0, 3500);
+    assert!(network.get_status(0, 1).round_trip.as_millis() > 100);
+}
+
+#[test]
+fn datagram_buffered_during_a_long_pause_keeps_its_age() {
+    assert_origin_time(&mut Network::create_connected(2), 300_000, 2000);
+}
+
+#[test]
+fn offset_recovers_from_a_suspend_that_stops_the_clock() {
+    for suspended in [0, 1] {
+        let mut network = Network::create_connected(2);
+        network.nodes[suspended].paused = true;
+        network.advance_ms(60_000);
+        network.nodes[suspended].paused = false;
+        network.nodes[suspended].clock_offset_us -= 60_000_000;
+        network.advance_ms(300);
+        assert_origin_time(&mut network, 0, 2000);
+    }
+}

@@ -1,0 +1,113 @@
+use rand::{RngExt, SeedableRng};
+
+use super::network::{LIMIT_BPS, Network};
+use super::workload::run_load;
+
+fn create_loaded_network(node_count: usize, seed: u64) -> Network {
+    let mut network = Network::create_connected(node_count);
+    network.rng = SeedableRng::seed_from_u64(seed);
+    (network.jitter_us, network.loss_probability) = (2000.0, 0.001);
+    run_load(&mut network, 1000 + 13 * seed as i64, |_| {});
+    network
+}
+
+fn get_estimate(network: &Network) -> u64 {
+    network.nodes[0].endpoint.uplink_estimate_bps()
+}
+
+/// Returns the median and the maximum delay of node 0's router queue in milliseconds.
+fn measure_router_queue(
+    network: &mut Network,
+    duration_ms: i64,
+    cross_bytes_per_ms: usize,
+) -> (i64, i64) {
+    let mut delays_ms = Vec::new();
+    run_load(network, duration_ms, |network| {
+        network.nodes[0].enqueue_on_uplink(network.now_us, cross_bytes_per_ms);
+        delays_ms.push((network.nodes[0].uplink_idle_at_us - network.now_us) / 1000);
+    });
+    delays_ms.sort_unstable();
+    (delays_ms[delays_ms.len() / 2], delays_ms[delays_ms.len() - 1])
+}
+
+#[test]
+fn capacity_drop_is_detected_and_the_router_queue_drains() {
+    for (seed, node_count) in (0..).zip([2, 2, 4, 4, 16, 16, 16, 16]) {
+        let mut network = create_loaded_network(node_count, seed);
+        let capacity_bps = LIMIT_BPS / 3;
+        network.nodes[0].capacity_bps = capacity_bps;
+        let mut detection_ms = 0;
+        run_load(&mut network, 1000, |network| {
+            detection_ms += i64::from(get_estimate(network) == LIMIT_BPS)
+        });
+        let first_percent = get_estimate(&network) * 100 / capacity_bps;
+        let (median_ms, max_ms) = measure_router_queue(&mut network, 8000, 0);
+        let final_percent = get_estimate(&network) * 100 / capacity_bps;
+        println!(
+            "node_count={node_count} detection_ms={detection_ms} first_percent={first_percent} \
+             final_percent={final_percent} median_ms={median_ms} max_ms={max_ms}"
+        );
+        assert!(detection_ms <= 200);
+        assert!((75..=100).contains(&first_percent) && (80..=100).contains(&final_percent));
+        assert!(median_ms <= 10 && max_ms <= 60);
+    }
+}
+
+#[test]
+fn estimate_recovers_without_media() {
+    let mut network = create_loaded_network(8, 0);
+    network.nodes[0].capacity_bps = LIMIT_BPS / 3;
+    run_load(&mut network, 1000, |_| {});
+    network.advance_ms(20_000);
+    assert!(get_estimate(&network) < LIMIT_BPS / 3);
+    let padding_bps = network.get_counters(0).sent_padding_bytes * 8 / 20;
+    network.nodes[0].capacity_bps = LIMIT_BPS;
+    let recovery_ms = network.wait_until(6000, |network| get_estimate(network) == LIMIT_BPS);
+    println!("padding_bps={padding_bps} recovery_ms={recovery_ms}");
+    assert!(padding_bps < 600_000);
+    let padding_bytes = network.get_counters(0).sent_padding_bytes;
+    network.advance_ms(5000);
+    assert_eq!(network.get_counters(0).sent_padding_bytes, padding_bytes);
+}
+
+#[test]
+fn paced_cross_traffic_meets_no_full_queue() {
+    let mut network = create_loaded_network(16, 0);
+    network.nodes[0].capacity_bps = 18_000_000;
+    let (median_ms, max_ms) = measure_router_queue(&mut network, 10_000, 750);
+    let estimate_bps = get_estimate(&network);
+    println!("median_ms={median_ms} max_ms={max_ms} estimate_bps={estimate_bps}");
+    assert!(median_ms <= 20 && max_ms < 90);
+    assert!((9_000_000..=12_500_000).contains(&estimate_bps));
+}
+
+#[test]
+fn faults_other_than_congestion_leave_the_estimate_unchanged() {
+    type Fault = fn(&mut Network);
+    let faults: [(&str, Fault); 9] = [
+        ("congested peer", |network| network.nodes[1].downlink_delay_us = network.now_us % 400_000),
+        ("jitter", |network| network.jitter_us = 15_000.0),
+        ("loss", |network| network.loss_probability = 0.1),
+        ("dead peer", |network| network.nodes[1].paused = true),
+        ("slow peer", |network| network.nodes[1].paused = network.now_us % 200_000 > 0),
+        ("longer path", |network| network.nodes[0].extra_delay_us = 60_000),
+        ("local stalls", |network| network.nodes[0].paused = network.now_us % 500_000 < 90_000),
+        ("stalls of all peers", |network| {
+            let paused = network.now_us % 400_000 < 150_000;
+            network.nodes[1..].iter_mut().for_each(|node| node.paused = paused);
+        }),
+        ("random stalls", |network| {
+            for node in &mut network.nodes {
+                node.paused ^= network.rng.random_bool(if node.paused { 0.03 } else { 0.01 });
+            }
+        }),
+    ];
+    for (name, fault) in faults {
+        for node_count in [4, 16] {
+            let mut network = create_loaded_network(node_count, 0);
+            run_load(&mut network, 8000, fault);
+            let decreases = network.get_counters(0).uplink_estimate_decreases;
+            assert_eq!(decreases, 0, "fault={name} node_count={node_count}");
+        }
+    }
+}

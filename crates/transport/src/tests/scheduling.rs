@@ -1,0 +1,129 @@
+use std::time::Duration;
+
+use trackmesh_protocol::ids::HostId;
+
+use super::network::Network;
+use super::workload::submit_media;
+use crate::{MAX_DATAGRAM_BYTES, MAX_MEDIA_MESSAGE_BYTES, MessageClass, OutboundMessage};
+
+/// Returns the most IP bits that node 0 sent in any window of `window_us`.
+fn measure_peak_bits(network: &Network, window_us: i64) -> u64 {
+    let mut totals = vec![(i64::MIN, 0)];
+    let sent = network
+        .capture
+        .iter()
+        .flatten()
+        .filter(|datagram| datagram.source == network.nodes[0].address);
+    let window_bits = sent.map(|datagram| {
+        let total = totals[totals.len() - 1].1 + 8 * (datagram.payload.len() as u64 + 28);
+        totals.push((datagram.sent_at_us, total));
+        total
+            - totals
+                [totals.partition_point(|&(time, _)| time < datagram.sent_at_us - window_us) - 1]
+                .1
+    });
+    window_bits.max().unwrap()
+}
+
+#[test]
+fn saturated_uplink_stays_between_98_and_100_percent_of_the_limit() {
+    for (limit_bps, step_us) in
+        [(2_000_000, 2000), (25_000_000, 100), (25_000_000, 2000), (100_000_000, 1000)]
+    {
+        let mut network = Network::new(3);
+        (network.step_us, network.capture) = (step_us, Some(Vec::new()));
+        network.nodes[0].config.uplink_limit_bps = limit_bps;
+        network.nodes[0].capacity_bps = limit_bps;
+        network.restart_node(0);
+        for _ in 0..200 {
+            for index in 0..limit_bps as u32 / 600_000 {
+                network.send_message(0, 1 + index % 2, MessageClass::Video, vec![0; 1100]);
+            }
+            network.advance_ms(10);
+        }
+        let peak_bits = measure_peak_bits(&network, 1_000_000);
+        println!("limit_bps={limit_bps} step_us={step_us} peak_bits={peak_bits}");
+        assert!((limit_bps * 98 / 100..=limit_bps).contains(&peak_bits));
+        assert!(measure_peak_bits(&network, 0) <= (limit_bps / 250).max(16_000));
+    }
+}
+
+#[test]
+fn order_is_by_class_then_origin_time_across_peers() {
+    let mut network = Network::create_connected(5);
+    let now = network.get_local_time(0);
+    let endpoint = &mut network.nodes[0].endpoint;
+    let submissions = [
+        (MessageClass::Video, 10),
+        (MessageClass::Video, 50),
+        (MessageClass::Audio, 5),
+        (MessageClass::Control, 0),
+    ];
+    for (peer, (class, age_ms)) in (1..).zip(submissions) {
+        let (origin_time, expires_at) =
+            (now - Duration::from_millis(age_ms), now + Duration::from_secs(1));
+        let message = OutboundMessage { class, origin_time, expires_at, body: vec![0; 500].into() };
+        endpoint.send_message(now, HostId(peer), message);
+    }
+    let destinations: Vec<_> = std::iter::from_fn(|| endpoint.poll_transmit(now, &mut Vec::new()))
+        .map(|transmit| transmit.destination)
+        .collect();
+    assert_eq!(destinations, [4, 3, 2, 1].map(|index| network.nodes[index].address));
+}
+
+#[test]
+fn frame_for_one_peer_is_one_segmented_transmit() {
+    let mut network = Network::create_connected(3);
+    for length in [MAX_MEDIA_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES, 100] {
+        for peer in [1, 2] {
+            network.send_message(0, peer, MessageClass::Video, vec![0; length]);
+        }
+    }
+    let now = network.get_local_time(0);
+    let transmit = network.nodes[0].endpoint.poll_transmit(now, &mut Vec::new()).unwrap();
+    assert_eq!(transmit.segment_size, MAX_DATAGRAM_BYTES);
+    assert_eq!(transmit.range.len().div_ceil(MAX_DATAGRAM_BYTES), 3);
+}
+
+#[test]
+fn overload_drops_messages_instead_of_delivering_them_late() {
+    let mut network = Network::create_connected(2);
+    for _ in 0..5000 {
+        network.send_message(0, 1, MessageClass::Video, vec![0; 1200]);
+    }
+    assert!((990..=1010).contains(&network.nodes[0].endpoint.queue_delay().as_millis()));
+    let start_us = network.now_us;
+    network.advance_ms(1500);
+    let (counters, messages) = (network.get_counters(0), &network.nodes[1].messages);
+    assert_eq!(
+        messages.len() as u64 + counters.expired_messages + counters.rejected_messages,
+        5000
+    );
+    assert!((395_000..=406_000).contains(&(messages.last().unwrap().0 - start_us)));
+    assert_eq!(network.nodes[0].endpoint.queue_delay(), Duration::ZERO);
+}
+
+#[test]
+fn reference_load_adds_at_most_ten_percent_of_wire_bytes() {
+    let mut network = Network::create_connected(40);
+    let sum_counter = |network: &Network, select: fn(crate::TransportCounters) -> u64| {
+        (0..40).map(|index| select(network.get_counters(index))).sum::<u64>()
+    };
+    let initial_bytes = sum_counter(&network, |counters| counters.sent_ip_bytes);
+    let mut payload_bytes = 0;
+    for _ in 0..3000 {
+        for index in 0..40 {
+            payload_bytes += submit_media(&mut network, index);
+            network.nodes[index].messages.clear();
+        }
+        network.advance_ms(1);
+    }
+    let wire_bytes = sum_counter(&network, |counters| counters.sent_ip_bytes) - initial_bytes;
+    let wire_ratio = wire_bytes as f64 / payload_bytes as f64;
+    println!("wire_ratio={wire_ratio:.4}");
+    assert!((1.0..=1.10).contains(&wire_ratio));
+    assert_eq!(
+        sum_counter(&network, |counters| counters.suspicions + counters.expired_messages),
+        0
+    );
+}
