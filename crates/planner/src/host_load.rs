@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::plan::Plan;
+use trackmesh_protocol::plan::{Plan, StreamRoutes};
 use trackmesh_protocol::route::Route;
 
 /// IP-level bitrates. A stream with two unretired routes counts with the greater of the two.
@@ -26,34 +26,43 @@ struct StreamCopy {
     bitrate_bps: u64,
 }
 
+/// Keyed by sender and failed host. The entry without a failed host is the sender's normal load;
+/// each other entry is what that failure adds to it.
+pub(crate) type FailureLoads = BTreeMap<(HostId, Option<HostId>), u64>;
+
 /// Returns the load of each host that is a parent or a backup in `plan`.
 pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
     let mut loads = BTreeMap::<HostId, HostLoad>::new();
-    let mut extra_bps = BTreeMap::<(HostId, HostId), u64>::new();
+    for ((sender, failed_host), load_bps) in compute_failure_loads(plan, &|_| true) {
+        let load = loads.entry(sender).or_default();
+        match failed_host {
+            Some(_) => load.reserve_bps = load.reserve_bps.max(load_bps),
+            None => load.planned_bps = load_bps,
+        }
+    }
+    loads
+}
+
+/// Returns the loads of `plan` after local repair around the hosts for which `is_up` is false.
+pub(crate) fn compute_failure_loads(plan: &Plan, is_up: &dyn Fn(HostId) -> bool) -> FailureLoads {
+    let mut loads = FailureLoads::new();
     let mut copies = Vec::new();
-    for routes in plan.streams.values() {
+    for StreamRoutes { current, previous } in plan.streams.values() {
         copies.clear();
-        collect_copies(&routes.current, 0, &mut copies);
-        if let Some(previous) = &routes.previous {
-            collect_copies(previous, 1, &mut copies);
+        for (route_index, route) in std::iter::once(current).chain(previous).enumerate() {
+            collect_copies(route, route_index, is_up, &mut copies);
         }
         copies.sort_unstable();
         for sender_copies in copies.chunk_by(|left, right| left.sender == right.sender) {
-            let sender = sender_copies[0].sender;
-            let load = loads.entry(sender).or_default();
-            let mut base_bps = [0, 0];
+            let mut normal_bps = [0, 0];
             for case in sender_copies.chunk_by(|left, right| left.failed_host == right.failed_host)
             {
-                let mut case_bps = base_bps;
+                let mut case_bps = normal_bps;
                 case.iter().for_each(|copy| case_bps[copy.route_index] += copy.bitrate_bps);
-                let added_bps = case_bps[0].max(case_bps[1]) - base_bps[0].max(base_bps[1]);
-                if let Some(failed_host) = case[0].failed_host {
-                    let total_bps = extra_bps.entry((sender, failed_host)).or_default();
-                    *total_bps += added_bps;
-                    load.reserve_bps = load.reserve_bps.max(*total_bps);
-                } else {
-                    base_bps = case_bps;
-                    load.planned_bps += added_bps;
+                *loads.entry((case[0].sender, case[0].failed_host)).or_default() +=
+                    case_bps[0].max(case_bps[1]) - normal_bps[0].max(normal_bps[1]);
+                if case[0].failed_host.is_none() {
+                    normal_bps = case_bps;
                 }
             }
         }
@@ -61,14 +70,23 @@ pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
     loads
 }
 
-fn collect_copies(route: &Route, route_index: usize, copies: &mut Vec<StreamCopy>) {
+fn collect_copies(
+    route: &Route,
+    route_index: usize,
+    is_up: &dyn Fn(HostId) -> bool,
+    copies: &mut Vec<StreamCopy>,
+) {
+    if !is_up(route.publisher()) {
+        return;
+    }
     let bitrate_bps = route.wire_bitrate_bps();
-    for node in &route.nodes {
-        let Some(parent) = node.parent.map(|index| route.get_node(index).host) else { continue };
-        copies.push(StreamCopy { sender: parent, failed_host: None, route_index, bitrate_bps });
-        if let Some(backup) = node.backup {
-            let sender = route.get_node(backup).host;
-            copies.push(StreamCopy { sender, failed_host: Some(parent), route_index, bitrate_bps });
+    for node in route.nodes.iter().filter(|node| is_up(node.host)) {
+        let suppliers =
+            node.parent.iter().chain(&node.backup).map(|index| route.get_node(*index).host);
+        let mut failed_host = None;
+        for sender in suppliers.filter(|host| is_up(*host)) {
+            copies.push(StreamCopy { sender, failed_host, route_index, bitrate_bps });
+            failed_host = Some(sender);
         }
     }
 }

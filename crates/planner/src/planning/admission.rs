@@ -1,0 +1,333 @@
+//! Decides which subscriptions are served, and with which rendition.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
+
+use super::draft::{Draft, Rank, StreamIndex};
+use super::network::HostIndex;
+use super::placement::Guarantee;
+use super::tree::Node;
+
+/// Above this ratio of full-quality demand to the sum of budgets, subscriptions start at their
+/// lowest rendition and are upgraded with the remaining capacity.
+const MAX_FULL_QUALITY_DEMAND_RATIO: f64 = 0.9;
+/// Failed searches after which one run adds only leaves to a stream. Bounds the time in overload.
+const MAX_FAILED_SEARCHES: u8 = 2;
+
+/// A subscription whose publisher and subscriber are up, and that is not served at full quality.
+struct Request {
+    host: HostIndex,
+    /// From full quality to the lowest rendition.
+    renditions: Range<StreamIndex>,
+    rank: Rank,
+    since_version: u64,
+}
+
+impl Draft<'_> {
+    /// Serves what fits, and returns the subscriptions that are inactive or shed.
+    pub fn admit_subscriptions(&mut self) -> Vec<Degradation> {
+        let mut unserved = Vec::new();
+        let requests = self.collect_requests(&mut unserved);
+        if requests.is_empty() {
+            return unserved;
+        }
+        let requests = self.sort_requests(requests);
+        let is_overloaded = self.is_overloaded();
+        let mut failure_counts = vec![0; self.streams.len()];
+        for same_rank in requests.chunk_by(|left, right| left.rank == right.rank) {
+            let mut pending = Vec::from_iter(same_rank);
+            pending
+                .retain(|request| !self.admit_request(request, is_overloaded, &mut failure_counts));
+            // Subscribers that were admitted later may provide the missing link or capacity.
+            pending.retain(|request| !self.admit_request(request, false, &mut failure_counts));
+            for request in pending {
+                if let Err(cause) = self.admit_with_degradation(request, &mut failure_counts) {
+                    unserved.push(self.create_shed_entry(
+                        request.renditions.start,
+                        request.host,
+                        cause,
+                    ));
+                }
+            }
+        }
+        failure_counts.fill(0);
+        requests.iter().for_each(|request| self.upgrade_rendition(request, &mut failure_counts));
+        self.add_preempted_entries(&mut unserved);
+        unserved
+    }
+
+    /// Returns the requests, and adds the inactive subscriptions to `inactive`.
+    fn collect_requests(&self, inactive: &mut Vec<Degradation>) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for (id, track) in &self.input.manifest.tracks {
+            let renditions = self.find_renditions(*id, track);
+            let primary = &self.streams[renditions.start].tree;
+            for (host_id, subscription) in &track.subscriptions {
+                let cause = match self.network.find_host(*host_id) {
+                    _ if primary.nodes().is_empty() => DegradationCause::PublisherDown,
+                    None => DegradationCause::SubscriberDown,
+                    Some(host) => {
+                        if !primary.find_node(host).is_some_and(|node| node.is_subscriber) {
+                            requests.push(Request {
+                                host,
+                                renditions: renditions.clone(),
+                                rank: Rank::new(track.kind, subscription),
+                                since_version: subscription.since_version,
+                            });
+                        }
+                        continue;
+                    }
+                };
+                let state = DegradationState::Inactive;
+                inactive.push(Degradation { track: *id, host: *host_id, state, cause });
+            }
+        }
+        requests
+    }
+
+    /// Sorts by rank. Within a rank, running subscriptions come first, and then subscribers
+    /// alternate, starting with those that receive the fewest tracks.
+    fn sort_requests(&self, mut requests: Vec<Request>) -> Vec<Request> {
+        let mut track_counts = BTreeMap::new();
+        requests.sort_by_key(|request| {
+            let streams = &self.streams[request.renditions.clone()];
+            // Small trees have the fewest possible parents, so they choose first.
+            let subscriber_count = streams[0].track.map(|track| track.subscriptions.len());
+            (Reverse(request.rank), request.since_version, subscriber_count)
+        });
+        let mut keyed: Vec<_> = (requests.into_iter())
+            .map(|request| {
+                let streams = &self.streams[request.renditions.clone()];
+                let (host, kind) = (request.host, streams[0].kind);
+                let track_count = track_counts.entry((host, kind)).or_insert_with(|| {
+                    let same_kind = self.streams.iter().filter(|stream| stream.kind == kind);
+                    same_kind.filter_map(|stream| stream.tree.find_index(host)).count()
+                });
+                *track_count += 1;
+                let is_new =
+                    streams.iter().all(|stream| stream.find_committed_node(host).is_none());
+                ((Reverse(request.rank), is_new, *track_count), request)
+            })
+            .collect();
+        keyed.sort_by_key(|(key, _)| *key);
+        keyed.into_iter().map(|(_, request)| request).collect()
+    }
+
+    fn is_overloaded(&self) -> bool {
+        let demand_bps: f64 = (self.streams.iter().filter(|stream| stream.id.rendition == 0))
+            .filter_map(|stream| {
+                Some(stream.track?.subscriptions.len() as f64 * stream.usage.copy_bps as f64)
+            })
+            .sum();
+        let budget_bps: f64 = self.network.hosts.iter().map(|host| host.budget_bps as f64).sum();
+        demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO
+    }
+
+    /// Returns the stream and node of the request's host, preferring one that delivers.
+    fn find_request_node(&self, request: &Request) -> Option<(StreamIndex, Node)> {
+        (request.renditions.clone())
+            .filter_map(|stream| Some((stream, self.streams[stream].tree.find_node(request.host)?)))
+            .min_by_key(|(_, node)| !node.is_subscriber)
+    }
+
+    /// Serves `request` with protection and without degrading another subscription.
+    fn admit_request(
+        &mut self,
+        request: &Request,
+        lowest_only: bool,
+        failure_counts: &mut [u8],
+    ) -> bool {
+        if let Some((stream, node)) = self.find_request_node(request) {
+            self.replace_node(stream, Node { is_subscriber: true, ..node });
+            return true;
+        }
+        let Range { start, end } = request.renditions;
+        (if lowest_only { end - 1 } else { start }..end).any(|stream| {
+            let may_search = failure_counts[stream] < MAX_FAILED_SEARCHES;
+            let is_inserted = self.insert_subscriber(stream, request.host, may_search);
+            failure_counts[stream] += u8::from(may_search && !is_inserted);
+            is_inserted
+        })
+    }
+
+    /// Adds `host` to this run's route or, if that does not fit, as a staged node.
+    fn insert_subscriber(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        may_search: bool,
+    ) -> bool {
+        [false, true].into_iter().any(|is_staged| {
+            let node = Node::new_detached(host, true, is_staged);
+            self.insert_leaf(stream, node, Guarantee::Protected)
+                || (may_search && self.insert_by_moving_edges(stream, node))
+        })
+    }
+
+    /// Serves `request` without a backup if no link for one exists, or by preempting another
+    /// subscription. Otherwise returns why it is shed.
+    fn admit_with_degradation(
+        &mut self,
+        request: &Request,
+        failure_counts: &mut [u8],
+    ) -> Result<(), DegradationCause> {
+        let (stream, host) = (request.renditions.end - 1, request.host);
+        let tree = &self.streams[stream].tree;
+        let parents = self.list_linked_hosts(stream, host);
+        let is_linked = |other: HostIndex| self.network.get_link(host, other).is_usable;
+        let relays: Vec<_> = (self.network.relays.iter().copied())
+            .filter(|relay| is_linked(*relay) && tree.find_index(*relay).is_none())
+            .filter(|relay| !self.list_linked_hosts(stream, *relay).is_empty())
+            .collect();
+        let suppliers = [parents, relays].concat();
+        if suppliers.is_empty() {
+            let has_link = tree.nodes().iter().any(|node| is_linked(node.host));
+            return Err(if has_link {
+                DegradationCause::DelayBudget
+            } else {
+                DegradationCause::NoLink
+            });
+        }
+        let node = Node::new_detached(host, true, false);
+        if suppliers.len() == 1 && self.insert_leaf(stream, node, Guarantee::Unprotected) {
+            return Ok(());
+        }
+        if failure_counts[stream] < 2 * MAX_FAILED_SEARCHES {
+            if suppliers.iter().any(|parent| self.preempt_children(*parent, request)) {
+                return Ok(());
+            }
+            failure_counts[stream] += 1;
+        }
+        let state = &self.streams[stream];
+        let has_parent = suppliers.iter().any(|parent| {
+            state.tree.find_index(*parent).is_some()
+                && self.get_headroom_bps(*parent) >= state.usage.copy_bps
+        });
+        Err(if has_parent {
+            DegradationCause::BackupCapacity
+        } else {
+            DegradationCause::UplinkCapacity
+        })
+    }
+
+    /// Downgrades or sheds children of `parent`, lowest rank first, until `request` fits.
+    fn preempt_children(&mut self, parent: HostIndex, request: &Request) -> bool {
+        let mut victims = self.list_children(parent);
+        victims.retain(|(stream, child)| {
+            self.streams[*stream].is_movable(*child)
+                && self.find_rank(*stream, *child).is_some_and(|rank| {
+                    rank < request.rank
+                        || (rank == request.rank && !self.find_lower_renditions(*stream).is_empty())
+                })
+        });
+        victims.sort_by_cached_key(|&(stream, child)| {
+            let track_count =
+                self.streams.iter().filter_map(|other| other.tree.find_index(child)).count();
+            let child_count = self.streams[stream].usage.count_children(child);
+            (self.find_rank(stream, child), child_count, Reverse(track_count))
+        });
+        self.run_transaction(|draft| {
+            victims.iter().any(|&(stream, child)| {
+                draft.run_transaction(|draft| {
+                    draft.preempt_child(stream, child, parent, request.rank)
+                }) && draft.insert_subscriber(request.renditions.end - 1, request.host, false)
+            })
+        })
+    }
+
+    /// Removes `child` from `stream`. Returns false if that sheds a subscription of at least `rank`
+    /// or downgrades one above it.
+    fn preempt_child(
+        &mut self,
+        stream: StreamIndex,
+        child: HostIndex,
+        parent: HostIndex,
+        rank: Rank,
+    ) -> bool {
+        if self.streams[stream].tree.find_index(child).is_none() {
+            return false;
+        }
+        let removed_hosts = self.remove_subscriber(stream, child, Some(parent));
+        removed_hosts.into_iter().all(|host| {
+            self.find_rank(stream, host).is_none_or(|victim_rank| {
+                let mut renditions = self.find_lower_renditions(stream);
+                victim_rank <= rank
+                    && (renditions.any(|lower| self.insert_subscriber(lower, host, false))
+                        || victim_rank < rank)
+            })
+        })
+    }
+
+    /// Removes `host` and repairs the tree. Returns `host` and the descendants that no longer fit.
+    fn remove_subscriber(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        excluded_host: Option<HostIndex>,
+    ) -> Vec<HostIndex> {
+        self.remove_hosts(stream, &[host]);
+        let mut removed_hosts =
+            self.reattach_orphans(stream, &[Guarantee::Protected], excluded_host);
+        self.assign_missing_backups(stream);
+        removed_hosts.push(host);
+        removed_hosts
+    }
+
+    fn find_lower_renditions(&self, stream: StreamIndex) -> Range<StreamIndex> {
+        let state = &self.streams[stream];
+        stream + 1..state.track.map_or(0, |track| self.find_renditions(state.id.track, track).end)
+    }
+
+    /// Moves a served request to the best rendition that fits without interrupting any subscriber.
+    fn upgrade_rendition(&mut self, request: &Request, failure_counts: &mut [u8]) {
+        let Some((current, node)) = self.find_request_node(request) else { return };
+        if !self.streams[current].is_movable(node.host) {
+            return;
+        }
+        let node = node.to_detached();
+        for stream in request.renditions.start..current {
+            let failure_count = &mut failure_counts[stream];
+            let may_search = *failure_count < MAX_FAILED_SEARCHES;
+            let unprotected_count = self.streams[current].tree.count_unprotected_nodes();
+            if self.run_transaction(|draft| {
+                (draft.insert_leaf(stream, node, Guarantee::Protected)
+                    || (may_search && draft.insert_by_moving_edges(stream, node)))
+                    && draft.remove_subscriber(current, node.host, None).len() == 1
+                    && draft.streams[current].tree.count_unprotected_nodes() <= unprotected_count
+            }) {
+                return;
+            }
+            *failure_count += u8::from(may_search);
+        }
+    }
+
+    /// Adds the subscriptions that preemption removed to `unserved`.
+    fn add_preempted_entries(&self, unserved: &mut Vec<Degradation>) {
+        for request in self.collect_requests(&mut Vec::new()) {
+            if self.find_request_node(&request).is_none() {
+                let cause = DegradationCause::UplinkCapacity;
+                unserved.push(self.create_shed_entry(
+                    request.renditions.start,
+                    request.host,
+                    cause,
+                ));
+            }
+        }
+        // The sort is stable, so an earlier entry with a specific cause remains.
+        unserved.sort_by_key(|entry| (entry.track, entry.host));
+        unserved.dedup_by_key(|entry| (entry.track, entry.host));
+    }
+
+    fn create_shed_entry(
+        &self,
+        stream: StreamIndex,
+        host: HostIndex,
+        cause: DegradationCause,
+    ) -> Degradation {
+        let (track, host) = (self.streams[stream].id.track, self.network.hosts[host].id);
+        Degradation { track, host, state: DegradationState::Shed, cause }
+    }
+}

@@ -1,0 +1,125 @@
+//! Converts the draft into a delta against the committed plan.
+
+use std::sync::Arc;
+
+use trackmesh_protocol::ids::RouteId;
+use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState, PlanDelta};
+use trackmesh_protocol::route::{Route, RouteNode};
+
+use super::draft::{Draft, Stream};
+use super::network::HostIndex;
+
+impl Draft<'_> {
+    /// `degradations` lists the subscriptions that are in no tree.
+    pub fn build_delta(&self, mut degradations: Vec<Degradation>) -> Option<PlanDelta> {
+        let (plan, manifest_version) = (self.input.plan, self.input.manifest.version);
+        let empty =
+            PlanDelta { base_version: plan.version, manifest_version, ..Default::default() };
+        let mut delta = empty.clone();
+        for stream in &self.streams {
+            self.collect_degradations(stream, &mut degradations);
+            let needs_new_route = self.needs_new_route(stream);
+            if needs_new_route {
+                let id = RouteId(plan.next_route_id.0 + delta.routes.len() as u32);
+                delta.routes.push(Arc::new(self.build_route(stream, id)));
+            }
+            let Some(routes) = stream.routes else { continue };
+            if routes.previous.is_some() && !self.input.retirable.contains(&stream.id) {
+                continue;
+            }
+            if routes.current.nodes.len() == 1 && !needs_new_route {
+                delta.removed.push(stream.id);
+            } else if routes.previous.is_some() {
+                delta.retired.push(stream.id);
+            }
+        }
+        degradations.sort_unstable();
+        delta.degradations = (degradations != plan.degradations).then_some(degradations);
+        (delta != empty).then_some(delta)
+    }
+
+    /// Returns whether the draft differs from the current route in more than its node order.
+    pub fn needs_new_route(&self, stream: &Stream) -> bool {
+        let node_count = stream.tree.nodes().iter().filter(|node| !node.is_staged).count().max(1);
+        let Some(routes) = stream.routes else { return node_count > 1 };
+        let route = &routes.current;
+        node_count != route.nodes.len()
+            || (node_count > 1
+                && (node_count != stream.committed_nodes.len()
+                    || (stream.bitrate_bps, stream.track_name)
+                        != (route.bitrate_bps, &route.track_name)
+                    || (stream.committed_nodes.iter())
+                        .any(|node| stream.tree.find_node(node.host) != Some(*node))))
+    }
+
+    fn build_route(&self, stream: &Stream, id: RouteId) -> Route {
+        let publisher = (stream.track.map(|track| track.publisher))
+            .or(stream.routes.map(|routes| routes.current.publisher()))
+            .expect("stream must be in the manifest or the plan");
+        let mut nodes =
+            vec![RouteNode { host: publisher, parent: None, backup: None, subscriber: false }];
+        let mut indices = vec![0; self.network.hosts.len()];
+        for node in stream.tree.nodes().iter().skip(1).filter(|node| !node.is_staged) {
+            indices[node.host] = nodes.len() as u8;
+            nodes.push(RouteNode {
+                host: self.network.hosts[node.host].id,
+                parent: node.parent.map(|host| indices[host]),
+                backup: node.backup.map(|host| indices[host]),
+                subscriber: node.is_subscriber,
+            });
+        }
+        Route {
+            id,
+            stream: stream.id,
+            manifest_version: self.input.manifest.version,
+            track_name: stream.track_name.to_owned(),
+            kind: stream.kind,
+            bitrate_bps: stream.bitrate_bps,
+            nodes,
+        }
+    }
+
+    fn collect_degradations(&self, stream: &Stream, degradations: &mut Vec<Degradation>) {
+        let tree = &stream.tree;
+        // By node index: whether media arrives, from the parent or the backup.
+        let mut is_supplied = Vec::with_capacity(tree.nodes().len());
+        for (node, path) in tree.nodes().iter().zip(tree.paths()) {
+            let can_supply = |supplier: HostIndex| {
+                is_supplied[tree.get_index(supplier)]
+                    && !self.network.is_link_broken(node.host, supplier)
+            };
+            let suppliers = [node.parent, node.backup].map(|supplier| supplier.map(can_supply));
+            let has_supplier = node.parent.is_none() || suppliers.contains(&Some(true));
+            is_supplied.push(has_supplier);
+            let (state, cause) = if !node.is_subscriber {
+                continue;
+            } else if node.is_staged {
+                (DegradationState::Staged, DegradationCause::RouteTransition)
+            } else if !has_supplier {
+                (DegradationState::Shed, DegradationCause::NoLink)
+            } else if stream.id.rendition > 0 {
+                (DegradationState::Downgraded, DegradationCause::UplinkCapacity)
+            } else if suppliers.contains(&Some(false)) {
+                (DegradationState::Unprotected, DegradationCause::NoLink)
+            } else if path.unprotected_count > 0 {
+                (DegradationState::Unprotected, self.find_unprotected_cause(stream, node.host))
+            } else {
+                continue;
+            };
+            let host = self.network.hosts[node.host].id;
+            degradations.push(Degradation { track: stream.id.track, host, state, cause });
+        }
+    }
+
+    fn find_unprotected_cause(&self, stream: &Stream, host: HostIndex) -> DegradationCause {
+        let nodes = stream.tree.nodes();
+        let has_two_links = |host| {
+            nodes.iter().filter(|node| self.network.get_link(host, node.host).is_usable).count() > 1
+        };
+        if has_two_links(host) && has_two_links(nodes[0].host) {
+            DegradationCause::BackupCapacity
+        } else {
+            DegradationCause::NoLink
+        }
+    }
+}

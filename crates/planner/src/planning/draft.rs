@@ -1,0 +1,199 @@
+//! The plan under construction. All edits go through this module, which keeps the ledger current.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use trackmesh_protocol::ids::{StreamId, TrackId};
+use trackmesh_protocol::manifest::{Subscription, Track, TrackKind};
+use trackmesh_protocol::plan::StreamRoutes;
+
+use super::ledger::{Ledger, StreamUsage};
+use super::network::{HostIndex, Network};
+use super::tree::{Node, Tree};
+use crate::PlanInput;
+
+/// Index in `Draft::streams`.
+pub type StreamIndex = usize;
+
+/// The order in which subscriptions keep their capacity: audio above all video, then by priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    is_audio: bool,
+    priority: i32,
+}
+
+impl Rank {
+    pub fn new(kind: TrackKind, subscription: &Subscription) -> Self {
+        Self { is_audio: kind == TrackKind::Audio, priority: subscription.priority }
+    }
+}
+
+pub struct Stream<'a> {
+    pub id: StreamId,
+    /// `None` if the manifest no longer has the track or this rendition.
+    pub track: Option<&'a Track>,
+    pub routes: Option<&'a StreamRoutes>,
+    pub track_name: &'a str,
+    pub kind: TrackKind,
+    pub bitrate_bps: u64,
+    /// The current route as hosts forward it: children of a down host are below their backups.
+    pub committed_nodes: Vec<Node>,
+    /// Whether the stream has two unretired routes. A new route then drops the current one from the
+    /// plan, so it must contain all its edges to account for their load.
+    pub is_append_only: bool,
+    /// Whether an earlier append already postponed the removal of a node. Each new route restarts
+    /// the wait for retirement, so further subscribers are staged.
+    pub is_closed: bool,
+    pub tree: Tree,
+    pub usage: StreamUsage,
+}
+
+impl Stream<'_> {
+    pub fn find_committed_node(&self, host: HostIndex) -> Option<&Node> {
+        self.committed_nodes.iter().find(|node| node.host == host)
+    }
+
+    /// Returns whether `host` may leave the tree or change its parent.
+    pub fn is_movable(&self, host: HostIndex) -> bool {
+        !self.is_append_only || self.find_committed_node(host).is_none()
+    }
+}
+
+pub struct Draft<'a> {
+    pub input: PlanInput<'a>,
+    pub network: Network,
+    /// Sorted by ID.
+    pub streams: Vec<Stream<'a>>,
+    pub ledger: Ledger,
+    /// The host, bitrate and `is_staged` of each failed `release_capacity`; none is tried twice.
+    pub failed_releases: BTreeSet<(HostIndex, i64, bool)>,
+    /// The trees as they were before the open transactions edited them.
+    undo_log: Vec<(StreamIndex, Vec<Node>)>,
+    /// The length of `undo_log` when the innermost open transaction began.
+    transaction_start: Option<usize>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(input: &PlanInput<'a>) -> Self {
+        let network = Network::new(input);
+        Self {
+            input: *input,
+            ledger: Ledger::new(network.hosts.len()),
+            network,
+            streams: Vec::with_capacity(input.manifest.tracks.len()),
+            failed_releases: BTreeSet::new(),
+            undo_log: Vec::new(),
+            transaction_start: None,
+        }
+    }
+
+    /// Returns the streams of a track in the manifest, from full quality to the lowest rendition.
+    pub fn find_renditions(&self, id: TrackId, track: &Track) -> Range<StreamIndex> {
+        let start = self.streams.partition_point(|stream| stream.id.track < id);
+        start..start + 1 + track.renditions.len()
+    }
+
+    /// Returns `None` if `host` does not subscribe to the track of `stream`.
+    pub fn find_rank(&self, stream: StreamIndex, host: HostIndex) -> Option<Rank> {
+        let track = self.streams[stream].track?;
+        Some(Rank::new(track.kind, track.subscriptions.get(&self.network.hosts[host].id)?))
+    }
+
+    /// Returns the budget that neither load nor reserve takes once all routes have retired.
+    pub fn get_headroom_bps(&self, host: HostIndex) -> i64 {
+        self.network.hosts[host].budget_bps - self.ledger.settled.get_peak_load_bps(host)
+    }
+
+    /// Runs `edit` and returns its result. If that is false, reverts its changes. Calls may nest.
+    pub fn run_transaction(&mut self, edit: impl FnOnce(&mut Self) -> bool) -> bool {
+        let start = self.undo_log.len();
+        let outer_start = self.transaction_start.replace(start);
+        let is_committed = edit(self);
+        if !is_committed {
+            self.transaction_start = None;
+            for (stream, nodes) in self.undo_log.split_off(start).into_iter().rev() {
+                self.set_nodes(stream, &nodes);
+            }
+        } else if outer_start.is_none() {
+            self.undo_log.clear();
+        }
+        self.transaction_start = outer_start;
+        is_committed
+    }
+
+    fn record_undo(&mut self, stream: StreamIndex) {
+        if let Some(start) = self.transaction_start
+            && self.undo_log[start..].iter().all(|(other, _)| *other != stream)
+        {
+            self.undo_log.push((stream, self.streams[stream].tree.nodes().to_vec()));
+        }
+    }
+
+    pub fn push_node(&mut self, stream: StreamIndex, node: Node) {
+        self.record_undo(stream);
+        let Stream { tree, usage, .. } = &mut self.streams[stream];
+        self.ledger.add_node(usage, &node);
+        tree.push_node(&self.network, node);
+    }
+
+    /// Replaces the tree. Each of `nodes` must follow its parent and backup.
+    pub fn set_nodes(&mut self, stream: StreamIndex, nodes: &[Node]) {
+        self.record_undo(stream);
+        let Stream { tree, usage, .. } = &mut self.streams[stream];
+        let mut is_unchanged = [false; 1 << u8::BITS];
+        for node in nodes {
+            is_unchanged[node.host] = tree.find_node(node.host) == Some(*node);
+            if !is_unchanged[node.host] {
+                self.ledger.add_node(usage, node);
+            }
+        }
+        for node in tree.nodes().iter().filter(|node| !is_unchanged[node.host]) {
+            self.ledger.remove_node(usage, node);
+        }
+        tree.set_nodes(&self.network, nodes);
+    }
+
+    /// Replaces each node with the result of `update`, or removes it if that is `None`.
+    pub fn update_nodes(&mut self, stream: StreamIndex, update: impl Fn(Node) -> Option<Node>) {
+        let nodes = self.streams[stream].tree.nodes().iter().copied();
+        self.set_nodes(stream, &nodes.filter_map(update).collect::<Vec<_>>());
+    }
+
+    /// Replaces the node of `node.host`.
+    pub fn replace_node(&mut self, stream: StreamIndex, node: Node) {
+        self.update_nodes(stream, |old| Some(if old.host == node.host { node } else { old }));
+    }
+
+    /// Removes `hosts`. Their children become orphans, and nodes that they back up lose the backup.
+    pub fn remove_hosts(&mut self, stream: StreamIndex, hosts: &[HostIndex]) {
+        if hosts.is_empty() {
+            return;
+        }
+        let is_removed = |host: HostIndex| hosts.contains(&host);
+        self.update_nodes(stream, |node| {
+            if is_removed(node.host) {
+                None
+            } else if node.parent.is_some_and(is_removed) {
+                Some(node.to_detached())
+            } else {
+                Some(Node { backup: node.backup.filter(|backup| !is_removed(*backup)), ..node })
+            }
+        });
+    }
+
+    /// Removes the relay nodes that are neither a parent nor a backup.
+    pub fn prune_relays(&mut self, stream: StreamIndex) {
+        loop {
+            let state = &self.streams[stream];
+            let unused = state.tree.select_hosts(|node| {
+                !node.is_subscriber
+                    && state.is_movable(node.host)
+                    && !state.tree.nodes().iter().any(|other| other.depends_on(node.host))
+            });
+            if unused.is_empty() {
+                return;
+            }
+            self.remove_hosts(stream, &unused);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Incremental accounting of uplink load, without a failure and after each single failure.
+
+use super::network::HostIndex;
+use super::tree::Node;
+
+pub struct LoadTable {
+    load_bps: Vec<i64>,
+    /// Row `host`, column `failed_host`: what that failure adds to `load_bps[host]`.
+    extra_bps: Vec<i64>,
+    /// The maximum of each row of `extra_bps`.
+    reserve_bps: Vec<i64>,
+}
+
+impl LoadTable {
+    fn new(host_count: usize) -> Self {
+        Self {
+            load_bps: vec![0; host_count],
+            extra_bps: vec![0; host_count * host_count],
+            reserve_bps: vec![0; host_count],
+        }
+    }
+
+    pub fn get_load_bps(&self, host: HostIndex) -> i64 {
+        self.load_bps[host]
+    }
+
+    pub fn get_failure_load_bps(&self, host: HostIndex, failed_host: HostIndex) -> i64 {
+        self.load_bps[host] + self.extra_bps[host * self.load_bps.len() + failed_host]
+    }
+
+    /// Returns the load of `host` after the failure that adds most to it.
+    pub fn get_peak_load_bps(&self, host: HostIndex) -> i64 {
+        self.load_bps[host] + self.reserve_bps[host]
+    }
+
+    fn add_extra(&mut self, host: HostIndex, failed_host: HostIndex, change_bps: i64) {
+        let host_count = self.load_bps.len();
+        let row = &mut self.extra_bps[host * host_count..][..host_count];
+        let was_maximum = row[failed_host] == self.reserve_bps[host];
+        row[failed_host] += change_bps;
+        self.reserve_bps[host] = if change_bps < 0 && was_maximum {
+            row.iter().copied().fold(0, i64::max)
+        } else {
+            self.reserve_bps[host].max(row[failed_host])
+        };
+    }
+}
+
+/// What one host sends of one stream, by route.
+#[derive(Clone, Copy, Default)]
+struct RouteLoads {
+    /// On the route that remains unretired beside the draft.
+    retiring_bps: i64,
+    /// On the draft, without staged nodes.
+    draft_bps: i64,
+}
+
+impl RouteLoads {
+    fn get_maximum_bps(self) -> i64 {
+        self.retiring_bps.max(self.draft_bps)
+    }
+
+    fn compute_increase_bps(self, copy_bps: i64) -> i64 {
+        (self.draft_bps + copy_bps - self.get_maximum_bps()).max(0)
+    }
+}
+
+impl std::ops::Add for RouteLoads {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            retiring_bps: self.retiring_bps + other.retiring_bps,
+            draft_bps: self.draft_bps + other.draft_bps,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct SenderUsage {
+    as_parent: RouteLoads,
+    /// By failed host.
+    as_backup: Vec<(HostIndex, RouteLoads)>,
+    /// Includes staged children.
+    child_count: i64,
+}
+
+/// One stream's share of the ledger.
+pub struct StreamUsage {
+    /// By host: its index in `senders`. Index 0 is the empty entry of all hosts that send nothing.
+    indices: Vec<u8>,
+    senders: Vec<SenderUsage>,
+    /// The IP-level bitrate of one copy on the draft.
+    pub copy_bps: i64,
+}
+
+impl StreamUsage {
+    pub fn new(host_count: usize, copy_bps: i64) -> Self {
+        Self { indices: vec![0; host_count], senders: vec![SenderUsage::default()], copy_bps }
+    }
+
+    pub fn count_children(&self, host: HostIndex) -> i64 {
+        self.get_sender(host).child_count
+    }
+
+    /// Returns whether removing a child of `host` lowers its load before any route retires.
+    pub fn exceeds_retiring_load(&self, host: HostIndex) -> bool {
+        let loads = self.get_sender(host).as_parent;
+        loads.draft_bps > loads.retiring_bps
+    }
+
+    fn get_sender(&self, host: HostIndex) -> &SenderUsage {
+        &self.senders[usize::from(self.indices[host])]
+    }
+
+    fn get_sender_mut(&mut self, host: HostIndex) -> &mut SenderUsage {
+        if self.indices[host] == 0 {
+            self.indices[host] = self.senders.len() as u8;
+            self.senders.push(SenderUsage::default());
+        }
+        &mut self.senders[usize::from(self.indices[host])]
+    }
+}
+
+fn compute_extra_bps(as_parent: RouteLoads, as_backup: RouteLoads) -> i64 {
+    (as_parent + as_backup).get_maximum_bps() - as_parent.get_maximum_bps()
+}
+
+pub struct Ledger {
+    /// Load until routes retire: per stream, the greater of the retiring route and the draft.
+    pub transitional: LoadTable,
+    /// Load after all routes have retired: the drafts with their staged nodes.
+    pub settled: LoadTable,
+}
+
+impl Ledger {
+    pub fn new(host_count: usize) -> Self {
+        Self { transitional: LoadTable::new(host_count), settled: LoadTable::new(host_count) }
+    }
+
+    pub fn add_retiring_node(&mut self, usage: &mut StreamUsage, node: &Node, copy_bps: i64) {
+        self.update_transitional(usage, node, RouteLoads { retiring_bps: copy_bps, draft_bps: 0 });
+    }
+
+    pub fn add_node(&mut self, usage: &mut StreamUsage, node: &Node) {
+        self.update_draft(usage, node, 1);
+    }
+
+    pub fn remove_node(&mut self, usage: &mut StreamUsage, node: &Node) {
+        self.update_draft(usage, node, -1);
+    }
+
+    fn update_draft(&mut self, usage: &mut StreamUsage, node: &Node, copy_count: i64) {
+        let Some(parent) = node.parent else { return };
+        let draft_bps = copy_count * usage.copy_bps;
+        usage.get_sender_mut(parent).child_count += copy_count;
+        self.settled.load_bps[parent] += draft_bps;
+        if let Some(backup) = node.backup {
+            self.settled.add_extra(backup, parent, draft_bps);
+        }
+        if !node.is_staged {
+            self.update_transitional(usage, node, RouteLoads { retiring_bps: 0, draft_bps });
+        }
+    }
+
+    fn update_transitional(&mut self, usage: &mut StreamUsage, node: &Node, change: RouteLoads) {
+        let Some(parent) = node.parent else { return };
+        let table = &mut self.transitional;
+        let sender = usage.get_sender_mut(parent);
+        let (old, new) = (sender.as_parent, sender.as_parent + change);
+        sender.as_parent = new;
+        table.load_bps[parent] += new.get_maximum_bps() - old.get_maximum_bps();
+        for (failed_host, loads) in &sender.as_backup {
+            let change_bps = compute_extra_bps(new, *loads) - compute_extra_bps(old, *loads);
+            table.add_extra(parent, *failed_host, change_bps);
+        }
+
+        let Some(backup) = node.backup else { return };
+        let SenderUsage { as_parent, as_backup, .. } = usage.get_sender_mut(backup);
+        let index = as_backup.iter().position(|(host, _)| *host == parent).unwrap_or_else(|| {
+            as_backup.push((parent, RouteLoads::default()));
+            as_backup.len() - 1
+        });
+        let loads = &mut as_backup[index].1;
+        let old_bps = compute_extra_bps(*as_parent, *loads);
+        *loads = *loads + change;
+        table.add_extra(backup, parent, compute_extra_bps(*as_parent, *loads) - old_bps);
+    }
+
+    /// Returns an upper bound on the transitional loads of `host` that one more child raises, or 0
+    /// if it raises none. `include_failures` selects whether loads after a failure count.
+    pub fn predict_parent_load_bps(
+        &self,
+        usage: &StreamUsage,
+        host: HostIndex,
+        include_failures: bool,
+    ) -> i64 {
+        let (table, sender) = (&self.transitional, usage.get_sender(host));
+        if !include_failures {
+            return raise_load(table.get_load_bps(host), sender.as_parent, usage);
+        }
+        let peak_bps = raise_load(table.get_peak_load_bps(host), sender.as_parent, usage);
+        sender.as_backup.iter().fold(peak_bps, |peak_bps, (failed_host, loads)| {
+            let load_bps = table.get_failure_load_bps(host, *failed_host);
+            peak_bps.max(raise_load(load_bps, sender.as_parent + *loads, usage))
+        })
+    }
+
+    /// Returns the transitional load of `host` after `failed_host` fails if it is the backup of one
+    /// more child of that host, or 0 if that does not raise the load.
+    pub fn predict_backup_load_bps(
+        &self,
+        usage: &StreamUsage,
+        host: HostIndex,
+        failed_host: HostIndex,
+    ) -> i64 {
+        let sender = usage.get_sender(host);
+        let entry = sender.as_backup.iter().find(|(other, _)| *other == failed_host);
+        let loads = entry.map_or(sender.as_parent, |(_, loads)| sender.as_parent + *loads);
+        raise_load(self.transitional.get_failure_load_bps(host, failed_host), loads, usage)
+    }
+}
+
+/// Returns `load_bps` with one more copy on the draft, or 0 if the retiring route covers that copy.
+fn raise_load(load_bps: i64, loads: RouteLoads, usage: &StreamUsage) -> i64 {
+    match loads.compute_increase_bps(usage.copy_bps) {
+        0 => 0,
+        increase_bps => load_bps + increase_bps,
+    }
+}

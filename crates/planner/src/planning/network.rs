@@ -1,0 +1,150 @@
+//! The hosts that are up and their links, as dense tables.
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+
+use crate::PlanInput;
+
+/// Index in `Network::hosts`.
+pub type HostIndex = usize;
+
+/// Bitrates are clamped to this value, so that their sums cannot overflow.
+const MAX_BITRATE_BPS: u64 = 1 << 40;
+/// Hosts admit repairs up to 97% of the uplink estimate and spend 1.5% on feedback.
+const BUDGET_PERMILLE: i64 = 955;
+/// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
+const CONGESTED_BUDGET_PERMILLE: i64 = 850;
+const CEILING_PERMILLE: i64 = 960;
+/// Jitter and forwarding time of one hop.
+const HOP_DELAY_MS: f32 = 4.0;
+/// Assumed for a committed edge that neither end currently reports.
+const UNKNOWN_ROUND_TRIP_US: f32 = 60_000.0;
+/// Reported loss up to this value is sampling noise.
+const IGNORED_LOSS_PERMILLE: u16 = 15;
+const PENALTY_MS_PER_LOSS_PERMILLE: f32 = 2.0;
+
+pub fn clamp_bitrate(bitrate_bps: u64) -> i64 {
+    bitrate_bps.min(MAX_BITRATE_BPS) as i64
+}
+
+pub struct HostCapacity {
+    pub id: HostId,
+    pub is_relay: bool,
+    /// Load is added only up to this bitrate.
+    pub budget_bps: i64,
+    /// Load is removed only above this bitrate.
+    pub ceiling_bps: i64,
+    /// Whether most links of the host are unusable. The host is then about to recover or to be
+    /// declared down, so its edges do not move.
+    is_isolated: bool,
+}
+
+impl HostCapacity {
+    fn new(id: HostId, role: HostRole, measurement: &HostMeasurement) -> Self {
+        let HostMeasurement { uplink_estimate_bps, uplink_limit_bps, .. } = *measurement;
+        let uplink_bps = clamp_bitrate(uplink_estimate_bps.min(uplink_limit_bps));
+        let is_congested = uplink_estimate_bps < uplink_limit_bps;
+        let permille = if is_congested { CONGESTED_BUDGET_PERMILLE } else { BUDGET_PERMILLE };
+        Self {
+            id,
+            is_relay: role == HostRole::Relay,
+            budget_bps: uplink_bps * permille / 1000,
+            ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,
+            is_isolated: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Link {
+    /// One-way delay, including `HOP_DELAY_MS`.
+    pub delay_ms: f32,
+    /// `delay_ms` plus a penalty for loss.
+    pub cost_ms: f32,
+    /// Whether the manifest allows the link.
+    pub is_permitted: bool,
+    /// Whether the link is permitted and both ends report it reachable.
+    pub is_usable: bool,
+}
+
+impl Link {
+    fn new(reports: [Option<LinkMeasurement>; 2], is_permitted: bool) -> Self {
+        let round_trip_us = match reports {
+            [Some(left), Some(right)] => {
+                f32::midpoint(left.round_trip_us as f32, right.round_trip_us as f32)
+            }
+            [Some(report), None] | [None, Some(report)] => report.round_trip_us as f32,
+            [None, None] => UNKNOWN_ROUND_TRIP_US,
+        };
+        let loss_permille = reports.iter().flatten().map(|report| report.loss_permille).max();
+        let excess_loss = loss_permille.unwrap_or(0).saturating_sub(IGNORED_LOSS_PERMILLE);
+        let delay_ms = round_trip_us / 2000.0 + HOP_DELAY_MS;
+        let is_reachable = reports.iter().all(|report| report.is_some_and(|link| link.reachable));
+        Self {
+            delay_ms,
+            cost_ms: delay_ms + f32::from(excess_loss) * PENALTY_MS_PER_LOSS_PERMILLE,
+            is_permitted,
+            is_usable: is_permitted && is_reachable,
+        }
+    }
+}
+
+pub struct Network {
+    /// Sorted by ID.
+    pub hosts: Vec<HostCapacity>,
+    pub relays: Vec<HostIndex>,
+    links: Vec<Link>,
+}
+
+impl Network {
+    pub fn new(input: &PlanInput) -> Self {
+        let members: Vec<_> = (input.manifest.hosts.iter())
+            .filter_map(|(id, host)| Some((*id, host, input.measurements.get(id)?)))
+            .collect();
+        let count = members.len();
+        let hosts: Vec<_> = (members.iter())
+            .map(|(id, host, measurement)| HostCapacity::new(*id, host.role, measurement))
+            .collect();
+        let relays = (0..count).filter(|host| hosts[*host].is_relay).collect();
+        let mut network = Self { hosts, relays, links: Vec::with_capacity(count * count) };
+
+        let mut reports = vec![None; count * count];
+        for (host, (_, _, measurement)) in members.iter().enumerate() {
+            for (peer_id, report) in &measurement.links {
+                if let Some(peer) = network.find_host(*peer_id) {
+                    reports[host * count + peer] = Some(*report);
+                }
+            }
+        }
+        for host in 0..count {
+            let (mut reported_count, mut usable_count) = (0, 0);
+            for peer in 0..count {
+                let pair = [reports[host * count + peer], reports[peer * count + host]];
+                let link = Link::new(pair, members[host].1.may_link_to(members[peer].1));
+                reported_count += usize::from(link.is_permitted && pair != [None, None]);
+                usable_count += usize::from(link.is_usable);
+                network.links.push(link);
+            }
+            network.hosts[host].is_isolated = usable_count * 2 < reported_count.max(1);
+        }
+        network
+    }
+
+    /// Returns `None` if the host is down or not in the manifest.
+    pub fn find_host(&self, id: HostId) -> Option<HostIndex> {
+        self.hosts.binary_search_by_key(&id, |host| host.id).ok()
+    }
+
+    /// Links are symmetric.
+    pub fn get_link(&self, host: HostIndex, peer: HostIndex) -> Link {
+        self.links[host * self.hosts.len() + peer]
+    }
+
+    /// Returns whether the link is unusable although both ends reach most of their other peers.
+    pub fn is_link_broken(&self, host: HostIndex, peer: HostIndex) -> bool {
+        !(self.get_link(host, peer).is_usable
+            || self.hosts[host].is_isolated
+            || self.hosts[peer].is_isolated)
+    }
+}

@@ -1,0 +1,160 @@
+//! Rebuilds trees at the current uplink prices, and keeps a result only if it is clearly cheaper.
+
+use std::cmp::Reverse;
+
+use super::draft::{Draft, Stream, StreamIndex};
+use super::placement::{Constraints, Guarantee, MOVE_COST_MS, find_cheapest};
+use super::tree::Node;
+
+/// A subscriber at this latency costs twice its latency, so that the slowest paths improve first.
+const TAIL_LATENCY_MS: f32 = 150.0;
+const UNPROTECTED_COST_MS: f32 = 1000.0;
+/// A tree that needs no new route is replaced only if that saves this share of its cost. The margin
+/// exceeds measurement noise, which therefore causes no oscillation.
+const MIN_SAVING_SHARE: f32 = 0.15;
+/// Unchanged trees that one run tries to rebuild: this many of the slowest, and as many in rotation.
+const REVIEWED_TREE_COUNT: usize = 3;
+
+#[derive(Clone, Copy)]
+pub enum InsertionOrder {
+    NearestToPublisher,
+    MostHeadroom,
+    /// Each host is the farthest from all earlier ones, so every region gets an early copy.
+    Dispersed,
+}
+
+const INSERTION_ORDERS: [InsertionOrder; 3] =
+    [InsertionOrder::NearestToPublisher, InsertionOrder::MostHeadroom, InsertionOrder::Dispersed];
+
+impl Draft<'_> {
+    pub fn optimize_trees(&mut self) {
+        let has_staged_node = |state: &Stream| state.tree.nodes().iter().any(|node| node.is_staged);
+        let (changed, unchanged): (Vec<_>, Vec<_>) = (0..self.streams.len())
+            .filter(|stream| {
+                let state = &self.streams[*stream];
+                state.tree.nodes().len() > 2 && !state.is_append_only && !has_staged_node(state)
+            })
+            .partition(|stream| self.needs_new_route(&self.streams[*stream]));
+        for order in INSERTION_ORDERS {
+            changed.iter().for_each(|stream| self.improve_tree(*stream, order, 0.0));
+        }
+        // Optional transitions would delay the subscriptions that wait for capacity.
+        if !self.streams.iter().any(has_staged_node) {
+            self.review_trees(unchanged);
+        }
+    }
+
+    fn review_trees(&mut self, mut streams: Vec<StreamIndex>) {
+        let version = self.input.plan.version as usize;
+        let offset = version.wrapping_mul(REVIEWED_TREE_COUNT) % streams.len().max(1);
+        let mut selected: Vec<_> =
+            streams[offset..].iter().copied().take(REVIEWED_TREE_COUNT).collect();
+        streams.sort_by_cached_key(|stream| {
+            let costs_ms = self.compute_subscriber_costs_ms(&self.streams[*stream]);
+            Reverse(costs_ms.fold(0.0, f32::max) as u64)
+        });
+        selected.extend(streams.iter().take(REVIEWED_TREE_COUNT));
+        for stream in selected {
+            for order in INSERTION_ORDERS {
+                self.improve_tree(stream, order, MIN_SAVING_SHARE);
+            }
+        }
+    }
+
+    fn improve_tree(&mut self, stream: StreamIndex, order: InsertionOrder, min_saving_share: f32) {
+        let max_cost_ms = self.compute_tree_cost_ms(stream) * (1.0 - min_saving_share);
+        self.run_transaction(|draft| {
+            draft.rebuild_tree(stream, None, order)
+                && draft.compute_tree_cost_ms(stream) < max_cost_ms
+        });
+    }
+
+    fn compute_subscriber_costs_ms(&self, stream: &Stream) -> impl Iterator<Item = f32> {
+        let nodes = stream.tree.nodes().iter().zip(stream.tree.paths());
+        nodes
+            .zip(self.compute_latencies_ms(stream))
+            .filter(|((node, _), _)| node.is_subscriber)
+            .map(|((_, path), latency_ms)| {
+                latency_ms * (1.0 + latency_ms / TAIL_LATENCY_MS)
+                    + f32::from(path.unprotected_count) * UNPROTECTED_COST_MS
+            })
+    }
+
+    fn compute_tree_cost_ms(&self, stream: StreamIndex) -> f32 {
+        let state = &self.streams[stream];
+        let load_costs_ms = state.tree.nodes().iter().map(|node| {
+            let load_bps = state.usage.count_children(node.host) * state.usage.copy_bps;
+            -self.compute_load_cost_ms(node.host, -load_bps)
+        });
+        let moved_count = (state.committed_nodes.iter())
+            .filter(|old| {
+                state.tree.find_node(old.host).is_some_and(|new| new.parent != old.parent)
+            })
+            .count();
+        self.compute_subscriber_costs_ms(state).chain(load_costs_ms).sum::<f32>()
+            + moved_count as f32 * MOVE_COST_MS
+    }
+
+    /// Builds the tree again with all nodes protected, adding `new_node`. Must run in a
+    /// transaction, because the tree is incomplete if the result is false.
+    pub fn rebuild_tree(
+        &mut self,
+        stream: StreamIndex,
+        new_node: Option<Node>,
+        order: InsertionOrder,
+    ) -> bool {
+        let state = &self.streams[stream];
+        if state.is_append_only {
+            return false;
+        }
+        let root = state.tree.nodes()[0];
+        let old_nodes = state.tree.nodes()[1..].iter().map(|node| node.to_detached());
+        let mut pending: Vec<_> = old_nodes.chain(new_node).collect();
+        self.set_nodes(stream, &[root]);
+        self.sort_nodes(stream, &mut pending, order);
+        for relay in pending.extract_if(.., |node| !node.is_subscriber) {
+            self.attach_leaf(stream, relay, Constraints::PROTECTED);
+        }
+        // A node may fit only below one that is later in the order.
+        while !pending.is_empty() {
+            let pending_count = pending.len();
+            pending.retain(|node| !self.insert_leaf(stream, *node, Guarantee::Protected));
+            if pending.len() == pending_count {
+                return false;
+            }
+        }
+        self.prune_relays(stream);
+        true
+    }
+
+    fn sort_nodes(&self, stream: StreamIndex, nodes: &mut [Node], order: InsertionOrder) {
+        let state = &self.streams[stream];
+        let get_distance_ms = |node: &Node, host| self.network.get_link(host, node.host).cost_ms;
+        // Early nodes become parents, so hosts with expensive uplinks go last.
+        let compute_price_ms =
+            |node: &Node| self.compute_load_cost_ms(node.host, state.usage.copy_bps);
+        let publisher = state.tree.nodes()[0].host;
+        match order {
+            InsertionOrder::NearestToPublisher => nodes.sort_by_cached_key(|node| {
+                (get_distance_ms(node, publisher) + compute_price_ms(node)) as u64
+            }),
+            InsertionOrder::MostHeadroom => {
+                nodes.sort_by_key(|node| Reverse(self.get_headroom_bps(node.host)));
+            }
+            InsertionOrder::Dispersed => {
+                let mut remaining: Vec<_> = (nodes.iter())
+                    .map(|node| (*node, compute_price_ms(node), get_distance_ms(node, publisher)))
+                    .collect();
+                for next in nodes {
+                    let costs_ms =
+                        remaining.iter().map(|(_, price_ms, distance_ms)| price_ms - distance_ms);
+                    let index = find_cheapest(costs_ms.zip(0..)).expect("one entry per node");
+                    *next = remaining.swap_remove(index).0;
+                    for (node, _, distance_ms) in &mut remaining {
+                        *distance_ms = distance_ms.min(get_distance_ms(node, next.host));
+                    }
+                }
+            }
+        }
+    }
+}

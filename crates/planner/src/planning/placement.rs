@@ -1,0 +1,272 @@
+//! Selects the parent and backup of one node. All costs are in milliseconds.
+
+use trackmesh_protocol::manifest::TrackKind;
+
+use super::draft::{Draft, Stream, StreamIndex};
+use super::network::HostIndex;
+use super::tree::{DELAY_BUDGET_MS, DELAY_CEILING_MS, Node, Path};
+
+/// The size of the largest frame, as playing time at the mean bitrate. For video, a keyframe of
+/// 8 delta frames every 2 s.
+const VIDEO_BURST_MS: f32 = 240.0;
+const AUDIO_BURST_MS: f32 = 20.0;
+/// Relays forward each packet on arrival, so the bursts along a path overlap.
+const BURST_WEIGHT: f32 = 0.5;
+/// A new child also delays each existing child and its descendants.
+const SIBLING_WEIGHT: f32 = 2.5;
+/// The price of 1 Mbit/s on a full uplink. It falls with the fourth power of utilization.
+const FULL_UPLINK_PRICE_MS: f32 = 60.0;
+/// The price of 1 Mbit/s of additional reserve.
+const RESERVE_PRICE_MS: f32 = 20.0;
+/// The cost of changing the parent or backup of a committed node.
+pub const MOVE_COST_MS: f32 = 15.0;
+const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
+
+/// What a placement must provide, from strictest to weakest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Guarantee {
+    Protected,
+    /// The node may have no backup.
+    Unprotected,
+    /// The node may also take the capacity that its parent reserves as a backup.
+    UsingReserve,
+}
+
+#[derive(Clone, Copy)]
+pub struct Constraints {
+    pub guarantee: Guarantee,
+    pub required_parent: Option<HostIndex>,
+    /// A host that becomes neither the parent nor the backup.
+    pub excluded_host: Option<HostIndex>,
+}
+
+impl Constraints {
+    pub const PROTECTED: Self =
+        Self { guarantee: Guarantee::Protected, required_parent: None, excluded_host: None };
+
+    pub fn excluding(host: HostIndex) -> Self {
+        Self { excluded_host: Some(host), ..Self::PROTECTED }
+    }
+}
+
+impl Draft<'_> {
+    /// Adds the detached `node` as a leaf. Returns false, changing nothing, if it does not fit.
+    pub fn attach_leaf(
+        &mut self,
+        stream: StreamIndex,
+        node: Node,
+        constraints: Constraints,
+    ) -> bool {
+        let state = &self.streams[stream];
+        let placed = self.select_suppliers(state, node, state.tree.nodes().len(), constraints);
+        placed.map(|node| self.push_node(stream, node)).is_some()
+    }
+
+    /// Gives `host` the best parent and backup, keeping its subtree. Returns false, changing
+    /// nothing, if none fits or another node would lose its protection or exceed the delay budget.
+    pub fn reattach_node(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        mut constraints: Constraints,
+    ) -> bool {
+        let state = &self.streams[stream];
+        let (mut nodes, dependents) = state.tree.partition_by_dependency(host);
+        if !state.is_movable(host) {
+            constraints.required_parent = dependents[0].parent;
+        }
+        let old_paths: Vec<_> = (dependents.iter())
+            .map(|node| state.tree.paths()[state.tree.get_index(node.host)])
+            .collect();
+        let index = nodes.len();
+        nodes.extend(dependents);
+        let old_node = nodes[index];
+        nodes[index] = old_node.to_detached();
+        self.run_transaction(|draft| {
+            draft.set_nodes(stream, &nodes);
+            let state = &draft.streams[stream];
+            let Some(node) = draft.select_suppliers(state, old_node, index, constraints) else {
+                return false;
+            };
+            nodes[index] = node;
+            draft.set_nodes(stream, &nodes);
+            let new_paths = &draft.streams[stream].tree.paths()[index..];
+            old_paths.iter().zip(new_paths).all(|(old, new)| is_acceptable_change(old, new))
+        })
+    }
+
+    /// Returns `node` with the cheapest feasible parent and backup among the first
+    /// `candidate_count` nodes. `node.parent` is the parent from which it was just detached.
+    fn select_suppliers(
+        &self,
+        stream: &Stream,
+        node: Node,
+        candidate_count: usize,
+        constraints: Constraints,
+    ) -> Option<Node> {
+        let attach_to = |parent: HostIndex| {
+            let node = Node { parent: Some(parent), backup: None, ..node };
+            if stream.tree.get_index(parent) == 0 {
+                return Some(node);
+            }
+            let backup = self.select_backup(stream, &node, candidate_count, constraints);
+            (backup.is_some() || constraints.guarantee != Guarantee::Protected)
+                .then_some(Node { backup, ..node })
+        };
+        if let Some(parent) = constraints.required_parent {
+            return attach_to(parent).filter(|_| constraints.excluded_host != Some(parent));
+        }
+        let mut parents = self.list_parents(stream, &node, candidate_count, constraints);
+        loop {
+            let cheapest = find_cheapest(parents.iter().map(|(cost_ms, _)| *cost_ms).zip(0..))?;
+            if let Some(node) = attach_to(parents.swap_remove(cheapest).1) {
+                return Some(node);
+            }
+        }
+    }
+
+    /// Returns the cost and host of each feasible parent.
+    fn list_parents(
+        &self,
+        stream: &Stream,
+        node: &Node,
+        candidate_count: usize,
+        constraints: Constraints,
+    ) -> Vec<(f32, HostIndex)> {
+        let committed_parent = stream.find_committed_node(node.host).and_then(|old| old.parent);
+        let latencies_ms = self.compute_latencies_ms(stream);
+        let mut parents = Vec::with_capacity(candidate_count);
+        for (index, candidate) in stream.tree.nodes()[..candidate_count].iter().enumerate() {
+            let (host, path) = (candidate.host, stream.tree.paths()[index]);
+            let link = self.network.get_link(node.host, host);
+            if !self.can_supply(candidate, node, constraints)
+                || path.worst_delay_ms + link.delay_ms > DELAY_BUDGET_MS
+                || !self.has_parent_capacity(stream, host, node, constraints.guarantee)
+            {
+                continue;
+            }
+            let copy_count = 1.0 + SIBLING_WEIGHT * stream.usage.count_children(host) as f32;
+            let cost_ms = latencies_ms[index]
+                + link.cost_ms
+                + copy_count * self.compute_burst_ms(stream, host)
+                + self.compute_load_cost_ms(host, stream.usage.copy_bps)
+                + f32::from(path.unprotected_count) * UNPROTECTED_ANCESTOR_COST_MS
+                + if committed_parent == Some(host) { 0.0 } else { MOVE_COST_MS };
+            parents.push((cost_ms, host));
+        }
+        parents
+    }
+
+    fn can_supply(&self, supplier: &Node, node: &Node, constraints: Constraints) -> bool {
+        self.network.get_link(node.host, supplier.host).is_usable
+            && (node.is_staged || !supplier.is_staged)
+            && constraints.excluded_host != Some(supplier.host)
+    }
+
+    pub fn has_parent_capacity(
+        &self,
+        stream: &Stream,
+        host: HostIndex,
+        child: &Node,
+        guarantee: Guarantee,
+    ) -> bool {
+        let (ledger, usage) = (&self.ledger, &stream.usage);
+        let budget_bps = self.network.hosts[host].budget_bps;
+        let include_failures = guarantee != Guarantee::UsingReserve;
+        let settled_bps = if include_failures {
+            ledger.settled.get_peak_load_bps(host)
+        } else {
+            ledger.settled.get_load_bps(host)
+        };
+        settled_bps + usage.copy_bps <= budget_bps
+            && (child.is_staged
+                || ledger.predict_parent_load_bps(usage, host, include_failures) <= budget_bps)
+    }
+
+    fn select_backup(
+        &self,
+        stream: &Stream,
+        node: &Node,
+        candidate_count: usize,
+        constraints: Constraints,
+    ) -> Option<HostIndex> {
+        let (parent, ledger, Stream { tree, usage, .. }) = (node.parent?, &self.ledger, stream);
+        let committed_backup = stream.find_committed_node(node.host).and_then(|old| old.backup);
+        find_cheapest(tree.nodes()[..candidate_count].iter().filter_map(|candidate| {
+            let host = candidate.host;
+            let budget_bps = self.network.hosts[host].budget_bps;
+            let load_bps = ledger.settled.get_failure_load_bps(host, parent) + usage.copy_bps;
+            let is_feasible = host != parent
+                && load_bps <= budget_bps
+                && self.can_supply(candidate, node, constraints)
+                && (node.is_staged
+                    || ledger.predict_backup_load_bps(usage, host, parent) <= budget_bps);
+            if !is_feasible {
+                return None;
+            }
+            let added_reserve_bps = (load_bps - ledger.settled.get_peak_load_bps(host)).max(0);
+            // Backfill needs spare capacity, so the load after the failure has a price too.
+            let cost_ms = tree.compute_repaired_delay_ms(&self.network, node.host, host, parent)?
+                + self.network.get_link(node.host, host).cost_ms
+                + compute_price_ms(load_bps, budget_bps) * to_megabits(usage.copy_bps) / 2.0
+                + RESERVE_PRICE_MS * to_megabits(added_reserve_bps)
+                + if committed_backup == Some(host) { 0.0 } else { MOVE_COST_MS };
+            Some((cost_ms, host))
+        }))
+    }
+
+    /// Returns the expected delay of the largest frame at each node, with penalties for loss.
+    pub fn compute_latencies_ms(&self, stream: &Stream) -> Vec<f32> {
+        let mut latencies_ms = Vec::with_capacity(stream.tree.nodes().len());
+        for node in stream.tree.nodes() {
+            latencies_ms.push(node.parent.map_or(0.0, |parent| {
+                let copy_count = stream.usage.count_children(parent) as f32;
+                latencies_ms[stream.tree.get_index(parent)]
+                    + self.network.get_link(node.host, parent).cost_ms
+                    + copy_count * self.compute_burst_ms(stream, parent)
+            }));
+        }
+        latencies_ms
+    }
+
+    /// Returns what each child of `host` adds to the delay of the largest frame.
+    fn compute_burst_ms(&self, stream: &Stream, host: HostIndex) -> f32 {
+        let burst_ms = match stream.kind {
+            TrackKind::Audio => AUDIO_BURST_MS,
+            TrackKind::Video => VIDEO_BURST_MS,
+        };
+        let budget_bps = self.network.hosts[host].budget_bps.max(1);
+        BURST_WEIGHT * burst_ms * stream.usage.copy_bps as f32 / budget_bps as f32
+    }
+
+    /// Returns the cost of adding `change_bps` to the load of `host`; negative for a decrease.
+    pub fn compute_load_cost_ms(&self, host: HostIndex, change_bps: i64) -> f32 {
+        let budget_bps = self.network.hosts[host].budget_bps;
+        let integrate_price =
+            |load_bps| compute_price_ms(load_bps, budget_bps) * to_megabits(load_bps) / 5.0;
+        let load_bps = self.ledger.settled.get_load_bps(host);
+        integrate_price(load_bps + change_bps) - integrate_price(load_bps)
+    }
+}
+
+/// Returns the price of 1 Mbit/s on an uplink that carries `load_bps`.
+fn compute_price_ms(load_bps: i64, budget_bps: i64) -> f32 {
+    let utilization = load_bps as f32 / budget_bps.max(1) as f32;
+    FULL_UPLINK_PRICE_MS * (utilization * utilization) * (utilization * utilization)
+}
+
+fn to_megabits(bits: i64) -> f32 {
+    bits as f32 * 1e-6
+}
+
+pub fn find_cheapest(options: impl Iterator<Item = (f32, usize)>) -> Option<usize> {
+    options.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, option)| option)
+}
+
+fn is_acceptable_change(old: &Path, new: &Path) -> bool {
+    if old.delay_ms.is_infinite() {
+        return new.delay_ms.is_infinite() || new.worst_delay_ms <= DELAY_CEILING_MS;
+    }
+    new.worst_delay_ms <= old.worst_delay_ms.max(DELAY_BUDGET_MS)
+        && new.unprotected_count <= old.unprotected_count
+}

@@ -1,0 +1,279 @@
+//! Restores the invariants of committed trees after the manifest or the measurements changed.
+
+use std::cmp::Reverse;
+
+use super::draft::{Draft, StreamIndex};
+use super::loading::has_permitted_parent;
+use super::network::HostIndex;
+use super::placement::{Constraints, Guarantee};
+use super::tree::{DELAY_CEILING_MS, Node};
+
+impl Draft<'_> {
+    /// Removes former subscribers and invalid edges, and reattaches the nodes below them.
+    pub fn repair_trees(&mut self) {
+        // All removals come first, so that every orphan can use the capacity that they release.
+        for stream in 0..self.streams.len() {
+            let state = &self.streams[stream];
+            let former_subscribers = state.tree.select_hosts(|node| {
+                !node.is_subscriber
+                    && !self.network.hosts[node.host].is_relay
+                    && state.is_movable(node.host)
+            });
+            self.remove_hosts(stream, &former_subscribers);
+            while let Some(node) = self.find_edge_correction(stream) {
+                self.replace_node(stream, node);
+            }
+            self.prune_relays(stream);
+        }
+        // Orphans in small trees have the fewest alternatives.
+        let mut streams = Vec::from_iter(0..self.streams.len());
+        streams.sort_by_key(|stream| {
+            (self.streams[*stream].kind, self.streams[*stream].tree.nodes().len())
+        });
+        for stream in streams {
+            let guarantees =
+                [Guarantee::Protected, Guarantee::Unprotected, Guarantee::UsingReserve];
+            self.reattach_orphans(stream, &guarantees, None);
+            self.avoid_broken_links(stream);
+        }
+    }
+
+    /// Returns the first node with a forbidden or too slow edge, without that edge.
+    fn find_edge_correction(&self, stream: StreamIndex) -> Option<Node> {
+        let state = &self.streams[stream];
+        state.tree.nodes().iter().zip(state.tree.paths()).find_map(|(node, path)| {
+            let is_late = path.delay_ms.is_finite()
+                && path.worst_delay_ms > DELAY_CEILING_MS
+                && !state.is_append_only;
+            let is_forbidden = |backup| !self.network.get_link(node.host, backup).is_permitted;
+            if node.backup.is_some_and(|backup| is_late || is_forbidden(backup)) {
+                Some(Node { backup: None, ..*node })
+            } else {
+                (is_late || !has_permitted_parent(&self.network, node)).then(|| node.to_detached())
+            }
+        })
+    }
+
+    /// Reattaches each orphan with the first of `guarantees` that fits. Removes the nodes for which
+    /// none fits, and returns their hosts.
+    pub fn reattach_orphans(
+        &mut self,
+        stream: StreamIndex,
+        guarantees: &[Guarantee],
+        excluded_host: Option<HostIndex>,
+    ) -> Vec<HostIndex> {
+        let mut removed_hosts = Vec::new();
+        loop {
+            let mut orphans = self.streams[stream].tree.select_hosts(|node| node.parent.is_none());
+            // An orphan with headroom can become the parent of the next one.
+            orphans.sort_by_key(|host| Reverse(self.get_headroom_bps(*host)));
+            let Some(&last_orphan) = orphans.last() else { break };
+            let is_reattached = guarantees.iter().any(|&guarantee| {
+                let constraints = Constraints { guarantee, required_parent: None, excluded_host };
+                orphans.iter().any(|&host| self.reattach_using_relays(stream, host, constraints))
+            });
+            if !is_reattached {
+                self.remove_hosts(stream, &[last_orphan]);
+                removed_hosts.push(last_orphan);
+            }
+        }
+        self.prune_relays(stream);
+        removed_hosts
+    }
+
+    fn reattach_using_relays(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        constraints: Constraints,
+    ) -> bool {
+        self.streams[stream].tree.find_node(host).is_some_and(|node| {
+            self.retry_with_relays(stream, node, constraints, &|draft| {
+                draft.reattach_node(stream, host, constraints)
+            })
+        })
+    }
+
+    /// Moves only the edges on broken links. An edge without a protected alternative stays.
+    fn avoid_broken_links(&mut self, stream: StreamIndex) {
+        let is_broken = |draft: &Self, host, supplier: Option<HostIndex>| {
+            supplier.is_some_and(|supplier| draft.network.is_link_broken(host, supplier))
+        };
+        let hosts = self.streams[stream].tree.select_hosts(|node| {
+            is_broken(self, node.host, node.parent) || is_broken(self, node.host, node.backup)
+        });
+        for host in hosts {
+            let parent = self.streams[stream].tree.find_node(host).and_then(|node| node.parent);
+            let constraints = if is_broken(self, host, parent) {
+                Constraints { excluded_host: parent, ..Constraints::PROTECTED }
+            } else {
+                Constraints { required_parent: parent, ..Constraints::PROTECTED }
+            };
+            self.reattach_using_relays(stream, host, constraints);
+        }
+    }
+
+    /// Brings each host back under its ceiling, without a failure and after each single failure.
+    pub fn relieve_overloaded_hosts(&mut self) {
+        for host in 0..self.network.hosts.len() {
+            if self.ledger.settled.get_load_bps(host) > self.network.hosts[host].ceiling_bps {
+                self.reduce_load(host);
+            }
+        }
+        for host in 0..self.network.hosts.len() {
+            let ceiling_bps = self.network.hosts[host].ceiling_bps;
+            while let Some((stream, node)) = self.find_excess_backup(host, ceiling_bps) {
+                self.replace_node(stream, Node { backup: None, ..node });
+            }
+        }
+    }
+
+    /// Moves children of `host` to other parents, then removes the lowest-ranked ones, until its
+    /// load fits its budget.
+    fn reduce_load(&mut self, host: HostIndex) {
+        let budget_bps = self.network.hosts[host].budget_bps;
+        let mut children = self.list_children(host);
+        for (stream, _) in &children {
+            self.streams[*stream].is_append_only = false;
+            self.streams[*stream].is_closed = false;
+        }
+        let is_excess = |draft: &Self, stream: StreamIndex, child| {
+            let node = draft.streams[stream].tree.find_node(child);
+            draft.ledger.settled.get_load_bps(host) > budget_bps
+                && node.is_some_and(|node| node.parent == Some(host))
+        };
+        let guarantees = [Guarantee::Protected, Guarantee::UsingReserve];
+        for guarantee in guarantees {
+            let constraints = Constraints { guarantee, ..Constraints::excluding(host) };
+            for &(stream, child) in &children {
+                if is_excess(self, stream, child) {
+                    self.reattach_using_relays(stream, child, constraints);
+                }
+            }
+        }
+        // Detaching a child also clears the backups on it, which may have blocked its move. Each
+        // stream keeps one copy as long as possible, from which admission can serve the others.
+        children.sort_by_key(|(stream, child)| self.find_rank(*stream, *child));
+        for kept_count in [1, 0] {
+            for &(stream, child) in &children {
+                if is_excess(self, stream, child)
+                    && self.streams[stream].usage.count_children(host) > kept_count
+                {
+                    self.detach_subtree(stream, child);
+                    self.reattach_orphans(stream, &guarantees, Some(host));
+                }
+            }
+        }
+    }
+
+    /// Makes `host` an orphan, and clears the backups that other nodes have in its subtree.
+    fn detach_subtree(&mut self, stream: StreamIndex, host: HostIndex) {
+        let mut nodes = self.streams[stream].tree.nodes().to_vec();
+        let mut subtree = vec![host];
+        for node in &mut nodes {
+            if node.host == host {
+                *node = node.to_detached();
+            } else if node.parent.is_some_and(|parent| subtree.contains(&parent)) {
+                subtree.push(node.host);
+            } else {
+                node.backup.take_if(|backup| subtree.contains(backup));
+            }
+        }
+        self.set_nodes(stream, &nodes);
+    }
+
+    /// Returns the children of `host` in all streams, highest bitrate and largest tree first.
+    pub fn list_children(&self, host: HostIndex) -> Vec<(StreamIndex, HostIndex)> {
+        let mut children = Vec::new();
+        for (stream, state) in self.streams.iter().enumerate() {
+            if state.usage.count_children(host) > 0 {
+                let nodes =
+                    state.tree.nodes().iter().rev().filter(|node| node.parent == Some(host));
+                children.extend(nodes.map(|node| (stream, node.host)));
+            }
+        }
+        children.sort_by_key(|(stream, _)| {
+            let state = &self.streams[*stream];
+            Reverse((state.usage.copy_bps, state.tree.nodes().len()))
+        });
+        children
+    }
+
+    /// Returns the node with the highest bitrate whose repair takes `host` above `limit_bps`.
+    pub fn find_excess_backup(
+        &self,
+        host: HostIndex,
+        limit_bps: i64,
+    ) -> Option<(StreamIndex, Node)> {
+        let loads = &self.ledger.settled;
+        if loads.get_peak_load_bps(host) <= limit_bps {
+            return None;
+        }
+        let is_excess = |node: &&Node| {
+            node.backup == Some(host)
+                && (node.parent)
+                    .is_some_and(|parent| loads.get_failure_load_bps(host, parent) > limit_bps)
+        };
+        (self.streams.iter().enumerate())
+            .filter_map(|(stream, state)| {
+                let later_nodes = &state.tree.nodes()[state.tree.find_index(host)?..];
+                Some((stream, *later_nodes.iter().rfind(is_excess)?))
+            })
+            .max_by_key(|(stream, _)| self.streams[*stream].usage.copy_bps)
+    }
+
+    /// Finds a backup for each node without one, changing its parent only if necessary.
+    pub fn restore_protection(&mut self) {
+        for stream in 0..self.streams.len() {
+            self.assign_missing_backups(stream);
+        }
+        for stream in 0..self.streams.len() {
+            for host in self.list_hosts_without_backup(stream) {
+                self.release_backup_capacity(stream, host);
+            }
+        }
+    }
+
+    pub fn assign_missing_backups(&mut self, stream: StreamIndex) {
+        for host in self.list_hosts_without_backup(stream) {
+            let Some(node) = self.streams[stream].tree.find_node(host) else { continue };
+            let same_parent =
+                Constraints { required_parent: node.parent, ..Constraints::PROTECTED };
+            if !self.reattach_node(stream, host, same_parent) {
+                self.reattach_using_relays(stream, host, Constraints::PROTECTED);
+            }
+        }
+    }
+
+    fn list_hosts_without_backup(&self, stream: StreamIndex) -> Vec<HostIndex> {
+        let tree = &self.streams[stream].tree;
+        tree.select_hosts(|node| node.backup.is_none() && node.parent != Some(tree.nodes()[0].host))
+    }
+
+    /// Moves load away from one possible backup of `host`. If the capacity becomes available only
+    /// after a retirement, withholds it from admission, so that a later run can assign the backup.
+    fn release_backup_capacity(&mut self, stream: StreamIndex, host: HostIndex) {
+        let copy_bps = self.streams[stream].usage.copy_bps;
+        for backup in self.list_possible_backups(stream, host) {
+            if self.release_capacity(backup, stream, true) {
+                if !self.reattach_node(stream, host, Constraints::PROTECTED) {
+                    self.network.hosts[backup].budget_bps -= copy_bps;
+                }
+                return;
+            }
+        }
+    }
+
+    /// Returns the hosts that could be the backup of `host` if they had the capacity.
+    fn list_possible_backups(&self, stream: StreamIndex, host: HostIndex) -> Vec<HostIndex> {
+        let tree = &self.streams[stream].tree;
+        let (candidates, dependents) = tree.partition_by_dependency(host);
+        let mut backups = self.list_linked_hosts(stream, host);
+        backups.retain(|backup| {
+            Some(*backup) != dependents[0].parent
+                && candidates.iter().any(|node| node.host == *backup)
+                && tree.paths()[tree.get_index(*backup)].unprotected_count == 0
+        });
+        backups
+    }
+}

@@ -1,0 +1,155 @@
+//! An editable forwarding tree with its path delays.
+
+use super::network::{HostIndex, Network};
+
+/// A new path, also a repaired one, takes at most this long. The rest of the delivery deadline is
+/// for keyframe bursts and retransmissions.
+pub const DELAY_BUDGET_MS: f32 = 320.0;
+/// A committed path is removed above this delay.
+pub const DELAY_CEILING_MS: f32 = 370.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Node {
+    pub host: HostIndex,
+    /// `None` for the publisher, and for an orphan during an edit.
+    pub parent: Option<HostIndex>,
+    pub backup: Option<HostIndex>,
+    pub is_subscriber: bool,
+    /// A staged node reserves capacity that a retirement will release. It is not in the route.
+    pub is_staged: bool,
+}
+
+impl Node {
+    pub fn new_detached(host: HostIndex, is_subscriber: bool, is_staged: bool) -> Self {
+        Self { host, parent: None, backup: None, is_subscriber, is_staged }
+    }
+
+    pub fn to_detached(self) -> Self {
+        Self { parent: None, backup: None, ..self }
+    }
+
+    pub fn depends_on(&self, host: HostIndex) -> bool {
+        self.parent == Some(host) || self.backup == Some(host)
+    }
+}
+
+/// Properties of the path from the publisher to one node.
+#[derive(Clone, Copy)]
+pub struct Path {
+    /// Infinite for an orphan and its descendants.
+    pub delay_ms: f32,
+    /// The maximum delay over no failure and each single failure that backups repair.
+    pub worst_delay_ms: f32,
+    /// The number of ancestors whose failure no backup repairs.
+    pub unprotected_count: u8,
+}
+
+pub struct Tree {
+    /// The publisher first; each node follows its parent and backup. Empty if the publisher is down.
+    nodes: Vec<Node>,
+    paths: Vec<Path>,
+    /// By host: its index in `nodes`.
+    indices: Vec<Option<u8>>,
+}
+
+impl Tree {
+    pub fn new(host_count: usize) -> Self {
+        Self { nodes: Vec::new(), paths: Vec::new(), indices: vec![None; host_count] }
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn paths(&self) -> &[Path] {
+        &self.paths
+    }
+
+    pub fn find_index(&self, host: HostIndex) -> Option<usize> {
+        self.indices[host].map(usize::from)
+    }
+
+    pub fn find_node(&self, host: HostIndex) -> Option<Node> {
+        self.find_index(host).map(|index| self.nodes[index])
+    }
+
+    /// Panics if `host` is not in the tree.
+    pub fn get_index(&self, host: HostIndex) -> usize {
+        self.find_index(host).expect("host must be in the tree")
+    }
+
+    pub fn select_hosts(&self, predicate: impl Fn(&Node) -> bool) -> Vec<HostIndex> {
+        self.nodes.iter().skip(1).filter(|node| predicate(node)).map(|node| node.host).collect()
+    }
+
+    pub fn count_unprotected_nodes(&self) -> usize {
+        self.paths.iter().filter(|path| path.unprotected_count > 0).count()
+    }
+
+    pub fn push_node(&mut self, network: &Network, node: Node) {
+        self.paths.push(self.compute_path(network, &node));
+        self.indices[node.host] = Some(self.nodes.len() as u8);
+        self.nodes.push(node);
+    }
+
+    pub fn set_nodes(&mut self, network: &Network, nodes: &[Node]) {
+        let common_count = self.nodes.iter().zip(nodes).take_while(|(old, new)| old == new).count();
+        for node in self.nodes.drain(common_count..) {
+            self.indices[node.host] = None;
+        }
+        self.paths.truncate(common_count);
+        self.nodes.reserve(nodes.len() - common_count);
+        self.paths.reserve(nodes.len() - common_count);
+        nodes[common_count..].iter().for_each(|node| self.push_node(network, *node));
+    }
+
+    fn compute_path(&self, network: &Network, node: &Node) -> Path {
+        let Some(parent) = node.parent else {
+            let delay_ms = if self.nodes.is_empty() { 0.0 } else { f32::INFINITY };
+            return Path { delay_ms, worst_delay_ms: delay_ms, unprotected_count: 0 };
+        };
+        let parent_index = self.get_index(parent);
+        let link_delay_ms = network.get_link(node.host, parent).delay_ms;
+        let mut path = self.paths[parent_index];
+        path.delay_ms += link_delay_ms;
+        path.worst_delay_ms += link_delay_ms;
+        let repaired_delay_ms = (node.backup)
+            .and_then(|backup| self.compute_repaired_delay_ms(network, node.host, backup, parent));
+        match repaired_delay_ms {
+            Some(delay_ms) => path.worst_delay_ms = path.worst_delay_ms.max(delay_ms),
+            None => path.unprotected_count += u8::from(parent_index != 0),
+        }
+        path
+    }
+
+    /// Returns the delay to `host` through `backup` after `failed_host` has failed, or `None` if
+    /// that failure also disconnects `backup`.
+    pub fn compute_repaired_delay_ms(
+        &self,
+        network: &Network,
+        host: HostIndex,
+        backup: HostIndex,
+        failed_host: HostIndex,
+    ) -> Option<f32> {
+        let mut delay_ms = network.get_link(host, backup).delay_ms;
+        let mut index = self.get_index(backup);
+        while index != 0 {
+            let node = &self.nodes[index];
+            let supplier = if node.parent? == failed_host { node.backup? } else { node.parent? };
+            delay_ms += network.get_link(node.host, supplier).delay_ms;
+            index = self.get_index(supplier);
+        }
+        Some(delay_ms)
+    }
+
+    /// Returns the nodes that may supply `host`, and then `host` followed by the nodes that depend
+    /// on it through parents or backups. Both lists keep their order.
+    pub fn partition_by_dependency(&self, host: HostIndex) -> (Vec<Node>, Vec<Node>) {
+        let mut is_dependent = [false; 1 << u8::BITS];
+        self.nodes.iter().partition(|node| {
+            is_dependent[node.host] = node.host == host
+                || [node.parent, node.backup].iter().flatten().any(|other| is_dependent[*other]);
+            !is_dependent[node.host]
+        })
+    }
+}

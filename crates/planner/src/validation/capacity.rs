@@ -1,0 +1,97 @@
+//! Checks each uplink, without a failure and after each single host failure.
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::plan::{Plan, PlanDelta};
+use trackmesh_protocol::route::Route;
+
+use super::PlanViolation;
+use super::routes::{find_parent, is_host_up};
+use crate::PlanInput;
+use crate::host_load::{FailureLoads, compute_failure_loads};
+
+/// The share of the uplink estimate up to which hosts admit repairs.
+const LIMIT_PERCENT: u64 = 97;
+/// The share above which an uplink justifies replacing a route at once.
+const OVERLOAD_PERCENT: u64 = 96;
+
+pub fn check_capacity(
+    input: &PlanInput,
+    delta: &PlanDelta,
+    next_plan: &Plan,
+) -> Result<(), PlanViolation> {
+    // A receiver that needs a new parent keeps running even if that takes the parent's reserve.
+    // The backups that relied on that reserve remain in their routes until those retire.
+    compare_loads(input, input.plan, next_plan, &|host| sum_adopted_bps(input, delta, host))?;
+    compare_loads(input, &retire_routes(input.plan), &retire_routes(next_plan), &|_| 0)
+}
+
+pub fn has_overloaded_parent(input: &PlanInput, route: &Route) -> bool {
+    let loads = compute_loads(input, &retire_routes(input.plan));
+    route.nodes.iter().filter_map(|node| node.parent).any(|index| {
+        let host = route.get_node(index).host;
+        get_total_bps(&loads, host, None) > scale_uplink_bps(input, host, OVERLOAD_PERCENT)
+    })
+}
+
+fn compare_loads(
+    input: &PlanInput,
+    old_plan: &Plan,
+    new_plan: &Plan,
+    get_failure_allowance_bps: &dyn Fn(HostId) -> u64,
+) -> Result<(), PlanViolation> {
+    let new_loads = compute_loads(input, new_plan);
+    let old_loads = std::cell::LazyCell::new(|| compute_loads(input, old_plan));
+    for &(host, failed_host) in new_loads.keys() {
+        let load_bps = get_total_bps(&new_loads, host, failed_host);
+        let limit_bps = scale_uplink_bps(input, host, LIMIT_PERCENT);
+        if load_bps > limit_bps {
+            let allowance_bps = failed_host.map_or(0, |_| get_failure_allowance_bps(host));
+            if load_bps
+                > get_total_bps(&old_loads, host, failed_host).max(limit_bps) + allowance_bps
+            {
+                return Err(PlanViolation::CapacityExceeded {
+                    host,
+                    failed_host,
+                    load_bps,
+                    limit_bps,
+                });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the bitrate of the running receivers and relay nodes that `delta` moves below `host`.
+fn sum_adopted_bps(input: &PlanInput, delta: &PlanDelta, host: HostId) -> u64 {
+    let adopted_bps = delta.routes.iter().filter_map(|route| {
+        let old_route = &input.plan.streams.get(&route.stream)?.current;
+        let adopted = route.nodes.iter().filter(|node| {
+            find_parent(route, node.host) == Some(host)
+                && find_parent(old_route, node.host).map_or(!node.subscriber, |old| old != host)
+        });
+        Some(adopted.count() as u64 * route.wire_bitrate_bps())
+    });
+    adopted_bps.sum()
+}
+
+fn retire_routes(plan: &Plan) -> Plan {
+    let mut plan = plan.clone();
+    plan.streams.values_mut().for_each(|routes| routes.previous = None);
+    plan
+}
+
+fn compute_loads(input: &PlanInput, plan: &Plan) -> FailureLoads {
+    compute_failure_loads(plan, &|host| is_host_up(input, host))
+}
+
+fn get_total_bps(loads: &FailureLoads, host: HostId, failed_host: Option<HostId>) -> u64 {
+    let get_entry = |failed_host| loads.get(&(host, failed_host)).copied().unwrap_or(0);
+    get_entry(None) + failed_host.map_or(0, |_| get_entry(failed_host))
+}
+
+fn scale_uplink_bps(input: &PlanInput, host: HostId, percent: u64) -> u64 {
+    input.measurements.get(&host).map_or(0, |measurement| {
+        measurement.uplink_estimate_bps.min(measurement.uplink_limit_bps).saturating_mul(percent)
+            / 100
+    })
+}

@@ -1,0 +1,177 @@
+//! Checks on one route: structure, membership, links and delay.
+
+use std::collections::BTreeSet;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::measurement::LinkMeasurement;
+use trackmesh_protocol::route::{Route, RouteNode};
+
+use super::PlanViolation;
+use crate::PlanInput;
+
+/// Limit on the propagation delay of any path, repaired ones included.
+const DELAY_LIMIT_US: u64 = 370_000;
+
+pub fn check_route(input: &PlanInput, route: &Route) -> Result<(), PlanViolation> {
+    let hosts: BTreeSet<_> = route.nodes.iter().map(|node| node.host).collect();
+    if !route.is_well_formed()
+        || hosts.len() != route.nodes.len()
+        || route.nodes[1..].iter().any(|node| node.parent == node.backup)
+    {
+        return Err(PlanViolation::MalformedRoute(route.id));
+    }
+    let old_routes = input.plan.streams.get(&route.stream);
+    let old_route = old_routes.map(|routes| &*routes.current);
+    // A route that extends an unretired one inherits its bitrate and its former subscribers.
+    let extended_route = old_route.filter(|old| {
+        old_routes.is_some_and(|routes| routes.previous.is_some()) && contains_all_edges(route, old)
+    });
+    if route.nodes.len() > 1 && !matches_track(input, route, extended_route) {
+        return Err(PlanViolation::DescriptorMismatch(route.id));
+    }
+    for node in &route.nodes[1..] {
+        let is_inherited = !node.subscriber
+            && extended_route.is_some_and(|old| old.find_index(node.host).is_some());
+        if !(is_host_up(input, node.host) && (is_inherited || may_receive(input, route, node))) {
+            return Err(PlanViolation::IneligibleHost { route: route.id, host: node.host });
+        }
+        check_links(input, route, node.host, old_route)?;
+    }
+    let delay_us = compute_worst_delay_us(input, route);
+    if delay_us > DELAY_LIMIT_US
+        && old_route.is_none_or(|old| delay_us > compute_worst_delay_us(input, old))
+    {
+        return Err(PlanViolation::DelayExceeded {
+            route: route.id,
+            delay_us,
+            limit_us: DELAY_LIMIT_US,
+        });
+    }
+    Ok(())
+}
+
+fn matches_track(input: &PlanInput, route: &Route, extended_route: Option<&Route>) -> bool {
+    if let Some(old) = extended_route
+        && (old.publisher(), old.kind, old.bitrate_bps)
+            == (route.publisher(), route.kind, route.bitrate_bps)
+    {
+        return true;
+    }
+    input.manifest.tracks.get(&route.stream.track).is_some_and(|track| {
+        let lower_bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
+        let mut bitrates = std::iter::once(track.bitrate_bps).chain(lower_bitrates);
+        (track.publisher, track.kind) == (route.publisher(), route.kind)
+            && bitrates.nth(route.stream.rendition.into()) == Some(route.bitrate_bps)
+    })
+}
+
+fn may_receive(input: &PlanInput, route: &Route, node: &RouteNode) -> bool {
+    if node.subscriber {
+        let track = input.manifest.tracks.get(&route.stream.track);
+        track.is_some_and(|track| track.subscriptions.contains_key(&node.host))
+    } else {
+        input.manifest.hosts[&node.host].role == HostRole::Relay
+    }
+}
+
+/// Checks that the links of `host` are permitted, and confirmed unless `old_route` has them too.
+fn check_links(
+    input: &PlanInput,
+    route: &Route,
+    host: HostId,
+    old_route: Option<&Route>,
+) -> Result<(), PlanViolation> {
+    for peer in list_suppliers(route, host) {
+        let is_confirmed =
+            list_reports(input, host, peer).filter(|link| link.reachable).count() == 2;
+        let is_old = |old| list_suppliers(old, host).any(|supplier| supplier == peer);
+        if !(may_link(input, host, peer) && (is_confirmed || old_route.is_some_and(is_old))) {
+            return Err(PlanViolation::UnusableLink { route: route.id, host, peer });
+        }
+    }
+    Ok(())
+}
+
+pub fn is_host_up(input: &PlanInput, host: HostId) -> bool {
+    input.measurements.contains_key(&host) && input.manifest.hosts.contains_key(&host)
+}
+
+fn may_link(input: &PlanInput, host: HostId, peer: HostId) -> bool {
+    is_host_up(input, host)
+        && is_host_up(input, peer)
+        && input.manifest.hosts[&host].may_link_to(&input.manifest.hosts[&peer])
+}
+
+fn list_reports(
+    input: &PlanInput,
+    host: HostId,
+    peer: HostId,
+) -> impl Iterator<Item = LinkMeasurement> {
+    [(host, peer), (peer, host)].into_iter().filter_map(|(reporter, other)| {
+        input.measurements.get(&reporter)?.links.get(&other).copied()
+    })
+}
+
+/// Returns the parent and then the backup of `host`.
+fn list_suppliers(route: &Route, host: HostId) -> impl Iterator<Item = HostId> {
+    let node = route.nodes.iter().find(|node| node.host == host);
+    let indices = node.into_iter().flat_map(|node| node.parent.into_iter().chain(node.backup));
+    indices.map(|index| route.get_node(index).host)
+}
+
+pub fn find_parent(route: &Route, host: HostId) -> Option<HostId> {
+    list_suppliers(route, host).next()
+}
+
+pub fn contains_all_edges(route: &Route, other: &Route) -> bool {
+    other.nodes.iter().all(|node| find_parent(route, node.host) == find_parent(other, node.host))
+}
+
+/// Returns whether an edge of `route` ends at a down host or is forbidden by the manifest.
+pub fn has_invalid_edge(input: &PlanInput, route: &Route) -> bool {
+    let is_invalid = |host, parent| !may_link(input, host, route.get_node(parent).host);
+    route.nodes.iter().any(|node| node.parent.is_some_and(|parent| is_invalid(node.host, parent)))
+}
+
+/// Returns whether node `index` stays connected after the failure of each of its ancestors other
+/// than the publisher.
+pub fn is_protected(route: &Route, index: u8) -> bool {
+    let mut ancestors = trace_path(route, index, None).skip(1).filter(|ancestor| *ancestor != 0);
+    ancestors.all(|failed| trace_path(route, index, Some(failed)).last() == Some(0))
+}
+
+fn select_supplier(node: &RouteNode, failed: Option<u8>) -> Option<u8> {
+    if node.parent == failed { node.backup } else { node.parent }
+}
+
+/// Returns the nodes from `index` towards the publisher after node `failed` has failed.
+fn trace_path(route: &Route, index: u8, failed: Option<u8>) -> impl Iterator<Item = u8> {
+    std::iter::successors(Some(index), move |index| select_supplier(route.get_node(*index), failed))
+}
+
+fn compute_worst_delay_us(input: &PlanInput, route: &Route) -> u64 {
+    // The publisher's own entry, `None`, is the case without a failure.
+    let mut failures: BTreeSet<_> = route.nodes.iter().map(|node| node.parent).collect();
+    failures.remove(&Some(0));
+    let get_link_delay_us = |node: &RouteNode, supplier: Option<u8>| {
+        let reports = list_reports(input, node.host, route.get_node(supplier?).host);
+        reports.map(|link| u64::from(link.round_trip_us) / 2).min()
+    };
+    let link_delays_us: Vec<_> = (route.nodes.iter())
+        .map(|node| {
+            [node.parent, node.backup].map(|index| get_link_delay_us(node, index).unwrap_or(0))
+        })
+        .collect();
+    let compute_delay_us = |failed| {
+        let mut delays_us = vec![Some(0); route.nodes.len()];
+        for (index, node) in route.nodes.iter().enumerate().skip(1) {
+            let link_delay_us = link_delays_us[index][usize::from(node.parent == failed)];
+            let supplier_delay_us =
+                select_supplier(node, failed).and_then(|supplier| delays_us[usize::from(supplier)]);
+            delays_us[index] = supplier_delay_us.map(|delay_us| delay_us + link_delay_us);
+        }
+        delays_us.into_iter().flatten().max()
+    };
+    failures.into_iter().filter_map(compute_delay_us).max().unwrap_or(0)
+}
