@@ -2,6 +2,7 @@
 
 mod host;
 mod logging;
+mod up;
 
 use std::process::ExitCode;
 
@@ -19,6 +20,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run an idle local cluster with one session
+    Up(up::UpArguments),
     /// Join a session as a host
     Host(Box<host::HostArguments>),
 }
@@ -26,6 +29,7 @@ enum Command {
 /// Each command builds the tokio runtime that suits it.
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Up(arguments) => up::run_cluster(arguments),
         Command::Host(arguments) => host::run_host(*arguments),
     }
 }

@@ -1,1 +1,5 @@
 //! Scenarios, process launcher, network emulator and simulator.
+
+pub mod cluster;
+pub mod emulator;
+pub mod recorder;

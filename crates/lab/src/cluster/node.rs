@@ -1,0 +1,127 @@
+//! One child process with its command line and log file.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+
+use super::operating_system::{self, ResourceUsage, Signal};
+
+const LOG_TAIL_LINE_COUNT: usize = 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Dropping the node kills its process.
+pub struct Node {
+    pub name: String,
+    /// Starts the node, also after it has exited.
+    pub argv: Vec<String>,
+    pub log_path: PathBuf,
+    child: Option<Child>,
+}
+
+impl Node {
+    pub fn new(name: &str, argv: Vec<String>, log_directory: &Path) -> Self {
+        let log_path = log_directory.join(format!("{name}.log"));
+        Self { name: name.to_owned(), argv, log_path, child: None }
+    }
+
+    /// Starts the process, after killing the previous one. The process ends with the calling
+    /// thread, so do not call this in `spawn_blocking`.
+    pub fn start_process(&mut self) -> anyhow::Result<()> {
+        self.kill_process();
+        let log = File::options().create(true).append(true).open(&self.log_path);
+        let log = log.with_context(|| format!("cannot open log_path={:?}", self.log_path))?;
+        let mut command = Command::new(&self.argv[0]);
+        command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // The user's settings for another cluster must not reach this node.
+        for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
+            if name.starts_with("TRACKMESH_") && !name.starts_with("TRACKMESH_LOG") {
+                command.env_remove(name);
+            }
+        }
+        let child = operating_system::bind_to_parent_lifetime(&mut command).spawn();
+        self.child = Some(child.with_context(|| format!("cannot start argv={:?}", self.argv))?);
+        Ok(())
+    }
+
+    /// Kills the process, if any, and waits for it to exit.
+    pub fn kill_process(&mut self) {
+        if let Some(mut child) = self.child.take()
+            && let Err(error) = child.kill().and_then(|()| child.wait())
+        {
+            tracing::warn!(node = self.name, %error, "cannot kill the process");
+        }
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
+    /// Has no effect if the process has exited.
+    pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
+        self.pid()
+            .map_or(Ok(()), |pid| operating_system::send_signal(pid, signal))
+            .with_context(|| format!("cannot send signal={signal:?} to node={}", self.name))
+    }
+
+    pub fn read_resource_usage(&self) -> Option<ResourceUsage> {
+        operating_system::read_resource_usage(self.pid()?)
+    }
+
+    /// Reaps the process if it has exited, and returns its status once.
+    pub fn poll_exit(&mut self) -> Option<ExitStatus> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        Some(status)
+    }
+
+    /// Returns `reason` with the node's name and the end of its log.
+    pub fn describe_failure(&self, reason: &str) -> String {
+        let log = std::fs::read(&self.log_path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n  ");
+        format!("node={} {reason}; its log ends with:\n  {tail}", self.name)
+    }
+
+    /// Repeats `probe` until it succeeds. Fails with the node's log if the process exits first.
+    pub async fn wait_until_ready<T>(
+        &mut self,
+        probe: impl AsyncFn() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            let error = match probe().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            if let Some(status) = self.poll_exit() {
+                bail!(self.describe_failure(&format!("ended during start-up with {status}")));
+            }
+            if Instant::now() > deadline {
+                let reason = format!("is not ready after {START_TIMEOUT:?}: {error:#}");
+                bail!(self.describe_failure(&reason));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Runs a short command to its end. Fails with the node's log unless the exit status is 0.
+    pub fn run_to_completion(mut self) -> anyhow::Result<()> {
+        self.start_process()?;
+        let status = self.child.take().expect("the process was started").wait()?;
+        if !status.success() {
+            bail!(self.describe_failure(&format!("ended with {status}")));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill_process();
+    }
+}

@@ -1,0 +1,95 @@
+//! The launcher's calls that differ between operating systems.
+
+use std::io;
+use std::process::Command;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signal {
+    Stop,
+    Continue,
+    Terminate,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceUsage {
+    /// User plus system time since the process started.
+    pub cpu_us: u64,
+    pub rss_bytes: u64,
+}
+
+#[cfg(unix)]
+pub fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
+    use nix::sys::signal::{SIGCONT, SIGSTOP, SIGTERM, kill};
+    let signal = match signal {
+        Signal::Stop => SIGSTOP,
+        Signal::Continue => SIGCONT,
+        Signal::Terminate => SIGTERM,
+    };
+    Ok(kill(nix::unistd::Pid::from_raw(pid as i32), signal)?)
+}
+
+#[cfg(not(unix))]
+pub fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
+    Err(io::Error::other(format!("sending signal={signal:?} to pid={pid} requires Unix")))
+}
+
+/// Puts the child in its own process group, so that Ctrl-C reaches only the launcher. On Linux the
+/// kernel also kills the child, stopped or not, when the thread that spawns it ends.
+pub fn bind_to_parent_lifetime(command: &mut Command) -> &mut Command {
+    #[cfg(unix)]
+    std::os::unix::process::CommandExt::process_group(command, 0);
+    #[cfg(target_os = "linux")]
+    {
+        let parent_pid = nix::unistd::getpid();
+        let set_death_signal = move || {
+            nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?;
+            // The parent may have exited between fork and prctl.
+            if nix::unistd::getppid() != parent_pid {
+                return Err(nix::Error::ESRCH.into());
+            }
+            Ok(())
+        };
+        #[allow(unsafe_code)]
+        // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
+        unsafe {
+            std::os::unix::process::CommandExt::pre_exec(command, set_death_signal);
+        }
+    }
+    command
+}
+
+/// Returns `None` if the process has exited.
+#[cfg(target_os = "linux")]
+pub fn read_resource_usage(pid: u32) -> Option<ResourceUsage> {
+    let stat = procfs::process::Process::new(pid as i32).ok()?.stat().ok()?;
+    Some(ResourceUsage {
+        cpu_us: (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second(),
+        rss_bytes: stat.rss * procfs::page_size(),
+    })
+}
+
+/// Resource usage is measured only on Linux.
+#[cfg(not(target_os = "linux"))]
+pub fn read_resource_usage(_pid: u32) -> Option<ResourceUsage> {
+    None
+}
+
+/// Returns the number of datagrams that the kernel dropped at the sockets bound to `addresses`.
+#[cfg(target_os = "linux")]
+pub fn count_socket_drops(addresses: &[std::net::SocketAddr]) -> Option<u64> {
+    // `procfs` does not parse the last column, `drops`.
+    let table = std::fs::read_to_string("/proc/net/udp").ok()?;
+    let parse_drops = |line: &str| {
+        let mut columns = line.split_whitespace();
+        let port = u16::from_str_radix(columns.nth(1)?.split_once(':')?.1, 16).ok()?;
+        let drop_count: u64 = columns.next_back()?.parse().ok()?;
+        addresses.iter().any(|address| address.port() == port).then_some(drop_count)
+    };
+    Some(table.lines().filter_map(parse_drops).sum())
+}
+
+/// Socket drops are measured only on Linux.
+#[cfg(not(target_os = "linux"))]
+pub fn count_socket_drops(_addresses: &[std::net::SocketAddr]) -> Option<u64> {
+    None
+}

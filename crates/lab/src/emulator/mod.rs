@@ -1,0 +1,7 @@
+//! Proxies that apply network conditions to real sockets, without privileges.
+
+mod tcp_proxy;
+mod udp_proxy;
+
+pub use tcp_proxy::{LinkCondition, TcpProxy};
+pub use udp_proxy::{DatagramModel, EmulatorReport, SentDatagram, UdpProxy};

@@ -1,0 +1,42 @@
+use tokio::net::TcpListener;
+
+use super::*;
+
+const DELAY: Duration = Duration::from_millis(50);
+
+/// Returns the proxy, its client's stream and its server's stream.
+async fn connect_through_proxy(
+    condition: watch::Receiver<LinkCondition>,
+) -> (TcpProxy, TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy =
+        TcpProxy::start(listener.local_addr().unwrap(), move |_| condition.clone()).unwrap();
+    let client = TcpStream::connect(proxy.address).await.unwrap();
+    (proxy, client, listener.accept().await.unwrap().0)
+}
+
+#[tokio::test]
+async fn bytes_arrive_in_order_after_the_delay_and_before_the_close() {
+    let (_sender, condition) =
+        watch::channel(LinkCondition { delay_to_client: DELAY, ..LinkCondition::default() });
+    let (_proxy, mut client, mut server) = connect_through_proxy(condition).await;
+    let expected: Vec<u8> = (0..100_000_u32).flat_map(u32::to_le_bytes).collect();
+    let started_at = Instant::now();
+    server.write_all(&expected).await.unwrap();
+    drop(server);
+    let mut actual = Vec::new();
+    client.read_to_end(&mut actual).await.unwrap();
+    assert!(started_at.elapsed() >= DELAY);
+    assert!(actual == expected);
+}
+
+#[tokio::test]
+async fn blocked_link_holds_bytes_until_it_is_unblocked() {
+    let (sender, condition) =
+        watch::channel(LinkCondition { blocked: true, ..LinkCondition::default() });
+    let (_proxy, mut client, mut server) = connect_through_proxy(condition).await;
+    client.write_u8(7).await.unwrap();
+    assert!(tokio::time::timeout(DELAY, server.read_u8()).await.is_err());
+    sender.send_modify(|link| link.blocked = false);
+    assert_eq!(server.read_u8().await.unwrap(), 7);
+}

@@ -1,0 +1,67 @@
+//! The harness clock and the shared record buffer of a run in real time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use trackmesh_checker::{Event, Recording};
+use trackmesh_protocol::time::to_microseconds;
+
+/// Monotonic microseconds since the clock was started.
+#[derive(Clone, Copy, Debug)]
+pub struct HarnessClock {
+    origin: Instant,
+}
+
+impl HarnessClock {
+    pub fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub fn now_us(&self) -> i64 {
+        to_microseconds(self.origin.elapsed())
+    }
+
+    /// Returns Unix time minus harness time.
+    pub fn measure_unix_offset_us(&self) -> i64 {
+        // Preemption between the two reads can only lower a sample.
+        let take_sample =
+            || to_microseconds(UNIX_EPOCH.elapsed().unwrap_or_default()) - self.now_us();
+        take_sample().max(take_sample())
+    }
+
+    pub async fn sleep_until(&self, time_us: i64) {
+        let deadline = self.origin + Duration::from_micros(time_us.max(0) as u64);
+        tokio::time::sleep_until(deadline.into()).await;
+    }
+}
+
+#[derive(Clone)]
+pub struct Recorder {
+    pub clock: HarnessClock,
+    recording: Arc<Mutex<Recording>>,
+}
+
+impl Recorder {
+    pub fn new(clock: HarnessClock) -> Self {
+        Self { clock, recording: Arc::default() }
+    }
+
+    pub fn record_event(&self, event: Event) {
+        self.record_event_at(self.clock.now_us(), event);
+    }
+
+    pub fn record_event_at(&self, time_us: i64, event: Event) {
+        self.recording.lock().push(time_us, event);
+    }
+
+    /// Records a condition that invalidates the run.
+    pub fn record_error(&self, message: String) {
+        self.record_event(Event::HarnessError { message });
+    }
+
+    /// Removes and returns the records since the previous call.
+    pub fn take_recording(&self) -> Recording {
+        std::mem::take(&mut self.recording.lock())
+    }
+}
