@@ -98,7 +98,8 @@ impl<S: ReplicatedState> Consensus<S> {
         self.get_raft()?;
         let leader = self.get_leadership().leader;
         if leader == Some(self.replica_id()) {
-            return self.handle_leader_request(request).await;
+            // Boxing keeps the futures of callers within the default recursion limit.
+            return Box::pin(self.handle_leader_request(request)).await;
         }
         let address = leader.and_then(|leader| self.find_address(leader)).ok_or_else(|| {
             ConsensusError::Unavailable(format!(

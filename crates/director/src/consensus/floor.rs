@@ -66,8 +66,8 @@ pub(super) struct FloorState {
     pub log_id: Option<LogId>,
     /// The voters that did not answer the last poll.
     pub missing_addresses: BTreeSet<String>,
-    /// An operator has stated that this disk was not rolled back.
-    is_disk_trusted: bool,
+    /// The voters that were missing when an operator stated that this disk was not rolled back.
+    waived_addresses: BTreeSet<String>,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -150,9 +150,8 @@ impl<S: ReplicatedState> Consensus<S> {
         }
         missing_addresses.retain(|address| !reports.contains_key(address));
         let mut state = self.inner.floor.lock();
-        state.missing_addresses = missing_addresses;
-        (state.missing_addresses.is_empty() || state.is_disk_trusted)
-            .then(|| Floor::from_reports(reports))
+        state.missing_addresses = &missing_addresses - &state.waived_addresses;
+        state.missing_addresses.is_empty().then(|| Floor::from_reports(reports))
     }
 
     /// Waits until the local log has reached the floor, then removes the floor.
@@ -192,7 +191,7 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Lets this start of the replica take its floor from only the replicas that answer.
+    /// Lets this start of the replica take its floor without the voters that are missing now.
     pub(super) fn trust_disk(&self) -> Result<(), ConsensusError> {
         let mut state = self.inner.floor.lock();
         if state.missing_addresses.is_empty() {
@@ -202,7 +201,8 @@ impl<S: ReplicatedState> Consensus<S> {
             )));
         }
         tracing::warn!(missing_replicas = ?state.missing_addresses, "an operator declared this disk current");
-        state.is_disk_trusted = true;
+        let missing_addresses = std::mem::take(&mut state.missing_addresses);
+        state.waived_addresses.extend(missing_addresses);
         Ok(())
     }
 

@@ -127,7 +127,10 @@ impl<S: ReplicatedState> Consensus<S> {
         let (_guard, membership) = self.lock_membership().await?;
         let mut replaced_ids = find_replica_ids(&membership, address);
         if let Some(replaced_address) = replaced_address {
-            check_member_address(&membership, replaced_address)?;
+            // Repeating a replacement that has taken effect is not an error.
+            if replaced_ids.is_disjoint(&get_final_voters(&membership)) {
+                check_member_address(&membership, replaced_address)?;
+            }
             replaced_ids.extend(find_replica_ids(&membership, replaced_address));
         }
         self.promote_replica(replica_id, address, replaced_ids).await

@@ -12,6 +12,8 @@ mod membership;
 mod raft_network;
 mod replica;
 pub(crate) mod rpc;
+#[cfg(test)]
+mod simulation;
 mod status;
 pub(crate) mod storage;
 mod types;

@@ -102,8 +102,7 @@ pub(crate) struct EncodedCommand(pub Bytes);
 pub(crate) type Runtime = openraft::TokioRuntime;
 /// Unit tests draw election timeouts from the seed of their schedule.
 #[cfg(test)]
-pub(crate) type Runtime =
-    openraft::async_runtime::deterministic_rng::DeterministicRng<openraft::TokioRuntime>;
+pub(crate) type Runtime = openraft_rt::deterministic_rng::DeterministicRng<openraft::TokioRuntime>;
 
 openraft::declare_raft_types!(
     pub(crate) TypeConfig: D = EncodedCommand, R = Bytes, NodeId = ReplicaId, AsyncRuntime = Runtime

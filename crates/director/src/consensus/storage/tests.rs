@@ -1,1 +1,81 @@
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::testing::{blank_ent, log_id};
+use openraft::{RaftLogReader, StorageError};
 
+use super::disk::{FORMAT_VERSION, FORMAT_VERSION_KEY, RECORDS, write_record};
+use super::{Disk, LogStore, StateMachine};
+use crate::consensus::simulation::disk::SimulatedDisk;
+use crate::consensus::simulation::value_list::ValueList;
+use crate::consensus::simulation::{SharedRng, run_with_virtual_time};
+use crate::consensus::types::{ReplicaId, TypeConfig, Vote};
+
+struct DirectoryStoreBuilder;
+
+impl StoreBuilder<TypeConfig, LogStore, StateMachine<ValueList>, tempfile::TempDir>
+    for DirectoryStoreBuilder
+{
+    async fn build(
+        &self,
+    ) -> Result<(tempfile::TempDir, LogStore, StateMachine<ValueList>), StorageError<TypeConfig>>
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Disk::open_directory(directory.path()).unwrap();
+        let (log_store, state_machine) = disk.load_stores("group", ReplicaId(0)).unwrap();
+        Ok((directory, log_store, state_machine))
+    }
+}
+
+#[test]
+fn storage_passes_the_openraft_suite() {
+    run_with_virtual_time(0, Suite::test_all(DirectoryStoreBuilder)).unwrap();
+}
+
+#[test]
+fn replica_id_vote_and_log_survive_a_power_loss() {
+    run_with_virtual_time(0, async {
+        let (rng, disk, replica_id) = (SharedRng::new(0), SimulatedDisk::default(), ReplicaId(7));
+        let create_log_id = |term, index| log_id::<TypeConfig>(term, replica_id, index);
+        let (mut log, _) =
+            disk.open_databases(&rng).load_stores::<ValueList>("group", replica_id).unwrap();
+        log.save_vote(&Vote::new(2, replica_id)).await.unwrap();
+        log.blocking_append((0..200).map(|index| blank_ent::<TypeConfig>(1, replica_id, index)))
+            .await
+            .unwrap();
+        log.purge(create_log_id(1, 149)).await.unwrap();
+        log.truncate_after(Some(create_log_id(1, 150))).await.unwrap();
+        log.blocking_append([blank_ent::<TypeConfig>(2, replica_id, 151)]).await.unwrap();
+
+        let disk = SimulatedDisk::from_image(disk.capture_image(&rng)).open_databases(&rng);
+        let (mut log, _) = disk.load_stores::<ValueList>("group", ReplicaId(8)).unwrap();
+        let entries = log.try_get_log_entries(..).await.unwrap();
+        let log_ids: Vec<_> = entries.iter().map(|entry| entry.log_id).collect();
+        assert_eq!(log_ids, [create_log_id(1, 150), create_log_id(2, 151)]);
+        assert_eq!((log.replica_id, log.get_vote()), (replica_id, Some(Vote::new(2, replica_id))));
+    });
+}
+
+#[test]
+fn data_of_another_group_or_format_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_disk = || Disk::open_directory(directory.path()).unwrap();
+    open_disk().store_initial_state("first", ReplicaId(1), &ValueList::default()).unwrap();
+    assert_eq!(
+        open_disk().replay_log::<ValueList>("second").unwrap_err().to_string(),
+        "the data belongs to group_id=first, but the group file has group_id=second"
+    );
+
+    let disk = open_disk();
+    let transaction = disk.log_database.begin_write().unwrap();
+    write_record(
+        &mut transaction.open_table(RECORDS).unwrap(),
+        FORMAT_VERSION_KEY,
+        &(FORMAT_VERSION + 1),
+    )
+    .unwrap();
+    transaction.commit().unwrap();
+    assert_eq!(
+        disk.replay_log::<ValueList>("first").unwrap_err().to_string(),
+        "the data has format_version=2, but this release reads only 1"
+    );
+}

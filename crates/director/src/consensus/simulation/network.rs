@@ -1,0 +1,105 @@
+//! A network that delays, reorders and loses messages. A message in flight outlives its sender.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use openraft::type_config::TypeConfigExt;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use trackmesh_protocol::codec::{decode, encode_stored};
+
+use super::SharedRng;
+use super::value_list::ValueList;
+use crate::consensus::rpc::{Reply, Request, Transport};
+use crate::consensus::types::TypeConfig;
+use crate::consensus::{Consensus, ConsensusError};
+
+#[derive(Clone)]
+pub struct Process {
+    pub consensus: Consensus<ValueList>,
+    /// Cancelled when the process ends.
+    pub exit: CancellationToken,
+}
+
+#[derive(Default)]
+pub struct NetworkState {
+    /// The latest process at each address.
+    pub processes: BTreeMap<String, Process>,
+    /// Pairs of source and destination address.
+    pub blocked_links: BTreeSet<(String, String)>,
+    /// Blocked links deliver their messages when they reopen, as TCP does.
+    pub buffers_blocked_messages: bool,
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub state: Arc<Mutex<NetworkState>>,
+    pub rng: SharedRng,
+}
+
+impl Network {
+    pub fn find_running_process(&self, address: &str) -> Option<Process> {
+        self.state
+            .lock()
+            .processes
+            .get(address)
+            .filter(|process| !process.exit.is_cancelled())
+            .cloned()
+    }
+
+    /// Waits until a message arrives; `None` if it is lost.
+    async fn transmit_message(&self, source: &str, destination: &str) -> Option<()> {
+        let link = (source.to_owned(), destination.to_owned());
+        while self.state.lock().blocked_links.contains(&link) {
+            self.state.lock().buffers_blocked_messages.then_some(())?;
+            self.rng.sleep_up_to(200).await;
+        }
+        self.rng.sleep_up_to(if self.rng.sample_outlier(0.005) { 1500 } else { 10 }).await;
+        (!self.rng.sample_outlier(0.002)).then_some(())
+    }
+}
+
+#[derive(Clone)]
+pub struct SimulatedTransport {
+    pub network: Network,
+    pub source: String,
+    pub exit: CancellationToken,
+}
+
+impl SimulatedTransport {
+    async fn exchange_messages(self, destination: String, request: Request) -> Option<Reply> {
+        self.network.transmit_message(&self.source, &destination).await?;
+        let reply = match self.network.find_running_process(&destination) {
+            Some(Process { consensus, exit }) => {
+                let request = decode(&encode_stored(&request)).unwrap();
+                let reply = exit.run_until_cancelled(consensus.handle_request(request)).await;
+                reply.filter(|_| !exit.is_cancelled())?
+            }
+            None => Err(ConsensusError::from_rejection("connection refused")),
+        };
+        self.network.transmit_message(&destination, &self.source).await?;
+        Some(reply)
+    }
+}
+
+impl Transport for SimulatedTransport {
+    fn send_request(&self, address: &str, request: Request) -> BoxFuture<'static, Reply> {
+        if self.exit.is_cancelled() {
+            return Box::pin(std::future::pending());
+        }
+        let exchange =
+            TypeConfig::spawn(self.clone().exchange_messages(address.to_owned(), request));
+        Box::pin(async move {
+            match exchange.await.unwrap() {
+                Some(reply) => reply,
+                None => std::future::pending().await,
+            }
+        })
+    }
+
+    /// Unordered, unlike the real transport: consensus itself sends no notifications.
+    fn send_notification(&self, address: &str, request: Request) {
+        drop(self.send_request(address, request));
+    }
+}

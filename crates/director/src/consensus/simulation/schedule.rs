@@ -1,0 +1,229 @@
+//! One seeded schedule: random faults under client load, then recovery and the final checks.
+
+use std::time::Duration;
+
+use openraft::type_config::TypeConfigExt;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::cluster::{Cluster, RECOVERY_TIMEOUT};
+use super::disk::{DiskFault, DiskImage};
+use super::history::{History, Violation, write_value};
+use super::network::SimulatedTransport;
+use super::run_with_virtual_time;
+use crate::consensus::rpc::{LeaderRequest, Request, call_replica};
+use crate::consensus::types::TypeConfig;
+
+const STEP_COUNT: usize = 30;
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Crash,
+    Restart,
+    GracefulRestart,
+    StartAll,
+    PowerLoss,
+    IsolateMinority,
+    BlockRandomLinks,
+    HealNetwork,
+    SaveImage,
+    RollBackDisk,
+    EmptyDisk,
+    FailDisk(DiskFault),
+    /// Gives a stale minority the vote of a rolled-back replica, which makes it a majority.
+    RollBackIntoMinority,
+    /// An operator replaces the replica with an empty one at another address.
+    ReplaceMachine,
+    RecoverGroup,
+}
+
+const STEPS: &[Step] = &[
+    Step::Crash,
+    Step::Restart,
+    Step::GracefulRestart,
+    Step::StartAll,
+    Step::StartAll,
+    Step::PowerLoss,
+    Step::IsolateMinority,
+    Step::BlockRandomLinks,
+    Step::HealNetwork,
+    Step::HealNetwork,
+    Step::SaveImage,
+    Step::RollBackDisk,
+    Step::RollBackDisk,
+    Step::EmptyDisk,
+    Step::FailDisk(DiskFault::Full),
+    Step::FailDisk(DiskFault::SyncFailure),
+    Step::RollBackIntoMinority,
+    Step::ReplaceMachine,
+    Step::RecoverGroup,
+    Step::RecoverGroup,
+];
+
+#[derive(Debug, PartialEq)]
+pub struct Outcome {
+    pub history: History,
+    pub max_recovery_time: Duration,
+}
+
+struct Schedule {
+    cluster: Cluster,
+    /// Earlier disk images of each machine.
+    saved_images: Vec<Vec<DiskImage>>,
+    operator_task: Option<tokio::task::JoinHandle<()>>,
+    max_recovery_time: Duration,
+}
+
+pub fn run_schedule(replica_count: usize, seed: u64, skip_floor: bool) -> Outcome {
+    run_with_virtual_time(seed, async {
+        let mut cluster = Cluster::start_group(replica_count, seed).await;
+        cluster.skip_floor = skip_floor;
+        let mut saved_images: Vec<_> = cluster
+            .machines
+            .iter()
+            .map(|machine| vec![machine.disk.capture_image(&cluster.rng)])
+            .collect();
+        saved_images[0].push(cluster.create_initial_image());
+        let rng = cluster.rng.clone();
+        let mut schedule = Schedule {
+            cluster,
+            saved_images,
+            operator_task: None,
+            max_recovery_time: Duration::ZERO,
+        };
+        for _ in 0..STEP_COUNT {
+            let leader_index =
+                schedule.cluster.find_leader_index().filter(|_| rng.sample_event(0.3));
+            let index = leader_index.unwrap_or_else(|| rng.sample_index(replica_count));
+            schedule.execute_step(STEPS[rng.sample_index(STEPS.len())], index).await;
+            rng.sleep_up_to([30, 300, 1500][rng.sample_index(3)]).await;
+        }
+        schedule.recover_group().await;
+        schedule.check_final_state().await;
+        let history = std::mem::take(&mut *schedule.cluster.history.lock());
+        Outcome { history, max_recovery_time: schedule.max_recovery_time }
+    })
+}
+
+impl Schedule {
+    async fn execute_step(&mut self, step: Step, index: usize) {
+        tracing::warn!(?step, index);
+        let cluster = &mut self.cluster;
+        let (rng, replica_count) = (cluster.rng.clone(), cluster.machines.len());
+        let majority: Vec<_> =
+            (0..=replica_count / 2).map(|offset| (index + offset) % replica_count).collect();
+        match step {
+            Step::Crash => cluster.crash_replica(index),
+            Step::Restart | Step::GracefulRestart => {
+                if let (Step::GracefulRestart, Some(replica)) = (step, cluster.find_replica(index))
+                {
+                    replica.transfer_leadership().await;
+                }
+                cluster.crash_replica(index);
+                cluster.start_replica(index);
+            }
+            Step::StartAll => (0..replica_count).for_each(|index| cluster.start_replica(index)),
+            Step::PowerLoss => {
+                (0..replica_count).for_each(|index| cluster.crash_replica(index));
+                let restarted = (0..replica_count).filter(|_| rng.sample_event(0.8));
+                restarted.for_each(|index| cluster.start_replica(index));
+            }
+            Step::IsolateMinority => {
+                cluster.network.state.lock().buffers_blocked_messages = rng.sample_event(0.5);
+                cluster.isolate_replicas(&majority[..=rng.sample_index(replica_count / 2)]);
+            }
+            Step::BlockRandomLinks => cluster.block_links(|_, _| rng.sample_event(0.3)),
+            Step::HealNetwork => cluster.isolate_replicas(&[]),
+            Step::SaveImage => {
+                self.saved_images[index].push(cluster.machines[index].disk.capture_image(&rng))
+            }
+            Step::RollBackDisk => {
+                let images = &self.saved_images[index];
+                cluster.replace_disk(index, images[rng.sample_index(images.len())].clone());
+                cluster.start_replica(index);
+            }
+            Step::EmptyDisk => {
+                cluster.replace_disk(index, DiskImage::default());
+                cluster.start_replica(index);
+            }
+            Step::FailDisk(fault) => cluster.machines[index].disk.inject_fault(fault),
+            Step::RollBackIntoMinority => {
+                let image = cluster.machines[index].disk.capture_image(&rng);
+                cluster.isolate_replicas(&majority[1..]);
+                rng.sleep_up_to(2000).await;
+                cluster.replace_disk(index, image);
+                cluster.start_replica(index);
+                // The replica may or may not obtain its floor and catch up before the partition.
+                rng.sleep_up_to(80).await;
+                cluster.isolate_replicas(&majority);
+                rng.sleep_up_to(3000).await;
+            }
+            Step::ReplaceMachine => self.replace_machine(index),
+            Step::RecoverGroup => self.recover_group().await,
+        }
+    }
+
+    fn replace_machine(&mut self, index: usize) {
+        let cluster = &mut self.cluster;
+        let is_operator_idle = self.operator_task.as_ref().is_none_or(|task| task.is_finished());
+        if !is_operator_idle || !cluster.replace_disk(index, DiskImage::default()) {
+            return;
+        }
+        let address = format!("{}-new", cluster.machines[index].address);
+        let replaced_address =
+            std::mem::replace(&mut cluster.machines[index].address, address.clone());
+        self.saved_images[index] = vec![DiskImage::default()];
+        cluster.start_replica(index);
+        let transport = SimulatedTransport {
+            network: cluster.network.clone(),
+            source: "operator".to_owned(),
+            exit: CancellationToken::new(),
+        };
+        let request =
+            LeaderRequest::AddReplica { address, replaced_address: Some(replaced_address) };
+        self.operator_task = Some(TypeConfig::spawn(repeat_until_accepted(transport, request)));
+    }
+
+    async fn recover_group(&mut self) {
+        match self.cluster.recover_group().await {
+            Ok(elapsed) => self.max_recovery_time = self.max_recovery_time.max(elapsed),
+            Err(statuses) => {
+                self.cluster.history.lock().record_violation(Violation::NoRecovery, statuses)
+            }
+        }
+    }
+
+    /// Writes through each replica, and checks its state against the whole history.
+    async fn check_final_state(&self) {
+        let Cluster { history, machines, stop_clients, rng, .. } = &self.cluster;
+        stop_clients.cancel();
+        for replica in (0..machines.len()).filter_map(|index| self.cluster.find_replica(index)) {
+            let write = async {
+                while write_value(&replica, history).await.is_err() {
+                    rng.sleep_up_to(100).await;
+                }
+            };
+            match timeout(RECOVERY_TIMEOUT, write).await {
+                Ok(()) => replica.read_local(|list| history.lock().check_final_values(&list.0)),
+                Err(_) => history
+                    .lock()
+                    .record_violation(Violation::NoRecovery, format!("{:?}", replica.get_status())),
+            }
+        }
+    }
+}
+
+async fn repeat_until_accepted(transport: SimulatedTransport, request: LeaderRequest) {
+    loop {
+        let addresses: Vec<_> = transport.network.state.lock().processes.keys().cloned().collect();
+        for address in addresses {
+            let request = Request::Leader(request.clone());
+            if call_replica::<()>(&transport, &address, request, Duration::from_secs(2))
+                .await
+                .is_ok()
+            {
+                return;
+            }
+        }
+    }
+}
