@@ -1,5 +1,6 @@
 //! The `trackmesh` binary.
 
+mod director;
 mod host;
 mod logging;
 mod up;
@@ -22,6 +23,8 @@ struct Arguments {
 enum Command {
     /// Run an idle local cluster with one session
     Up(up::UpArguments),
+    /// Run a director replica, or operate on the replica group
+    Director(Box<director::DirectorArguments>),
     /// Join a session as a host
     Host(Box<host::HostArguments>),
 }
@@ -30,6 +33,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Up(arguments) => up::run_cluster(arguments),
+        Command::Director(arguments) => arguments.run_command(),
         Command::Host(arguments) => host::run_host(*arguments),
     }
 }

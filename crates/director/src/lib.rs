@@ -7,3 +7,19 @@ pub mod driver;
 pub mod group;
 pub mod operator;
 pub mod server;
+
+pub use trackmesh_director_core::DirectorState;
+
+use crate::driver::Driver;
+use crate::server::{ReplicaServer, ServerConfig};
+
+/// Runs one director replica until `shutdown` completes or its storage fails.
+pub async fn run_director(
+    config: &ServerConfig,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
+    let driver = Driver::start(server.consensus.clone(), messages);
+    let router = driver.create_control_router();
+    server.serve(router, shutdown).await
+}

@@ -1,0 +1,59 @@
+//! The output of `trackmesh director members`.
+
+use std::process::ExitCode;
+
+use serde_json::json;
+use trackmesh_director::consensus::ReplicaRole;
+use trackmesh_director::operator::ReplicaStatuses;
+
+/// Prints `statuses` and returns failure if none of them is the leader's.
+pub fn print_members(statuses: &ReplicaStatuses, as_json: bool) -> anyhow::Result<ExitCode> {
+    if as_json {
+        let replicas = statuses.iter().map(|(address, status)| match status {
+            Ok(status) => json!(status),
+            Err(error) => json!({"address": address, "error": error.to_string()}),
+        });
+        println!("{}", serde_json::to_string_pretty(&replicas.collect::<Vec<_>>())?);
+    } else {
+        print_status_table(statuses);
+    }
+    let has_leader = statuses.values().flatten().any(|status| status.role == ReplicaRole::Leader);
+    Ok(if has_leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print_status_table(statuses: &ReplicaStatuses) {
+    let latest = statuses
+        .values()
+        .flatten()
+        .max_by_key(|status| (status.last_log_term, status.last_log_index));
+    let width = statuses.keys().map(String::len).max().unwrap_or_default();
+    let print_row = |[address, membership, role, last_entry, note]: [&str; 5]| {
+        println!(
+            "{}",
+            format!("{address:width$}  {membership:10}  {role:11}  {last_entry:14}  {note}")
+                .trim_end()
+        );
+    };
+    print_row(["ADDRESS", "MEMBERSHIP", "ROLE", "LOG TERM:INDEX", "NOTE"]);
+    for (address, status) in statuses {
+        let membership = latest.map_or("unknown", |latest| {
+            let member = latest.members.iter().find(|member| match status {
+                Ok(status) => member.replica_id == status.replica_id,
+                Err(_) => member.address == *address,
+            });
+            member.map_or("none", |member| if member.is_voter { "voter" } else { "learner" })
+        });
+        match status {
+            Ok(status) => {
+                let last_entry = (status.last_log_term.zip(status.last_log_index))
+                    .map_or("empty".to_owned(), |(term, index)| format!("{term}:{index}"));
+                let note = match status.missing_replicas.as_slice() {
+                    [] => String::new(),
+                    missing => format!("waits for {}", missing.join(", ")),
+                };
+                print_row([address, membership, &status.role.to_string(), &last_entry, &note]);
+            }
+            Err(error) => print_row([address, membership, "unreachable", "", &error.to_string()]),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! `trackmesh director`: runs a replica, or operates on the replica group.
+
+mod members;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use trackmesh_director::backup::{read_backup_file, read_data_directory, write_backup_file};
+use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
+use trackmesh_director::operator::OperatorClient;
+use trackmesh_director::server::ServerConfig;
+use trackmesh_director::{DirectorState, run_director};
+use trackmesh_support::wait_for_shutdown_signal;
+
+#[derive(Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    arg_required_else_help = true
+)]
+pub struct DirectorArguments {
+    #[command(subcommand)]
+    command: Option<DirectorCommand>,
+    #[command(flatten)]
+    replica: Option<ReplicaArguments>,
+}
+
+#[derive(Args)]
+struct ReplicaArguments {
+    /// The file that `trackmesh director init` wrote.
+    #[arg(long, env = "TRACKMESH_GROUP_FILE", value_name = "FILE")]
+    group_file: PathBuf,
+    /// This replica's log and snapshot; created if missing.
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// The TCP address for replicas, hosts and the crew.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Where the other replicas reach this one [default: --listen].
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_replica_address)]
+    advertise: Option<String>,
+}
+
+#[derive(Subcommand)]
+enum DirectorCommand {
+    /// Create a group: its group file, administrator token and initial state.
+    Init(NewGroupArguments),
+    /// Create a new group whose initial state is a backup.
+    Restore {
+        #[arg(long, value_name = "FILE")]
+        backup_file: PathBuf,
+        #[command(flatten)]
+        new_group: NewGroupArguments,
+    },
+    /// Write the state of the group to a file.
+    Backup {
+        #[command(flatten)]
+        group: GroupArguments,
+        #[arg(long, value_name = "FILE")]
+        backup_file: PathBuf,
+        /// Read the data of this stopped replica, for when the group has no majority.
+        #[arg(long, value_name = "DIRECTORY")]
+        data_directory: Option<PathBuf>,
+    },
+    /// Show the role and log position of each replica. Exit status 1 if there is no leader.
+    Members {
+        #[command(flatten)]
+        group: GroupArguments,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Make a running replica a voter, after it has caught up.
+    AddReplica {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Remove this member in the same change.
+        #[arg(long, value_name = "HOST:PORT", value_parser = parse_replica_address)]
+        replace: Option<String>,
+    },
+    /// Remove a member from the group.
+    RemoveReplica(TargetArguments),
+    /// Let a starting replica proceed without the replicas that do not answer.
+    ///
+    /// Use it only if that replica's disk was not rolled back or restored from an image;
+    /// otherwise saved changes can be lost. It applies to the current start only.
+    TrustDisk(TargetArguments),
+}
+
+#[derive(Args)]
+struct NewGroupArguments {
+    /// Where to write the group file. It holds the group key; copy it to every replica.
+    #[arg(long, env = "TRACKMESH_GROUP_FILE", value_name = "FILE")]
+    group_file: PathBuf,
+    /// The administrator token; created if missing.
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// The data directory of any one of the replicas, which receives the initial state.
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// The advertised address of a replica; repeat it for each replica.
+    #[arg(long = "replica", required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    replicas: Vec<String>,
+}
+
+impl From<NewGroupArguments> for NewGroup {
+    fn from(arguments: NewGroupArguments) -> Self {
+        let NewGroupArguments { group_file, token_file, data_directory, replicas } = arguments;
+        Self { group_file, token_file, data_directory, replicas }
+    }
+}
+
+#[derive(Args)]
+struct GroupArguments {
+    /// The file that `trackmesh director init` wrote.
+    #[arg(long, env = "TRACKMESH_GROUP_FILE", value_name = "FILE")]
+    group_file: PathBuf,
+}
+
+impl GroupArguments {
+    fn create_client(&self) -> anyhow::Result<OperatorClient> {
+        OperatorClient::new(&GroupFile::read_file(&self.group_file)?)
+    }
+}
+
+#[derive(Args)]
+struct TargetArguments {
+    #[command(flatten)]
+    group: GroupArguments,
+    /// The advertised address of the replica.
+    #[arg(value_name = "HOST:PORT", value_parser = parse_replica_address)]
+    address: String,
+}
+
+impl DirectorArguments {
+    pub fn run_command(self) -> anyhow::Result<ExitCode> {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            match self.command {
+                Some(command) => run_operator_command(command).await,
+                None => run_replica(self.replica.context("--group-file is required")?).await,
+            }
+        })
+    }
+}
+
+async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<ExitCode> {
+    let config = ServerConfig {
+        group: GroupFile::read_file(&arguments.group_file)?,
+        data_directory: arguments.data_directory,
+        listen_address: arguments.listen,
+        advertised_address: arguments.advertise,
+    };
+    run_director(&config, wait_for_shutdown_signal()?).await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCode> {
+    match command {
+        DirectorCommand::Init(new_group) => {
+            create_group(new_group.into(), &DirectorState::default())?
+        }
+        DirectorCommand::Restore { backup_file, new_group } => {
+            create_group(new_group.into(), &read_backup_file(&backup_file)?)?;
+        }
+        DirectorCommand::Backup { group, backup_file, data_directory } => {
+            let state: DirectorState = match data_directory {
+                Some(directory) => {
+                    read_data_directory(&GroupFile::read_file(&group.group_file)?, &directory)?
+                }
+                None => group.create_client()?.fetch_state().await?,
+            };
+            write_backup_file(&backup_file, &state)?;
+            println!("Wrote the backup to {}.", backup_file.display());
+        }
+        DirectorCommand::Members { group, json } => {
+            return members::print_members(&group.create_client()?.fetch_statuses().await, json);
+        }
+        DirectorCommand::AddReplica { target: TargetArguments { group, address }, replace } => {
+            group.create_client()?.add_replica(address.clone(), replace).await?;
+            println!("{address} is a voter. Update `replicas` in each copy of the group file.");
+        }
+        DirectorCommand::RemoveReplica(TargetArguments { group, address }) => {
+            group.create_client()?.remove_replica(address.clone()).await?;
+            println!("Removed {address}. Stop that replica and delete its data directory.");
+        }
+        DirectorCommand::TrustDisk(TargetArguments { group, address }) => {
+            group.create_client()?.trust_disk(&address).await?;
+            println!("{address} proceeds without the replicas that do not answer.");
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn create_group(new_group: NewGroup, initial_state: &DirectorState) -> anyhow::Result<()> {
+    new_group.create_files(initial_state)?;
+    println!(
+        "Group file: {}\nAdministrator token: {}\nInitial state: {}\n\
+         The group forms once all its replicas run, one of them on that data directory.",
+        new_group.group_file.display(),
+        new_group.token_file.display(),
+        new_group.data_directory.display(),
+    );
+    Ok(())
+}
