@@ -25,6 +25,9 @@ const MAX_DATAGRAMS_PER_ITERATION: usize = 8192;
 /// A timer this late indicates a stall, after which the runtime's socket readiness is outdated.
 const STALL_THRESHOLD: Duration = Duration::from_millis(5);
 
+/// A timer this late indicates a pause, during which encoders' frames aged in their sockets.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
+
 /// A function that a [`HostHandle`] runs on the driver's task.
 pub type Call = Box<dyn FnOnce(&mut HostState, MonotonicTime) + Send>;
 
@@ -108,7 +111,7 @@ impl Driver {
                 () = &mut timer => Input::DatagramOrTimeout,
             };
             self.receive_datagrams(timeout);
-            self.handle_input(input);
+            self.handle_input(input, timeout);
             if let ControlFlow::Break(exit) = self.flush_outputs() {
                 self.director.close().await;
                 return exit;
@@ -130,8 +133,12 @@ impl Driver {
         }
     }
 
-    fn handle_input(&mut self, input: Input) {
+    fn handle_input(&mut self, input: Input, timeout: MonotonicTime) {
         let now = self.clock.now();
+        if now - timeout > PAUSE_THRESHOLD {
+            tracing::warn!(duration = ?(now - timeout), "the host process was paused");
+            self.state.publishers.handle_resume(now);
+        }
         let core = &mut self.state.core;
         match input {
             Input::Director(LinkEvent::Connected) => core.handle_director_connected(now),

@@ -2,13 +2,18 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
 use trackmesh_host_core::PublishReceipt;
 use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::time::MonotonicTime;
 
 use crate::handle::{HostError, HostHandle};
+
+/// The time within which the host reads the frames that encoders sent while it was paused.
+const BACKLOG_DRAIN_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(PartialEq, Eq, Hash)]
 struct StreamName {
@@ -20,6 +25,8 @@ struct StreamName {
 #[derive(Default)]
 pub struct PublisherRegistry {
     keyframe_requests: HashMap<Arc<StreamName>, watch::Sender<()>>,
+    /// Frames that arrive before this time may have been sent during a pause.
+    backlog_ends_at: MonotonicTime,
 }
 
 impl PublisherRegistry {
@@ -29,6 +36,10 @@ impl PublisherRegistry {
         self.keyframe_requests.retain(|_, sender| !sender.is_closed());
         self.keyframe_requests.insert(stream, sender);
         receiver
+    }
+
+    pub fn handle_resume(&mut self, now: MonotonicTime) {
+        self.backlog_ends_at = now + BACKLOG_DRAIN_DURATION;
     }
 
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
@@ -59,7 +70,7 @@ impl Publisher {
         Ok(Self { host: host.clone(), stream, keyframe_requests })
     }
 
-    /// After [`HostError::Publish`] only this frame is lost; every other error is final.
+    /// An error loses only this frame, unless the publisher was replaced or the host has stopped.
     pub async fn publish_frame(
         &self,
         metadata: PublishMetadata,
@@ -68,15 +79,13 @@ impl Publisher {
         self.keyframe_requests.has_changed().map_err(|_| self.get_close_reason())?;
         let stream = self.stream.clone();
         let result = self.host.call(move |state, now| {
-            state.core.publish_frame(
-                now,
-                &stream.track,
-                stream.rendition.as_deref(),
-                metadata,
-                &payload,
-            )
+            if metadata.timestamp_us.is_none() && now < state.publishers.backlog_ends_at {
+                return Err(HostError::UnknownFrameAge);
+            }
+            let StreamName { track, rendition } = &*stream;
+            Ok(state.core.publish_frame(now, track, rendition.as_deref(), metadata, &payload)?)
         });
-        Ok(result.await??)
+        result.await?
     }
 
     /// Waits until a subscriber needs a keyframe. Fails when the publisher is replaced or the

@@ -77,7 +77,9 @@ impl From<HostError> for Problem {
             HostError::Publish(PublishError::TimestampOutOfRange { .. }) => {
                 (422, "invalid_timestamp")
             }
-            HostError::Publish(_) => (503, "frame_withheld"),
+            HostError::Publish(PublishError::EditUnsettled { .. }) | HostError::UnknownFrameAge => {
+                (503, "frame_withheld")
+            }
         };
         Self::new(status, code, error)
     }

@@ -1,9 +1,10 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio_tungstenite::tungstenite::Message;
-use trackmesh_host::FrameReader;
+use trackmesh_host::{FrameReader, HostError, Publisher};
 use trackmesh_protocol::api::PublisherMessage;
 use trackmesh_protocol::frame::{
     FrameMetadata, PublishMetadata, decode_frame_message, encode_frame_message,
@@ -150,4 +151,17 @@ async fn an_invalid_frame_gets_an_error_and_keeps_the_connection() {
         encoder.send(message).await.unwrap();
         assert_eq!(read_error_code(&mut encoder).await, expected_code);
     }
+}
+
+#[tokio::test]
+async fn a_frame_without_timestamp_that_waited_through_a_pause_is_withheld() {
+    let session = TestSession::start(|_| {}).await;
+    let publisher =
+        Publisher::open(session.alice.host.handle(), "camera".into(), None).await.unwrap();
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(2)).await;
+    let publish_frame = || publisher.publish_frame(PublishMetadata::default(), "picture".into());
+    assert_eq!(publish_frame().await.err(), Some(HostError::UnknownFrameAge));
+    tokio::time::advance(Duration::from_millis(100)).await;
+    assert_eq!(publish_frame().await.unwrap().sequence, 0);
 }
