@@ -1,7 +1,7 @@
 //! Decides which subscriptions are served, and with which rendition.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
@@ -30,17 +30,20 @@ impl Draft<'_> {
     /// Serves what fits, and returns the subscriptions that are inactive or shed.
     pub fn admit_subscriptions(&mut self) -> Vec<Degradation> {
         let mut unserved = Vec::new();
-        let requests = self.collect_requests(&mut unserved);
+        let mut requests = self.collect_requests(&mut unserved);
         if requests.is_empty() {
             return unserved;
         }
-        let requests = self.sort_requests(requests);
+        requests.sort_by_key(|request| {
+            // Small trees have the fewest possible parents, so they choose first.
+            let subscriber_count =
+                self.streams[request.renditions.start].track.map(|track| track.subscriptions.len());
+            (Reverse(request.rank), request.since_version, subscriber_count)
+        });
         let is_overloaded = self.is_overloaded();
         let mut failure_counts = vec![0; self.streams.len()];
         for same_rank in requests.chunk_by(|left, right| left.rank == right.rank) {
-            let mut pending = Vec::from_iter(same_rank);
-            pending
-                .retain(|request| !self.admit_request(request, is_overloaded, &mut failure_counts));
+            let mut pending = self.admit_fairly(same_rank, is_overloaded, &mut failure_counts);
             // Subscribers that were admitted later may provide the missing link or capacity.
             pending.retain(|request| !self.admit_request(request, false, &mut failure_counts));
             for request in pending {
@@ -88,32 +91,44 @@ impl Draft<'_> {
         requests
     }
 
-    /// Sorts by rank. Within a rank, running subscriptions come first, and then subscribers
-    /// alternate, starting with those that receive the fewest tracks.
-    fn sort_requests(&self, mut requests: Vec<Request>) -> Vec<Request> {
-        let mut track_counts = BTreeMap::new();
-        requests.sort_by_key(|request| {
-            let streams = &self.streams[request.renditions.clone()];
-            // Small trees have the fewest possible parents, so they choose first.
-            let subscriber_count = streams[0].track.map(|track| track.subscriptions.len());
-            (Reverse(request.rank), request.since_version, subscriber_count)
-        });
-        let mut keyed: Vec<_> = (requests.into_iter())
-            .map(|request| {
+    /// Calls `admit_request` for each of `requests`, which have one rank, and returns those that
+    /// fail. Interrupted subscriptions go first, and then always the host with the fewest tracks.
+    fn admit_fairly<'r>(
+        &mut self,
+        requests: &'r [Request],
+        lowest_only: bool,
+        failure_counts: &mut [u8],
+    ) -> Vec<&'r Request> {
+        let kind = self.streams[requests[0].renditions.start].kind;
+        let mut track_counts = vec![0u32; self.network.hosts.len()];
+        for stream in self.streams.iter().filter(|stream| stream.kind == kind) {
+            stream
+                .tree
+                .nodes()
+                .iter()
+                .for_each(|node| track_counts[node.host] += u32::from(node.is_subscriber));
+        }
+        let mut queue =
+            BinaryHeap::from_iter(requests.iter().enumerate().map(|(index, request)| {
                 let streams = &self.streams[request.renditions.clone()];
-                let (host, kind) = (request.host, streams[0].kind);
-                let track_count = track_counts.entry((host, kind)).or_insert_with(|| {
-                    let same_kind = self.streams.iter().filter(|stream| stream.kind == kind);
-                    same_kind.filter_map(|stream| stream.tree.find_index(host)).count()
-                });
-                *track_count += 1;
                 let is_new =
-                    streams.iter().all(|stream| stream.find_committed_node(host).is_none());
-                ((Reverse(request.rank), is_new, *track_count), request)
-            })
-            .collect();
-        keyed.sort_by_key(|(key, _)| *key);
-        keyed.into_iter().map(|(_, request)| request).collect()
+                    streams.iter().all(|stream| stream.find_committed_node(request.host).is_none());
+                Reverse((is_new, track_counts[request.host], index))
+            }));
+        let mut failed = Vec::new();
+        while let Some(Reverse((is_new, queued_count, index))) = queue.pop() {
+            let request = &requests[index];
+            let track_count = &mut track_counts[request.host];
+            if queued_count < *track_count {
+                queue.push(Reverse((is_new, *track_count, index)));
+            } else if self.admit_request(request, lowest_only, failure_counts) {
+                *track_count += 1;
+            } else {
+                failed.push(request);
+            }
+        }
+        failed.sort_by_key(|request| track_counts[request.host]);
+        failed
     }
 
     fn is_overloaded(&self) -> bool {

@@ -104,6 +104,13 @@ impl<'a> Draft<'a> {
         self.network.hosts[host].budget_bps - self.ledger.settled.get_peak_load_bps(host)
     }
 
+    pub fn list_overloaded_hosts(&self) -> Vec<HostIndex> {
+        let hosts = &self.network.hosts;
+        (0..hosts.len())
+            .filter(|host| self.ledger.settled.get_load_bps(*host) > hosts[*host].ceiling_bps)
+            .collect()
+    }
+
     /// Runs `edit` and returns its result. If that is false, reverts its changes. Calls may nest.
     pub fn run_transaction(&mut self, edit: impl FnOnce(&mut Self) -> bool) -> bool {
         let start = self.undo_log.len();

@@ -6,12 +6,23 @@ use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 
 use super::draft::{Draft, Stream};
 use super::ledger::StreamUsage;
-use super::network::{Network, clamp_bitrate};
+use super::network::{HostIndex, Network, clamp_bitrate};
 use super::tree::{Node, Tree};
 use crate::PlanInput;
 
 impl<'a> Draft<'a> {
     pub fn load_plan(input: &PlanInput<'a>) -> Self {
+        let draft = Self::load_streams(input, &[]);
+        let overloaded_hosts = draft.list_overloaded_hosts();
+        if overloaded_hosts.is_empty() {
+            draft
+        } else {
+            Self::load_streams(input, &overloaded_hosts)
+        }
+    }
+
+    /// A stream with a parent in `overloaded_hosts` is never append-only.
+    fn load_streams(input: &PlanInput<'a>, overloaded_hosts: &[HostIndex]) -> Self {
         let mut ids: Vec<_> = input.plan.streams.keys().copied().collect();
         for (id, track) in &input.manifest.tracks {
             let renditions = 0..=track.renditions.len() as u8;
@@ -21,13 +32,13 @@ impl<'a> Draft<'a> {
         ids.dedup();
         let mut draft = Self::new(input);
         for id in ids {
-            let stream = draft.create_stream(id);
+            let stream = draft.create_stream(id, overloaded_hosts);
             draft.add_stream(stream);
         }
         draft
     }
 
-    fn create_stream(&self, id: StreamId) -> Stream<'a> {
+    fn create_stream(&self, id: StreamId, overloaded_hosts: &[HostIndex]) -> Stream<'a> {
         let PlanInput { manifest, plan, retirable, .. } = self.input;
         let network = &self.network;
         let track = (manifest.tracks.get(&id.track))
@@ -39,7 +50,10 @@ impl<'a> Draft<'a> {
             routes.previous.is_some()
                 && !retirable.contains(&id)
                 && committed_nodes.len() == routes.current.nodes.len()
-                && committed_nodes.iter().all(|node| has_permitted_parent(network, node))
+                && committed_nodes.iter().all(|node| {
+                    has_permitted_parent(network, node)
+                        && node.parent.is_none_or(|parent| !overloaded_hosts.contains(&parent))
+                })
         });
         let has_former_subscriber = (committed_nodes.iter().skip(1))
             .any(|node| !node.is_subscriber && !network.hosts[node.host].is_relay);

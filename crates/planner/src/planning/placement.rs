@@ -204,9 +204,12 @@ impl Draft<'_> {
             if !is_feasible {
                 return None;
             }
+            let delay_ms = tree
+                .compute_repaired_delay_ms(&self.network, node.host, host, parent)
+                .filter(|delay_ms| *delay_ms <= DELAY_BUDGET_MS)?;
             let added_reserve_bps = (load_bps - ledger.settled.get_peak_load_bps(host)).max(0);
             // Backfill needs spare capacity, so the load after the failure has a price too.
-            let cost_ms = tree.compute_repaired_delay_ms(&self.network, node.host, host, parent)?
+            let cost_ms = delay_ms
                 + self.network.get_link(node.host, host).cost_ms
                 + compute_price_ms(load_bps, budget_bps) * to_megabits(usage.copy_bps) / 2.0
                 + RESERVE_PRICE_MS * to_megabits(added_reserve_bps)
@@ -267,6 +270,6 @@ fn is_acceptable_change(old: &Path, new: &Path) -> bool {
     if old.delay_ms.is_infinite() {
         return new.delay_ms.is_infinite() || new.worst_delay_ms <= DELAY_CEILING_MS;
     }
-    new.worst_delay_ms <= old.worst_delay_ms.max(DELAY_BUDGET_MS)
+    new.worst_delay_ms <= old.worst_delay_ms.clamp(DELAY_BUDGET_MS, DELAY_CEILING_MS)
         && new.unprotected_count <= old.unprotected_count
 }

@@ -115,10 +115,8 @@ impl Draft<'_> {
 
     /// Brings each host back under its ceiling, without a failure and after each single failure.
     pub fn relieve_overloaded_hosts(&mut self) {
-        for host in 0..self.network.hosts.len() {
-            if self.ledger.settled.get_load_bps(host) > self.network.hosts[host].ceiling_bps {
-                self.reduce_load(host);
-            }
+        for host in self.list_overloaded_hosts() {
+            self.reduce_load(host);
         }
         for host in 0..self.network.hosts.len() {
             let ceiling_bps = self.network.hosts[host].ceiling_bps;
@@ -133,10 +131,7 @@ impl Draft<'_> {
     fn reduce_load(&mut self, host: HostIndex) {
         let budget_bps = self.network.hosts[host].budget_bps;
         let mut children = self.list_children(host);
-        for (stream, _) in &children {
-            self.streams[*stream].is_append_only = false;
-            self.streams[*stream].is_closed = false;
-        }
+
         let is_excess = |draft: &Self, stream: StreamIndex, child| {
             let node = draft.streams[stream].tree.find_node(child);
             draft.ledger.settled.get_load_bps(host) > budget_bps

@@ -1,0 +1,103 @@
+//! Capacity, priorities, renditions and shedding.
+
+use trackmesh_planner::preview_plan;
+use trackmesh_protocol::ids::{HostId, TrackId};
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::plan::DegradationState::{Downgraded, Shed};
+
+use crate::create_settled_session;
+use crate::model::{GLOBAL, HEAVY, HOME_NETWORKS, OVERLOAD, Parameters, REFERENCE, Session};
+
+#[test]
+fn feasible_workloads_are_served_and_protected() {
+    let large = Parameters { performer_count: 100, ..REFERENCE };
+    let with_relays = Parameters { relay_count: 2, ..OVERLOAD };
+    for parameters in [REFERENCE, HEAVY, GLOBAL, HOME_NETWORKS, large, with_relays] {
+        for seed in 0..3 {
+            let mut session = Session::new(parameters, seed);
+            session.settle_plan();
+            assert_eq!(session.plan.degradations, [], "seed={seed} {parameters:?}");
+        }
+    }
+}
+
+#[test]
+fn overload_sheds_video_fairly_and_restores_it() {
+    let mut session = create_settled_session(OVERLOAD);
+    assert!(session.compute_payload_share() >= 0.78);
+    let mut shed_counts = [0; 40];
+    for entry in &session.plan.degradations {
+        assert_eq!(
+            (entry.state, session.manifest.tracks[&entry.track].kind),
+            (Shed, TrackKind::Video)
+        );
+        shed_counts[entry.host.0 as usize] += 1;
+    }
+    assert!(shed_counts.iter().all(|count| (2..=5).contains(count)), "{shed_counts:?}");
+
+    session.parameters = Parameters { video_count: 5, audio_count: 15, ..OVERLOAD };
+    session.change_scene(0);
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
+
+#[test]
+fn renditions_replace_shedding_until_capacity_returns() {
+    let light = Parameters { rendition_bps: Some(1_000_000), video_count: 5, ..OVERLOAD };
+    let mut session = create_settled_session(light);
+    session.parameters.video_count = 10;
+    session.change_scene(0);
+    session.settle_plan();
+    assert_eq!(session.count_degradations(Shed), 0);
+    assert!(session.count_degradations(Downgraded) > 0);
+
+    session.parameters = light;
+    session.change_scene(0);
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
+
+/// Subscribes each of 10 hosts to one more video track.
+fn add_video_subscriptions(session: &mut Session, priority: i32) -> Vec<(TrackId, HostId)> {
+    session.manifest.version += 1;
+    Vec::from_iter((0..10).map(HostId).map(|host| {
+        let mut tracks = (10 + host.0..40).map(|publisher| TrackId(4 * publisher));
+        let track = tracks
+            .find(|id| !session.manifest.tracks[id].subscriptions.contains_key(&host))
+            .unwrap();
+        session.add_subscription(host, track, priority);
+        (track, host)
+    }))
+}
+
+#[test]
+fn equal_priority_does_not_displace_running_subscriptions() {
+    let mut session = create_settled_session(OVERLOAD);
+    let running = session.collect_parents();
+    add_video_subscriptions(&mut session, 0);
+    while session.run_planner().is_some() {
+        let parents = session.collect_parents();
+        assert!(running.keys().all(|receiver| parents.contains_key(receiver)));
+        session.adopt_routes();
+    }
+}
+
+#[test]
+fn higher_priority_preempts_lower_priority() {
+    let mut session = create_settled_session(OVERLOAD);
+    let added = add_video_subscriptions(&mut session, 1);
+    session.settle_plan();
+    for entry in session.plan.degradations.iter().filter(|entry| entry.state == Shed) {
+        assert!(!added.contains(&(entry.track, entry.host)), "{entry:?}");
+        assert_eq!(session.manifest.tracks[&entry.track].kind, TrackKind::Video);
+    }
+}
+
+#[test]
+fn preview_equals_the_settled_plan() {
+    let mut session = create_settled_session(HEAVY);
+    session.change_scene(3);
+    let preview = preview_plan(&session.get_input());
+    assert!(session.settle_plan() > 2, "the change must need staging");
+    assert_eq!(preview, session.plan);
+}

@@ -1,0 +1,108 @@
+//! Random histories of manifest changes, faults and adoptions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::{Just, Strategy, any, prop, prop_oneof, proptest};
+use proptest::test_runner::{Config, RngSeed};
+use rand::prelude::*;
+use trackmesh_planner::{compute_host_loads, plan_session};
+use trackmesh_protocol::ids::{HostId, TrackId};
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::plan::DegradationState;
+
+use crate::model::{Parameters, Session};
+
+fn generate_parameters() -> impl Strategy<Value = Parameters> {
+    let hosts = (4..14u32, 0..3u32, 0..2u32);
+    let load = (1_000_000..6_000_000u64, prop::option::of(Just(500_000)), 1..6usize);
+    let network = (10.0..250.0, prop_oneof![Just(0.0), 0.0..0.5]);
+    (hosts, load, network).prop_map(|(hosts, load, network)| Parameters {
+        performer_count: hosts.0,
+        relay_count: hosts.1,
+        private_count: hosts.2,
+        video_bps: load.0,
+        rendition_bps: load.1,
+        video_count: load.2,
+        audio_count: load.2,
+        max_one_way_delay_ms: network.0,
+        unreachable_share: network.1,
+    })
+}
+
+fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<HostMeasurement>>) {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(session.random.random());
+    let host = *initial.keys().choose(&mut random).unwrap();
+    let performer = HostId(host.0 % session.parameters.performer_count);
+    let track_id = TrackId(random.random_range(0..4 * session.parameters.performer_count));
+    session.manifest.version += 1;
+    let measurement = session.measurements.get_mut(&host).map(Arc::make_mut);
+    match (random.random_range(0..16), measurement, session.manifest.tracks.get_mut(&track_id)) {
+        (0, ..) => session.change_scene(random.random_range(1..4)),
+        (1, ..) => drop(session.measurements.remove(&host)),
+        (2 | 3, ..) => drop(session.measurements.insert(host, initial[&host].clone())),
+        (4 | 5, Some(measurement), _) => {
+            measurement.uplink_estimate_bps = random.random_range(0..25_000_000)
+        }
+        (6, Some(measurement), _) => {
+            for link in measurement.links.values_mut() {
+                link.reachable = random.random_bool(0.7);
+                link.loss_permille = random.random_range(0..60);
+            }
+        }
+        (7, Some(measurement), _) => {
+            measurement
+                .links
+                .values_mut()
+                .for_each(|link| link.round_trip_us = random.random_range(0..900_000));
+        }
+        (8, Some(measurement), _) => measurement.links.retain(|_, _| random.random_bool(0.5)),
+        (9, _, Some(track)) => track.bitrate_bps = random.random_range(600_000..8_000_000),
+        (10, _, Some(track)) if random.random_bool(0.5) => track.renditions.clear(),
+        (10, ..) => drop(session.manifest.tracks.remove(&track_id)),
+        (11 | 12, _, Some(track)) if track.publisher != performer => {
+            session.add_subscription(performer, track_id, random.random_range(-2..3));
+        }
+        (13, ..) => session.manifest.hosts.get_mut(&performer).unwrap().private ^= true,
+        _ => session.replace_subscriptions(performer, 1),
+    }
+}
+
+fn assert_settled(session: &Session) {
+    assert_eq!(session.count_degradations(DegradationState::Staged), 0);
+    for (host, load) in compute_host_loads(&session.plan) {
+        let limit_bps = session.measurements[&host].uplink_estimate_bps * 97 / 100;
+        assert!(load.planned_bps + load.reserve_bps <= limit_bps, "host={host} {load:?}");
+    }
+    for (stream, routes) in &session.plan.streams {
+        assert_eq!(routes.previous, None);
+        assert!(routes.current.nodes.iter().any(|node| node.subscriber), "{routes:?}");
+        for node in &routes.current.nodes[1..] {
+            let subscriptions = &session.manifest.tracks[&stream.track].subscriptions;
+            assert!(session.measurements.contains_key(&node.host));
+            assert_eq!(node.subscriber, subscriptions.contains_key(&node.host));
+            assert!(node.subscriber || session.manifest.hosts[&node.host].role == HostRole::Relay);
+        }
+    }
+}
+
+proptest! {
+    // `PROPTEST_RNG_SEED` and `PROPTEST_CASES` select other histories.
+    #![proptest_config(Config { rng_seed: RngSeed::Fixed(0), ..Config::default() })]
+
+    #[test]
+    fn every_delta_is_valid_and_the_plan_settles(parameters in generate_parameters(), seed in any::<u64>()) {
+        let mut session = Session::new(parameters, seed);
+        let initial = session.measurements.clone();
+        for _ in 0..40 {
+            apply_random_event(&mut session, &initial);
+            let adopted = session.plan.streams.keys().filter(|_| session.random.random_bool(0.4));
+            session.retirable.extend(adopted);
+            let expected = plan_session(&session.get_input());
+            assert_eq!(session.run_planner(), expected, "the planner must be deterministic");
+        }
+        session.settle_plan();
+        assert_settled(&session);
+    }
+}

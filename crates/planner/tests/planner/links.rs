@@ -1,0 +1,96 @@
+//! Noisy, lossy, unreachable and forbidden links.
+
+use rand::prelude::*;
+use trackmesh_protocol::ids::{HostId, TrackId};
+use trackmesh_protocol::plan::{DegradationCause, DegradationState};
+
+use crate::create_settled_session;
+use crate::model::{Parameters, REFERENCE, Session};
+
+#[test]
+fn measurement_noise_moves_few_edges() {
+    let mut session = create_settled_session(REFERENCE);
+    let initial = session.measurements.clone();
+    let mut moved_count = 0;
+    for _ in 0..100 {
+        for (host, measurement) in &initial {
+            let mut links = measurement.links.clone();
+            for link in links.values_mut() {
+                link.round_trip_us += session.random.random_range(0..8_000);
+                link.loss_permille = session.random.random_range(0..15);
+            }
+            session.get_measurement_mut(*host).links = links;
+        }
+        let parents = session.collect_parents();
+        session.settle_plan();
+        moved_count += session.count_moved_edges(&parents);
+    }
+    assert!(moved_count <= 20, "moved_count={moved_count}");
+}
+
+#[test]
+fn unreachable_link_changes_only_the_routes_that_use_it() {
+    let mut session = create_settled_session(REFERENCE);
+    let parents = session.collect_parents();
+    let (&(stream, child), &parent) = (parents.iter())
+        .find(|((stream, _), parent)| session.manifest.tracks[&stream.track].publisher != **parent)
+        .unwrap();
+    session.get_measurement_mut(child).links.get_mut(&parent).unwrap().reachable = false;
+    for route in session.run_planner().unwrap().routes {
+        assert!(route.find_index(child).and(route.find_index(parent)).is_some(), "{route:?}");
+    }
+    assert_ne!(session.collect_parents()[&(stream, child)], parent);
+    assert!(session.count_moved_edges(&parents) <= 10);
+}
+
+#[test]
+fn host_that_is_briefly_unreachable_from_all_peers_changes_nothing() {
+    let mut session = create_settled_session(REFERENCE);
+    for peer in (1..40).map(HostId) {
+        session.get_measurement_mut(peer).links.get_mut(&HostId(0)).unwrap().reachable = false;
+    }
+    assert_eq!(session.run_planner(), None);
+}
+
+#[test]
+fn edge_leaves_a_link_that_becomes_lossy() {
+    let mut session = create_settled_session(REFERENCE);
+    let routes = session.plan.streams.values().map(|routes| routes.current.clone());
+    let route = routes.max_by_key(|route| route.nodes.len()).unwrap();
+    let child = route.nodes.last().unwrap().host;
+    let parent = session.collect_parents()[&(route.stream, child)];
+    session.get_measurement_mut(parent).links.get_mut(&child).unwrap().loss_permille = 150;
+    session.settle_plan();
+    assert_ne!(session.collect_parents()[&(route.stream, child)], parent);
+}
+
+#[test]
+fn private_hosts_link_only_to_relay_nodes() {
+    for relay_count in [1, 2] {
+        let session =
+            create_settled_session(Parameters { relay_count, private_count: 4, ..REFERENCE });
+        assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+        assert_eq!(session.plan.degradations.is_empty(), relay_count == 2);
+        for ((_, child), parent) in session.collect_parents() {
+            assert!(child.min(parent) >= HostId(4) || child.max(parent) >= HostId(40));
+        }
+    }
+}
+
+#[test]
+fn shed_subscription_names_its_cause() {
+    let pair = Parameters { performer_count: 2, video_count: 0, audio_count: 0, ..REFERENCE };
+    for (parameters, round_trip_us, cause) in [
+        (Parameters { private_count: 1, ..pair }, 10_000, DegradationCause::NoLink),
+        (Parameters { video_bps: 30_000_000, ..pair }, 10_000, DegradationCause::UplinkCapacity),
+        (pair, 2_000_000, DegradationCause::DelayBudget),
+    ] {
+        let mut session = Session::new(parameters, 0);
+        session.get_measurement_mut(HostId(0)).links.get_mut(&HostId(1)).unwrap().round_trip_us =
+            round_trip_us;
+        session.add_subscription(HostId(1), TrackId(0), 0);
+        session.settle_plan();
+        let entry = session.plan.degradations[0];
+        assert_eq!((entry.state, entry.cause), (DegradationState::Shed, cause));
+    }
+}

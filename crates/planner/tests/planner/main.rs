@@ -1,0 +1,14 @@
+//! Tests through the public interface. `Session::run_planner` validates every delta.
+
+mod admission;
+mod histories;
+mod links;
+mod model;
+mod transitions;
+mod validation;
+
+fn create_settled_session(parameters: model::Parameters) -> model::Session {
+    let mut session = model::Session::new(parameters, 1);
+    session.settle_plan();
+    session
+}

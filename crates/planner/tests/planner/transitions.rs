@@ -1,0 +1,93 @@
+//! Incremental changes, retirement, host failure and uplink collapse.
+
+use trackmesh_planner::compute_host_loads;
+use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
+use trackmesh_protocol::plan::DegradationState::{Inactive, Staged};
+
+use crate::create_settled_session;
+use crate::model::{Parameters, REFERENCE, Session, UPLINK_BPS};
+
+const IDLE: Parameters = Parameters { video_count: 0, audio_count: 0, ..REFERENCE };
+const TRACK: TrackId = TrackId(0);
+
+/// Returns a session in which many streams have two routes, and its host with the highest load.
+fn create_session_in_transition() -> (Session, HostId) {
+    let mut session = create_settled_session(REFERENCE);
+    session.change_scene(1);
+    session.run_planner();
+    let loads = compute_host_loads(&session.plan);
+    (session, loads.into_iter().max_by_key(|(_, load)| load.planned_bps).unwrap().0)
+}
+
+#[test]
+fn first_delta_serves_a_scene_change_and_moves_few_edges() {
+    let mut session = create_settled_session(REFERENCE);
+    for _ in 0..5 {
+        let parents = session.collect_parents();
+        session.change_scene(1);
+        session.run_planner();
+        assert_eq!(session.plan.degradations, []);
+        session.settle_plan();
+        assert!(session.count_moved_edges(&parents) < parents.len() / 10);
+    }
+}
+
+#[test]
+fn publisher_only_route_precedes_removal() {
+    let mut session = create_settled_session(IDLE);
+    assert!(session.plan.streams.is_empty());
+    session.add_subscription(HostId(1), TRACK, 0);
+    session.settle_plan();
+    session.get_track_mut(TRACK).subscriptions.clear();
+    assert_eq!(session.run_planner().unwrap().routes[0].nodes.len(), 1);
+    assert_eq!(session.run_planner(), None);
+    session.adopt_routes();
+    assert_eq!(session.run_planner().unwrap().removed, [StreamId::primary(TRACK)]);
+}
+
+#[test]
+fn unretired_stream_accepts_subscribers_until_a_removal_waits() {
+    let mut session = create_settled_session(IDLE);
+    for host in 1..=4 {
+        session.add_subscription(HostId(host), TRACK, 0);
+        assert_eq!(session.run_planner().unwrap().routes[0].nodes.len(), 1 + host as usize);
+    }
+    session.get_track_mut(TRACK).subscriptions.remove(&HostId(1));
+    session.run_planner();
+    session.add_subscription(HostId(5), TRACK, 0);
+    session.add_subscription(HostId(5), TrackId(4), 0);
+    session.run_planner();
+    let [entry] = session.plan.degradations[..] else { panic!("expected one degradation") };
+    assert_eq!((entry.track, entry.host, entry.state), (TRACK, HostId(5), Staged));
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+    assert!(!session.collect_parents().contains_key(&(StreamId::primary(TRACK), HostId(1))));
+}
+
+#[test]
+fn down_host_leaves_unretired_routes_at_once() {
+    let (mut session, host) = create_session_in_transition();
+    session.measurements.remove(&host);
+    session.run_planner();
+    assert!(
+        session
+            .collect_parents()
+            .iter()
+            .all(|((_, child), parent)| ![*child, *parent].contains(&host))
+    );
+    assert_eq!(session.count_degradations(Staged), 0);
+    session.settle_plan();
+    assert_eq!(session.count_degradations(Inactive), session.plan.degradations.len());
+}
+
+#[test]
+fn collapsed_uplink_is_relieved_at_once() {
+    let (mut session, host) = create_session_in_transition();
+    session.get_measurement_mut(host).uplink_estimate_bps = UPLINK_BPS / 3;
+    session.run_planner();
+    session.plan.streams.values_mut().for_each(|routes| routes.previous = None);
+    let load = compute_host_loads(&session.plan)[&host];
+    assert!(load.planned_bps + load.reserve_bps < UPLINK_BPS / 3, "{load:?}");
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
