@@ -20,6 +20,7 @@ pub async fn run_director(
 ) -> anyhow::Result<()> {
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
     let driver = Driver::start(server.consensus.clone(), messages);
-    let router = driver.create_control_router();
+    let token_hash = config.group.administrator_token_hash();
+    let router = api::create_router(server.consensus.clone(), driver, token_hash);
     server.serve(router, shutdown).await
 }
