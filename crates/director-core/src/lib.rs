@@ -10,6 +10,8 @@ mod leader;
 mod preview;
 mod rate_limit;
 mod state;
+#[cfg(test)]
+mod test_harness;
 
 pub use clock::SessionClock;
 pub use command::*;

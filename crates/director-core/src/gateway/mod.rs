@@ -3,6 +3,8 @@
 mod connection;
 mod handshake;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::HostReport;

@@ -10,6 +10,8 @@ mod plan_input;
 mod plan_job;
 mod plan_schedule;
 mod session_leader;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

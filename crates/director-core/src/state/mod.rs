@@ -9,6 +9,8 @@ mod edits;
 mod idempotency;
 mod membership;
 mod session;
+#[cfg(test)]
+mod tests;
 mod token;
 
 use std::sync::Arc;

@@ -1,0 +1,118 @@
+use serde_json::json;
+use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::control::DirectorMessage::*;
+use trackmesh_protocol::control::{Hello, HelloIntent, Rejection, SessionUpdate};
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::keys::Secret;
+
+use super::*;
+use crate::Action;
+use crate::test_harness::*;
+
+fn create_resume(index: u32, revision: u64) -> Hello {
+    Hello {
+        intent: HelloIntent::Resume { incarnation: Incarnation(1), revision },
+        ..create_join(index, 0)
+    }
+}
+
+#[test]
+fn join_fences_the_earlier_incarnation_and_a_duplicate_join_fences_none() {
+    let mut replica = Replica::new(1);
+    let mut first = replica.connect_host(&create_join(0, 1)).unwrap();
+    assert!(matches!(replica.drain_messages(&mut first)[..], [Welcome { .. }, Snapshot(_)]));
+    let fenced = Rejection::Fenced(Incarnation(2));
+    for _ in 0..2 {
+        assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation, Incarnation(2));
+        assert_eq!(replica.connect_host(&create_join(0, 1)).unwrap_err(), fenced);
+    }
+    assert_eq!(replica.connect_host(&create_resume(0, 1)).unwrap_err(), fenced);
+    assert_eq!(replica.drain_messages(&mut first), [Rejected(fenced)]);
+}
+
+#[test]
+fn invitation_expires_until_first_use_and_then_requires_the_host_key() {
+    let mut replica = Replica::new(2);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    replica.timestamp.0 += 7200 * SECOND_US;
+    let without_key = Hello { key_proof: Secret("other".into()), ..create_join(0, 2) };
+    for hello in [create_join(1, 1), create_join(9, 1), without_key] {
+        assert!(matches!(replica.connect_host(&hello), Err(Rejection::Unauthorized(_))));
+    }
+    assert!(replica.connect_host(&create_join(0, 2)).is_ok());
+}
+
+#[test]
+fn revocation_disconnects_the_host_from_directors_and_peers() {
+    let mut replica = Replica::new(2);
+    let [mut revoked, mut other] =
+        [0, 1].map(|index| replica.connect_host(&create_join(index, 1)).unwrap());
+    replica.drain_messages(&mut other);
+    replica
+        .apply_action(Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h0".into() })
+        .unwrap();
+    assert_eq!(replica.drain_messages(&mut revoked)[1..], [Rejected(Rejection::Removed)]);
+    let update = SessionUpdate::PeerChanged { host: HostId(0), peer: None };
+    assert_eq!(replica.drain_messages(&mut other), [Update { revision: 5, update }]);
+    assert!(replica.connect_host(&create_join(0, 2)).is_err());
+}
+
+#[test]
+fn resume_sends_updates_or_a_snapshot_but_never_older_state() {
+    let mut replica = Replica::new(2);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    let (mut lagging, revision) = (replica.clone(), replica.get_session().revision);
+    replica.change_manifest(create_subscribe_operations());
+    let result = lagging.connect_host(&create_resume(0, revision + 1));
+    assert!(matches!(result, Err(Rejection::Unavailable(_))));
+
+    let mut connection = replica.connect_host(&create_resume(0, revision)).unwrap();
+    assert!(matches!(
+        replica.drain_messages(&mut connection)[..],
+        [_, Update { .. }, ReportRequested]
+    ));
+
+    replica.state = decode(&encode_stored(&replica.state)).unwrap();
+    let mut connection = replica.connect_host(&create_resume(0, revision)).unwrap();
+    assert!(matches!(
+        replica.drain_messages(&mut connection)[..],
+        [_, Snapshot(_), ReportRequested]
+    ));
+}
+
+#[test]
+fn address_of_a_private_host_reaches_only_relay_nodes() {
+    let mut replica = Replica::new(2);
+    replica.change_manifest(json!([
+        {"op": "add_host", "host": "h2", "role": "relay"},
+        {"op": "add_host", "host": "h3", "private": true},
+    ]));
+    // `h0` receives later joins as updates, and `h1` earlier ones in its snapshot.
+    let connections = [0, 2, 3, 1].map(|index| {
+        replica.invite_host(index);
+        let mut connection = replica.connect_host(&create_join(index, 1)).unwrap();
+        (replica.drain_messages(&mut connection), connection)
+    });
+    let has_address = connections.map(|(messages, mut connection)| {
+        format!("{messages:?}{:?}", replica.drain_messages(&mut connection)).contains("127.0.0.1:4")
+    });
+    assert_eq!(has_address, [false, true, true, false]);
+}
+
+#[test]
+fn edit_query_waits_for_its_revision() {
+    let mut replica = Replica::new(2);
+    let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
+    let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    replica.drain_messages(&mut connection);
+    let revision = replica.get_session().revision + 1;
+    connection.handle_notice(&Notice::EditQuery {
+        session: SESSION_ID,
+        revision,
+        edit,
+        hosts: vec![HostId(1)],
+    });
+    assert_eq!(replica.drain_messages(&mut connection), []);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    assert!(matches!(replica.drain_messages(&mut connection)[..], [Update { .. }, EditQuery(_)]));
+}

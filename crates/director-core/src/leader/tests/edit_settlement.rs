@@ -1,0 +1,78 @@
+use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::edit::{EditOperation, Refusal};
+use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use super::*;
+
+const EDIT_ID: EditId = EditId(1);
+const TOO_LATE: Verdict = Verdict::Refused(Refusal::TooLate { late_by_us: 1 });
+
+/// Returns a cluster with a pending edit of `h0/video`, and the edit's target.
+fn create_cluster_with_edit() -> (Cluster, SessionTimestamp) {
+    let mut cluster = Cluster::new(4);
+    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    (cluster, edit.target.unwrap())
+}
+
+fn read_verdict_after(cluster: &mut Cluster, duration_ms: u64) -> Verdict {
+    cluster.advance_ms(duration_ms);
+    cluster.replica.get_session().edits.get(EDIT_ID).unwrap().edit.verdict
+}
+
+#[test]
+fn only_the_publisher_decides_and_only_for_the_requested_target() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    let decisions = [
+        (1, TOO_LATE),
+        (0, Verdict::Accepted { target: SessionTimestamp(target.0 - 1) }),
+        (0, Verdict::Accepted { target }),
+    ];
+    for (index, verdict) in decisions {
+        assert_eq!(read_verdict_after(&mut cluster, STEP_MS), Verdict::Pending);
+        cluster.send_report(index, HostReport::EditDecided { edit: EDIT_ID, verdict });
+    }
+    assert_eq!(read_verdict_after(&mut cluster, STEP_MS), Verdict::Accepted { target });
+}
+
+#[test]
+fn edit_of_a_publisher_without_director_link_is_pending_until_a_frame_shows_the_verdict() {
+    let (mut cluster, _) = create_cluster_with_edit();
+    cluster.get_host(0).has_director_link = false;
+    assert_eq!(read_verdict_after(&mut cluster, 30_000), Verdict::Pending);
+    cluster.replace_leader();
+    cluster.get_host(2).observed_verdict = TOO_LATE;
+    assert_eq!(read_verdict_after(&mut cluster, 500), TOO_LATE);
+}
+
+#[test]
+fn edit_of_a_crashed_publisher_is_indeterminate_and_its_incarnation_cannot_return() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.crash_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 3000), Verdict::Indeterminate { target });
+    let connection = &mut cluster.hosts.get_mut(&HostId(0)).unwrap().connection;
+    assert_eq!(
+        cluster.replica.drain_messages(connection),
+        [DirectorMessage::Rejected(Rejection::Expired)]
+    );
+}
+
+#[test]
+fn answer_given_before_the_publisher_restarted_does_not_count() {
+    let (mut cluster, _) = create_cluster_with_edit();
+    cluster.advance_ms(1000);
+    cluster.get_host(3).has_director_link = false;
+    cluster.get_host(3).observed_verdict = TOO_LATE;
+    cluster.start_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 10_000), Verdict::Pending);
+    cluster.get_host(3).has_director_link = true;
+    assert_eq!(read_verdict_after(&mut cluster, 2000), TOO_LATE);
+}
+
+#[test]
+fn edit_of_a_restarted_publisher_settles_after_one_deadline() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.start_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 400), Verdict::Pending);
+    assert_eq!(read_verdict_after(&mut cluster, 50), Verdict::Indeterminate { target });
+}

@@ -1,0 +1,72 @@
+use super::*;
+use crate::MemberStatus::{Down, Up};
+
+#[test]
+fn host_that_reaches_nobody_goes_down_alone_and_returns_with_its_incarnation() {
+    for host_count in [3, 8] {
+        let mut cluster = Cluster::new(host_count);
+        cluster.get_host(1).partition = None;
+        cluster.advance_ms(50);
+        assert_eq!(cluster.list_hosts(Down), [1]);
+        cluster.advance_ms(20_000);
+        assert_eq!(cluster.list_hosts(Down), [1]);
+        cluster.get_host(1).partition = Some(0);
+        cluster.advance_ms(100);
+        assert_eq!(cluster.count_served_subscriptions(), host_count as usize - 1);
+    }
+}
+
+#[test]
+fn loss_of_director_connections_changes_no_route_even_with_a_new_leader() {
+    for disconnected_count in 1..=8 {
+        let mut cluster = Cluster::new(8);
+        let expected = cluster.replica.get_session().plan.clone();
+        (0..disconnected_count).for_each(|index| cluster.get_host(index).has_director_link = false);
+        cluster.advance_ms(10_000);
+        cluster.replace_leader();
+        cluster.advance_ms(10_000);
+        assert_eq!(cluster.list_hosts(Up).len(), 8, "disconnected_count={disconnected_count}");
+        assert_eq!(
+            cluster.replica.get_session().plan,
+            expected,
+            "disconnected_count={disconnected_count}"
+        );
+    }
+}
+
+#[test]
+fn survivors_declare_crashed_hosts_down_despite_their_last_reports() {
+    for (host_count, survivor_count, timeout_ms) in [(2, 1, 50), (3, 1, 7000), (8, 2, 7000)] {
+        let mut cluster = Cluster::new(host_count);
+        (survivor_count..host_count).for_each(|index| cluster.crash_host(index));
+        cluster.advance_ms(timeout_ms);
+        assert_eq!(cluster.list_hosts(Up), Vec::from_iter(0..survivor_count));
+    }
+}
+
+#[test]
+fn even_partition_leaves_one_side_up_without_flapping() {
+    for host_count in [2, 8] {
+        let mut cluster = Cluster::new(host_count);
+        (0..host_count).for_each(|index| cluster.get_host(index).partition = Some(index as u8 % 2));
+        cluster.advance_ms(100);
+        let up_hosts = cluster.list_hosts(Up);
+        assert_eq!(up_hosts, Vec::from_iter((up_hosts[0] % 2..host_count).step_by(2)));
+        for _ in 0..1000 {
+            cluster.advance_ms(STEP_MS);
+            assert_eq!(cluster.list_hosts(Up), up_hosts);
+        }
+    }
+}
+
+#[test]
+fn session_recovers_when_some_hosts_restart_after_all_crashed() {
+    let mut cluster = Cluster::new(8);
+    (0..8).for_each(|index| cluster.crash_host(index));
+    cluster.advance_ms(20_000);
+    assert_eq!(cluster.leader.poll_timeout(), MonotonicTime::MAX);
+    (0..2).for_each(|index| cluster.start_host(index));
+    cluster.advance_ms(4500);
+    assert_eq!(cluster.list_hosts(Up), [0, 1]);
+    assert_eq!(cluster.count_served_subscriptions(), 1);
+}

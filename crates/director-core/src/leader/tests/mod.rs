@@ -1,0 +1,197 @@
+//! Runs a `Leader` with the real planner against scripted hosts, on a virtual clock.
+
+mod edit_settlement;
+mod liveness;
+mod planning;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trackmesh_protocol::control::{DirectorMessage, HostMessage, HostReport, SessionUpdate};
+use trackmesh_protocol::edit::Verdict;
+use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::test_harness::*;
+use crate::*;
+
+const STEP_MS: u64 = 10;
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+struct ScriptedHost {
+    connection: HostConnection,
+    has_director_link: bool,
+    /// Hosts reach each other if they are in the same partition.
+    partition: Option<u8>,
+    /// The answer to each `EditQuery`.
+    observed_verdict: Verdict,
+    links: BTreeMap<HostId, LinkMeasurement>,
+    adopted: Option<RouteId>,
+    report_at: MonotonicTime,
+}
+
+impl ScriptedHost {
+    fn handle_message(&mut self, message: DirectorMessage) -> Option<HostReport> {
+        let routes = match message {
+            DirectorMessage::EditQuery(edit) => {
+                return Some(HostReport::EditObserved {
+                    edit: edit.id,
+                    verdict: self.observed_verdict,
+                });
+            }
+            DirectorMessage::Snapshot(snapshot) => snapshot.routes,
+            DirectorMessage::Update {
+                update: SessionUpdate::RoutesChanged { routes, .. }, ..
+            } => routes,
+            DirectorMessage::ReportRequested => Vec::new(),
+            _ => return None,
+        };
+        self.adopted = routes.iter().map(|route| route.id).max().max(self.adopted);
+        self.report_at = MonotonicTime::MIN;
+        None
+    }
+
+    fn create_reports(
+        &mut self,
+        now: MonotonicTime,
+        partitions: &BTreeMap<HostId, Option<u8>>,
+    ) -> Vec<HostReport> {
+        let previous_links = self.links.clone();
+        for (peer, partition) in partitions.iter().filter(|(id, _)| **id != self.connection.host) {
+            let reachable = partition.is_some() && *partition == self.partition;
+            if reachable || self.links.contains_key(peer) {
+                self.links.insert(
+                    *peer,
+                    LinkMeasurement { reachable, round_trip_us: 30_000, loss_permille: 0 },
+                );
+            }
+        }
+        if self.links == previous_links && now < self.report_at {
+            return Vec::new();
+        }
+        self.report_at = now + REPORT_INTERVAL;
+        let measurement = HostReport::Measurement(HostMeasurement {
+            uplink_limit_bps: 10_000_000,
+            uplink_estimate_bps: 10_000_000,
+            links: self.links.clone(),
+            ..HostMeasurement::default()
+        });
+        self.adopted
+            .map(|through| HostReport::RoutesAdopted { through })
+            .into_iter()
+            .chain([measurement])
+            .collect()
+    }
+}
+
+struct Cluster {
+    replica: Replica,
+    leader: Leader,
+    hosts: BTreeMap<HostId, ScriptedHost>,
+    now: MonotonicTime,
+    drops_proposals: bool,
+}
+
+impl Cluster {
+    /// Returns a cluster whose hosts have joined and whose plan has settled.
+    fn new(host_count: u32) -> Self {
+        let (replica, now) = (Replica::new(host_count), MonotonicTime(0));
+        let leader = Leader::new(now, &replica.state);
+        let mut cluster =
+            Self { replica, leader, hosts: BTreeMap::new(), now, drops_proposals: false };
+        (0..host_count).for_each(|index| cluster.start_host(index));
+        cluster.advance_ms(5000);
+        assert_eq!(cluster.count_served_subscriptions(), host_count as usize - 1);
+        cluster
+    }
+
+    fn start_host(&mut self, index: u32) {
+        let host = ScriptedHost {
+            connection: self.replica.connect_host(&create_join(index, self.now.0 as u64)).unwrap(),
+            has_director_link: true,
+            partition: Some(0),
+            observed_verdict: Verdict::Pending,
+            links: BTreeMap::new(),
+            adopted: None,
+            report_at: self.now,
+        };
+        self.hosts.insert(HostId(index), host);
+    }
+
+    fn get_host(&mut self, index: u32) -> &mut ScriptedHost {
+        self.hosts.get_mut(&HostId(index)).unwrap()
+    }
+
+    fn crash_host(&mut self, index: u32) {
+        self.get_host(index).has_director_link = false;
+        self.get_host(index).partition = None;
+    }
+
+    fn replace_leader(&mut self) {
+        self.leader = Leader::new(self.now, &self.replica.state);
+    }
+
+    fn list_hosts(&self, status: MemberStatus) -> Vec<u32> {
+        let members = self.replica.get_session().members.iter();
+        members.filter(|(_, member)| member.status == status).map(|(id, _)| id.0).collect()
+    }
+
+    fn count_served_subscriptions(&self) -> usize {
+        let streams = self.replica.get_session().plan.streams.values();
+        streams.flat_map(|routes| &routes.current.nodes).filter(|node| node.subscriber).count()
+    }
+
+    fn send_report(&mut self, index: u32, report: HostReport) {
+        self.leader.synchronize_state(self.now, &self.replica.state);
+        let timestamp = self.replica.timestamp;
+        let connection = &mut self.get_host(index).connection;
+        if let Some(report) = connection.handle_message(HostMessage::Report(report), timestamp) {
+            self.leader.handle_report(self.now, report);
+        }
+    }
+
+    fn advance_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.now += Duration::from_millis(STEP_MS);
+            self.replica.timestamp.0 += STEP_MS * 1000;
+            self.run_hosts();
+            self.run_leader();
+        }
+    }
+
+    fn run_hosts(&mut self) {
+        let partitions = self.hosts.iter().map(|(id, host)| (*id, host.partition)).collect();
+        let mut reports = Vec::new();
+        for (id, host) in self.hosts.iter_mut().filter(|(_, host)| host.has_director_link) {
+            for message in self.replica.drain_messages(&mut host.connection) {
+                reports.extend(host.handle_message(message).map(|report| (id.0, report)));
+            }
+            reports.extend(
+                host.create_reports(self.now, &partitions).into_iter().map(|report| (id.0, report)),
+            );
+        }
+        reports.into_iter().for_each(|(index, report)| self.send_report(index, report));
+    }
+
+    fn poll_plan_job(&mut self) -> Option<PlanJob> {
+        self.leader.synchronize_state(self.now, &self.replica.state);
+        self.leader.handle_timeout(self.now);
+        self.leader.poll_plan_job(self.now)
+    }
+
+    fn run_leader(&mut self) {
+        if let Some(job) = self.poll_plan_job() {
+            self.leader.handle_plan_outcome(self.now, job.run()).unwrap();
+        }
+        while let Some(output) = self.leader.poll_output() {
+            match output {
+                LeaderOutput::Propose(_) if self.drops_proposals => {}
+                LeaderOutput::Propose(action) => _ = self.replica.apply_action(action).unwrap(),
+                LeaderOutput::Notify(notice) => {
+                    self.hosts.values_mut().for_each(|host| host.connection.handle_notice(&notice));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+use serde_json::json;
+
+use super::*;
+
+#[test]
+fn restarted_publisher_or_subscriber_has_routes_within_500_ms() {
+    for (index, downtime_ms) in [(0, 10), (0, 100), (0, 8000), (1, 10), (1, 100), (1, 8000)] {
+        let mut cluster = Cluster::new(8);
+        cluster.crash_host(index);
+        cluster.advance_ms(downtime_ms);
+        cluster.start_host(index);
+        cluster.advance_ms(500);
+        assert_eq!(
+            cluster.count_served_subscriptions(),
+            7,
+            "index={index} downtime_ms={downtime_ms}"
+        );
+    }
+}
+
+#[test]
+fn delta_from_an_older_manifest_commits_and_later_changes_share_one_run() {
+    let mut cluster = Cluster::new(4);
+    let plan_version = cluster.replica.get_session().plan.version;
+    cluster.replica.change_manifest(create_subscribe_operations());
+    let job = cluster.poll_plan_job().unwrap();
+    cluster.replica.change_manifest(json!([{"op": "remove_host", "host": "h1"}]));
+    cluster
+        .replica
+        .change_manifest(json!([{"op": "subscribe", "host": "h2", "track": "h3/audio"}]));
+    assert!(cluster.poll_plan_job().is_none());
+    cluster.leader.handle_plan_outcome(cluster.now, job.run()).unwrap();
+    cluster.advance_ms(2 * STEP_MS);
+    let session = cluster.replica.get_session();
+    assert_eq!(session.plan.version, plan_version + 2);
+    assert_eq!(session.plan.manifest_version, session.manifest.version);
+    assert_eq!(cluster.count_served_subscriptions(), 3);
+}
+
+#[test]
+fn route_retires_one_deadline_after_its_publisher_adopts_the_successor() {
+    let has_previous_route = |cluster: &Cluster| {
+        cluster.replica.get_session().plan.streams.values().any(|routes| routes.previous.is_some())
+    };
+    let mut cluster = Cluster::new(4);
+    cluster.get_host(0).has_director_link = false;
+    cluster
+        .replica
+        .change_manifest(json!([{"op": "unsubscribe", "host": "h1", "track": "h0/video"}]));
+    cluster.advance_ms(10_000);
+    cluster.get_host(0).has_director_link = true;
+    cluster.advance_ms(400);
+    assert!(has_previous_route(&cluster));
+    cluster.advance_ms(300);
+    assert!(!has_previous_route(&cluster));
+}
+
+#[test]
+fn lost_proposals_are_repeated() {
+    let mut cluster = Cluster::new(4);
+    cluster.drops_proposals = true;
+    cluster
+        .replica
+        .change_manifest(json!([{"op": "unsubscribe", "host": "h1", "track": "h0/video"}]));
+    cluster.crash_host(3);
+    cluster.advance_ms(500);
+    cluster.drops_proposals = false;
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_hosts(MemberStatus::Down), [3]);
+    assert_eq!(cluster.count_served_subscriptions(), 1);
+}
+
+#[test]
+fn session_with_a_failure_is_planned_before_one_with_an_earlier_change() {
+    let mut cluster = Cluster::new(3);
+    cluster.replica.apply_action(Action::CreateSession { session: "other".into() }).unwrap();
+    cluster.send_report(1, HostReport::Left);
+    let Some(LeaderOutput::Propose(action)) = cluster.leader.poll_output() else {
+        panic!("no proposal")
+    };
+    cluster.replica.apply_action(action).unwrap();
+    cluster.now += Duration::from_millis(1);
+    let session_ids = [(); 2].map(|()| cluster.poll_plan_job().unwrap().session.id);
+    assert_eq!(session_ids, [SESSION_ID, SessionId(1)]);
+}

@@ -1,0 +1,154 @@
+use std::time::Duration;
+
+use serde_json::json;
+use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
+use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
+use trackmesh_protocol::plan::PlanDelta;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::*;
+use crate::test_harness::*;
+use crate::{RateLimiter, SessionClock};
+
+fn create_replica_with_publisher() -> Replica {
+    let mut replica = Replica::new(2);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    replica
+}
+
+fn accept_edit(replica: &mut Replica, key: Option<&str>, operation: EditOperation) -> Edit {
+    let edit = replica.submit_edit(key, "h0/video", operation).unwrap();
+    let verdict = Verdict::Accepted { target: edit.target.unwrap() };
+    replica
+        .apply_action(Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict })
+        .unwrap();
+    Edit { verdict, ..edit }
+}
+
+#[test]
+fn repeated_key_returns_first_result_also_after_a_snapshot() {
+    let mut replica = create_replica_with_publisher();
+    let change = create_change(Some("change"), Some(2), create_subscribe_operations());
+    let mask = EditOperation::Mask(Region::default());
+    assert_eq!(replica.apply_action(change.clone()), Ok(Response::Changed { version: 3 }));
+    let edit = accept_edit(&mut replica, Some("edit"), mask);
+
+    replica.state = decode(&encode_stored(&replica.state)).unwrap();
+
+    assert_eq!(replica.apply_action(change), Ok(Response::Changed { version: 3 }));
+    assert_eq!(replica.submit_edit(Some("edit"), "h0/video", mask), Ok(edit));
+    assert_eq!(
+        replica.apply_action(create_change(Some("change"), None, create_subscribe_operations())),
+        Err(CommandError::IdempotencyConflict("change".into()))
+    );
+    assert_eq!(replica.get_session().manifest.version, 3);
+}
+
+#[test]
+fn refused_commands_change_nothing() {
+    let mut replica = Replica::new(2);
+    let expected = encode_stored(&replica.state);
+    let remove_host = json!({"op": "remove_host", "host": "h0"});
+    let delta = PlanDelta { base_version: 7, ..PlanDelta::default() };
+    let cases = [
+        (create_change(Some("key"), Some(1), json!([remove_host])), "expected_version=1"),
+        (create_change(Some("key"), None, json!([remove_host, remove_host])), "operations[1]"),
+        (Action::CreateSession { session: SESSION_NAME.into() }, "already exists"),
+        (Action::CommitPlan { session: SESSION_ID, delta, uplinks: [].into() }, "base_version=7"),
+    ];
+    for (action, expected_message) in cases {
+        let message = replica.apply_action(action).unwrap_err().to_string();
+        assert!(message.contains(expected_message), "{message}");
+        assert_eq!(encode_stored(&replica.state), expected);
+    }
+}
+
+#[test]
+fn state_size_is_bounded_under_continuous_changes_and_edits() {
+    let mut replica = create_replica_with_publisher();
+    let sizes = [0..3000, 3000..6000].map(|indices| {
+        for index in indices {
+            replica.timestamp.0 += SECOND_US;
+            let key = index.to_string();
+            replica
+                .apply_action(create_change(Some(&key), None, create_subscribe_operations()))
+                .unwrap();
+            let edit_id = accept_edit(&mut replica, None, EditOperation::Blank).id;
+            accept_edit(&mut replica, None, EditOperation::Clear { edit_id });
+        }
+        encode_stored(&replica.state).len()
+    });
+    assert!(sizes[1] < sizes[0] * 11 / 10, "sizes={sizes:?}");
+    assert_eq!(replica.get_session().history.list_after(0).last().unwrap().version, 6002);
+}
+
+#[test]
+fn invalid_edit_names_its_parameter() {
+    let mut replica = create_replica_with_publisher();
+    let edit_id = accept_edit(&mut replica, None, EditOperation::Blank).id;
+    let clear_id = accept_edit(&mut replica, None, EditOperation::Clear { edit_id }).id;
+    let cases = [
+        ("h0/none", EditOperation::Blank, r#"track="h0/none""#),
+        ("h0/video", EditOperation::Mute, r#"operation.type="mute" does not apply to the video"#),
+        ("h0/audio", EditOperation::Gain { gain_db: f64::NAN }, "operation.gain_db=NaN"),
+        ("h0/video", EditOperation::Crop(Region { x: 0.5, ..Region::default() }), "width=1.0"),
+        ("h0/audio", EditOperation::Clear { edit_id }, "edit_id=1 is not an edit of the track"),
+        ("h0/video", EditOperation::Clear { edit_id }, "edit_id=1 already has a clear"),
+        ("h0/video", EditOperation::Clear { edit_id: clear_id }, "edit_id=2 is itself a clear"),
+    ];
+    for (track, operation, expected) in cases {
+        let message = replica.submit_edit(None, track, operation).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    let edit = replica.submit_edit(None, "h1/video", EditOperation::Blank).unwrap();
+    assert_eq!(edit.verdict, Verdict::Refused(Refusal::PublisherUnavailable));
+}
+
+#[test]
+fn track_at_edit_limit_accepts_a_clear() {
+    let mut replica = create_replica_with_publisher();
+    let edits =
+        (0..MAX_EDITS_PER_TRACK).map(|_| accept_edit(&mut replica, None, EditOperation::Blank));
+    let edit_id = edits.map(|edit| edit.id).min().unwrap();
+    assert!(replica.submit_edit(None, "h0/video", EditOperation::Blank).is_err());
+    accept_edit(&mut replica, None, EditOperation::Clear { edit_id });
+    replica.timestamp.0 += SECOND_US;
+    assert!(replica.submit_edit(None, "h0/video", EditOperation::Blank).is_ok());
+}
+
+#[test]
+fn token_of_ended_session_is_invalid_for_a_new_session_of_that_name() {
+    let mut replica = Replica::new(0);
+    let (hash, session) = (SecretHash([1; 32]), SESSION_NAME.to_owned());
+    let token = CrewToken { name: "crew".into(), role: Role::Crew { session: session.clone() } };
+    replica.apply_action(Action::CreateToken { hash, token: token.clone() }).unwrap();
+    assert_eq!(replica.state.find_token(&hash), Some(&token));
+    replica.apply_action(Action::EndSession { session: session.clone() }).unwrap();
+    replica.apply_action(Action::CreateSession { session }).unwrap();
+    assert_eq!(replica.state.find_token(&hash), None);
+    assert_ne!(replica.state.find_session(SESSION_NAME).unwrap().id, SESSION_ID);
+}
+
+#[test]
+fn clock_of_a_lagging_replica_continues_from_the_floor() {
+    let mut replica = Replica::new(2);
+    replica.timestamp = SessionTimestamp(5);
+    replica.change_manifest(create_subscribe_operations());
+    let mut clock = SessionClock::new(MonotonicTime(0), replica.timestamp);
+    clock.observe_lower_bound(MonotonicTime(0), replica.state.get_clock_floor());
+    clock.observe_lower_bound(MonotonicTime(10), SessionTimestamp(15));
+    assert_eq!(clock.get_timestamp(MonotonicTime(10)), SessionTimestamp(SECOND_US + 10));
+}
+
+#[test]
+fn rate_limiter_admits_a_burst_and_then_the_sustained_rate() {
+    let (replica, mut limiter) = (Replica::new(2), RateLimiter::default());
+    let change = create_change(None, None, create_subscribe_operations());
+    let admitted_counts = [0, 1].map(|seconds| {
+        let now = MonotonicTime(0) + Duration::from_secs(seconds);
+        (0..5000).filter(|_| limiter.admit_action(now, &replica.state, &change).is_ok()).count()
+    });
+    assert_eq!(admitted_counts, [2000, 200]);
+}

@@ -1,0 +1,132 @@
+//! A state with one session, whose hosts `h0`, `h1`... each publish `video` and `audio`.
+
+use serde_json::{Value, json};
+use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, Rejection};
+use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::keys::{PublicKey, Secret};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::*;
+
+pub const SESSION_NAME: &str = "show";
+pub const SESSION_ID: SessionId = SessionId(0);
+pub const SECOND_US: u64 = 1_000_000;
+
+#[derive(Clone)]
+pub struct Replica {
+    pub state: DirectorState,
+    pub timestamp: SessionTimestamp,
+}
+
+impl Replica {
+    /// Invites the hosts for one hour. All others subscribe to `h0/video`.
+    pub fn new(host_count: u32) -> Self {
+        let mut replica =
+            Self { state: DirectorState::default(), timestamp: SessionTimestamp(SECOND_US) };
+        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+        for index in 0..host_count {
+            let host = format!("h{index}");
+            let mut operations = vec![json!({"op": "add_host", "host": host})];
+            operations.extend([("video", 1_500_000), ("audio", 64_000)].map(
+                |(kind, bitrate_bps)| {
+                    json!({"op": "add_track", "track": format!("{host}/{kind}"), "kind": kind,
+                    "bitrate_bps": bitrate_bps})
+                },
+            ));
+            operations.extend(
+                (index > 0).then(|| json!({"op": "subscribe", "host": host, "track": "h0/video"})),
+            );
+            replica.change_manifest(operations.into());
+            replica.invite_host(index);
+        }
+        replica
+    }
+
+    pub fn get_session(&self) -> &Session {
+        self.state.get_session(SESSION_ID).unwrap()
+    }
+
+    pub fn apply_action(&mut self, action: Action) -> CommandResult {
+        self.state.apply_command(&Command { timestamp: self.timestamp, action }).0
+    }
+
+    pub fn change_manifest(&mut self, operations: Value) {
+        self.apply_action(create_change(None, None, operations)).unwrap();
+    }
+
+    pub fn invite_host(&mut self, index: u32) {
+        let action = Action::CreateInvitation {
+            session: SESSION_NAME.into(),
+            host: format!("h{index}"),
+            hash: create_join(index, 0).invitation.compute_hash(),
+            expires_at: SessionTimestamp(self.timestamp.0 + 3600 * SECOND_US),
+        };
+        self.apply_action(action).unwrap();
+    }
+
+    pub fn connect_host(&mut self, hello: &Hello) -> Result<HostConnection, Rejection> {
+        if let Some(join) = prepare_hello(&self.state, hello, self.timestamp)? {
+            self.apply_action(join).unwrap();
+        }
+        HostConnection::open(&self.state, hello, self.timestamp)
+    }
+
+    pub fn drain_messages(&self, connection: &mut HostConnection) -> Vec<DirectorMessage> {
+        let session = self.state.get_session(SESSION_ID).map(|session| &**session);
+        std::iter::from_fn(|| connection.poll_message(session)).collect()
+    }
+
+    /// Targets one second from now.
+    pub fn submit_edit(
+        &mut self,
+        key: Option<&str>,
+        track: &str,
+        operation: EditOperation,
+    ) -> Result<Edit, CommandError> {
+        let (request, target) = (create_request(key), EditTarget::Offset(SECOND_US as i64));
+        match self.apply_action(Action::SubmitEdit {
+            request,
+            track: track.into(),
+            target,
+            operation,
+        })? {
+            Response::Edit { record, .. } => Ok(record.edit),
+            response => panic!("unexpected {response:?}"),
+        }
+    }
+}
+
+fn create_request(key: Option<&str>) -> CrewRequest {
+    CrewRequest {
+        session: SESSION_NAME.into(),
+        author: "crew".into(),
+        idempotency_key: key.map(String::from),
+    }
+}
+
+pub fn create_change(
+    key: Option<&str>,
+    expected_version: Option<u64>,
+    operations: Value,
+) -> Action {
+    let operations = serde_json::from_value(operations).unwrap();
+    Action::ChangeManifest { request: create_request(key), operations, expected_version }
+}
+
+/// Returns operations that are valid any number of times.
+pub fn create_subscribe_operations() -> Value {
+    json!([{"op": "subscribe", "host": "h0", "track": "h1/audio"}])
+}
+
+pub fn create_join(index: u32, nonce: u64) -> Hello {
+    Hello {
+        session: SESSION_NAME.into(),
+        invitation: Secret(format!("invitation {index}")),
+        public_key: PublicKey([index as u8; 32]),
+        key_proof: Secret(format!("proof {index}")),
+        intent: HelloIntent::Join {
+            nonce,
+            addresses: vec![([127, 0, 0, 1], 1 + index as u16).into()],
+        },
+    }
+}
