@@ -101,7 +101,7 @@ pub enum DirectorMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
-    /// The only rejection after which the host reconnects, to another replica.
+    /// The host reconnects to another replica.
     #[error("replica is unavailable: {0}")]
     Unavailable(String),
     #[error("host is not authorized: {0}")]

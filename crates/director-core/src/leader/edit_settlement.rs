@@ -59,7 +59,6 @@ impl EditSettlement {
             session.edits.get(id).is_some_and(|record| record.edit.verdict == Verdict::Pending)
         };
         self.pending.retain(|id, _| is_pending(*id));
-        self.timeout = MonotonicTime::MAX;
         for record in session.edits.list_pending() {
             let pending = self.pending.entry(record.edit.id).or_insert_with(|| PendingEdit {
                 waiting_since: now,

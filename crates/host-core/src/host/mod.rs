@@ -91,6 +91,12 @@ impl HostCore {
                 self.outputs.director.handle_disconnected();
                 self.outputs.events.push_event(match rejection {
                     Rejection::Unavailable(_) => HostEvent::DirectorUnresponsive,
+                    Rejection::Expired => {
+                        // The next connection joins as a new incarnation.
+                        self.member = None;
+                        self.config.seed = derive_next_seed(&self.config.seed);
+                        HostEvent::DirectorUnresponsive
+                    }
                     rejection => HostEvent::Rejected(rejection),
                 });
             }
@@ -195,6 +201,12 @@ impl HostCore {
     fn get_joined_member(&self) -> Option<(&Member, u64)> {
         self.member.as_ref().and_then(|member| Some((member, member.revision?)))
     }
+}
+
+/// Each incarnation needs its own join nonce and ephemeral keys.
+fn derive_next_seed(seed: &[u8; 32]) -> [u8; 32] {
+    let tag = ring::hmac::sign(&ring::hmac::Key::new(ring::hmac::HMAC_SHA256, seed), b"next seed");
+    *tag.as_ref().first_chunk().expect("SHA-256 has 32 bytes")
 }
 
 /// The nonce is sent to the director, so it must reveal nothing of `seed`.

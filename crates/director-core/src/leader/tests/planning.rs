@@ -34,6 +34,7 @@ fn delta_from_an_older_manifest_commits_and_later_changes_share_one_run() {
     let session = cluster.replica.get_session();
     assert_eq!(session.plan.version, plan_version + 2);
     assert_eq!(session.plan.manifest_version, session.manifest.version);
+    cluster.advance_ms(500);
     assert_eq!(cluster.count_served_subscriptions(), 3);
 }
 
