@@ -15,7 +15,7 @@ use trackmesh_protocol::keys::PublicKey;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::connection::Connection;
-use crate::estimator::{Evaluation, PEER_QUORUM, UplinkEstimator};
+use crate::estimator::{Evaluation, PROBE_PEER_COUNT, UplinkEstimator};
 use crate::link::Link;
 use crate::pacer::Pacer;
 use crate::packet::{Header, LinkId, compute_ip_bytes};
@@ -287,7 +287,7 @@ impl Endpoint {
         let evaluation = estimator.handle_timeout(now, counters.sent_ip_bytes, reachable.len());
         counters.uplink_estimate_decreases += u64::from(evaluation == Evaluation::Decreased);
         reachable.sort_unstable();
-        let nearest = reachable.iter().take(PEER_QUORUM + 1).map(|&(_, index)| index);
+        let nearest = reachable.iter().take(PROBE_PEER_COUNT).map(|&(_, index)| index);
         self.padding_links.clear();
         if estimator.needs_padding() {
             self.padding_links.extend(nearest.clone());

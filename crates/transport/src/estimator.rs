@@ -5,12 +5,17 @@
 //! packets sent since the last such proof. During an episode the uplink is busy, so the bytes that
 //! left the queue divided by the time in which they left is its capacity.
 
+mod episode;
+mod loss_monitor;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::episode::{EpisodeMeasurement, measure_episode};
+use self::loss_monitor::{LossMonitor, LossVerdict};
 use crate::send_history::DeliveryInterval;
 
 /// A smaller queueing delay counts as an empty queue.
@@ -32,6 +37,10 @@ const DRAIN_DIVISOR: u32 = 5;
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(700);
 const MIN_ESTIMATE_BPS: u64 = 500_000;
 
+/// The nearest peers, which receive padding and feedback requests.
+pub const PROBE_PEER_COUNT: usize = PEER_QUORUM + 1;
+/// At a bottleneck without a queue, a probe fails if it loses more than this share of its bytes.
+const MAX_PROBE_LOSS: f64 = 0.1;
 const PROBE_DURATION: Duration = Duration::from_millis(80);
 /// Packets sent this close to the end of a probe measure it.
 const PROBE_TOLERANCE: Duration = Duration::from_millis(8);
@@ -77,6 +86,9 @@ struct CapacityProbe {
     initial_uplink_bytes: u64,
     rate_bps: u64,
     sending: bool,
+    /// The estimate that the probe supports, if it was not lost.
+    estimate_bps: u64,
+    lost_bytes: i64,
 }
 
 pub struct UplinkEstimator {
@@ -94,6 +106,9 @@ pub struct UplinkEstimator {
     probe: Option<CapacityProbe>,
     probe_at: MonotonicTime,
     probe_interval: Duration,
+    loss_monitor: LossMonitor,
+    /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
+    is_loss_limited: bool,
 }
 
 impl UplinkEstimator {
@@ -110,6 +125,8 @@ impl UplinkEstimator {
             probe: None,
             probe_at: MonotonicTime::MAX,
             probe_interval: MIN_PROBE_INTERVAL,
+            loss_monitor: LossMonitor::new(),
+            is_loss_limited: false,
         }
     }
 
@@ -131,6 +148,7 @@ impl UplinkEstimator {
         self.base_delay = self.base_delay.min(report.queue_delay);
         report.queue_delay -= self.base_delay;
         self.measure_probe(now, &report);
+        self.loss_monitor.handle_report(now, &report);
         let sent_at = report.get_send_time();
         if sent_at <= self.episode_start {
             return;
@@ -153,7 +171,7 @@ impl UplinkEstimator {
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        self.evaluate_at.min(self.probe_at)
+        self.evaluate_at.min(self.probe_at).min(self.loss_monitor.evaluate_at)
     }
 
     /// `uplink_bytes` is the total of IP bytes sent; `peer_count` excludes suspected peers.
@@ -167,11 +185,20 @@ impl UplinkEstimator {
             self.evaluate_at = MonotonicTime::MAX;
             return self.evaluate_episode(now, peer_count);
         }
+        if now >= self.loss_monitor.evaluate_at {
+            return self.evaluate_loss(now, peer_count);
+        }
         if let Some(probe) = self.probe.as_mut().filter(|probe| probe.sending) {
             probe.sending = false;
             self.probe_at = now + self.probe_interval;
             self.probe_interval = MAX_PROBE_INTERVAL.min(self.probe_interval * 2);
             return Evaluation::FeedbackNeeded;
+        }
+        if let Some(probe) = self.probe.take() {
+            let probe_bytes = probe.rate_bps as f64 / 8.0 * PROBE_DURATION.as_secs_f64();
+            if probe.lost_bytes as f64 <= MAX_PROBE_LOSS * probe_bytes {
+                self.increase_estimate(probe.estimate_bps, probe.started_at);
+            }
         }
         self.start_probe(now, uplink_bytes, peer_count);
         Evaluation::Unchanged
@@ -189,6 +216,8 @@ impl UplinkEstimator {
                 initial_uplink_bytes,
                 rate_bps,
                 sending: true,
+                estimate_bps: 0,
+                lost_bytes: 0,
             });
             self.probe_at = now + PROBE_DURATION;
             self.restart_episode(self.probe_at);
@@ -197,9 +226,12 @@ impl UplinkEstimator {
 
     /// Raises the estimate if `report` shows how fast the bytes of the last probe left the queue.
     fn measure_probe(&mut self, now: MonotonicTime, report: &DelayReport) {
-        let Some(probe) = &self.probe else { return };
+        let Some(probe) = &mut self.probe else { return };
         let elapsed = report.get_send_time() - probe.started_at;
-        if elapsed.abs_diff(PROBE_DURATION) > PROBE_TOLERANCE || report.interval.lost_bytes > 0 {
+        if !elapsed.is_zero() && report.interval.started_at < probe.started_at + PROBE_DURATION {
+            probe.lost_bytes += report.interval.lost_bytes;
+        }
+        if elapsed.abs_diff(PROBE_DURATION) > PROBE_TOLERANCE {
             return;
         }
         let sent_bytes = report.interval.last_packet.uplink_bytes - probe.initial_uplink_bytes;
@@ -209,14 +241,22 @@ impl UplinkEstimator {
         } else {
             (capacity_bps * TARGET_UTILIZATION) as u64
         };
+        probe.estimate_bps = probe.estimate_bps.max(estimate_bps);
+        if !self.is_loss_limited {
+            let started_at = probe.started_at;
+            self.increase_estimate(estimate_bps, started_at);
+        }
+        if report.queue_delay >= QUEUE_THRESHOLD && report.get_send_time() >= self.episode_start {
+            self.drain_until = now + MAX_DRAIN_DURATION.min(report.queue_delay * DRAIN_DIVISOR);
+        }
+    }
+
+    fn increase_estimate(&mut self, estimate_bps: u64, probed_at: MonotonicTime) {
         // A smaller increase is measurement noise, and would only cause replanning.
         if estimate_bps >= self.limit_bps.min(self.estimate_bps + self.estimate_bps / 16) {
             self.estimate_bps = estimate_bps;
             self.probe_interval = MIN_PROBE_INTERVAL;
-            self.probe_at = self.probe_at.min(probe.started_at + MIN_PROBE_INTERVAL);
-        }
-        if report.queue_delay >= QUEUE_THRESHOLD && report.get_send_time() >= self.episode_start {
-            self.drain_until = now + MAX_DRAIN_DURATION.min(report.queue_delay * DRAIN_DIVISOR);
+            self.probe_at = self.probe_at.min(probed_at + MIN_PROBE_INTERVAL);
         }
     }
 
@@ -236,7 +276,7 @@ impl UplinkEstimator {
         let min_deficit = (0.012 / duration.as_secs_f64()).max(0.03);
         let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
         if is_long_queue && measurement.delivery_ratio < 1.0 - min_deficit {
-            return self.decrease_estimate(now, &measurement);
+            return self.apply_measurement(now, &measurement);
         }
         if measurement.delivery_ratio > 1.0 + 2.0 * min_deficit
             && duration >= 3 * MIN_EPISODE_DURATION
@@ -260,17 +300,39 @@ impl UplinkEstimator {
             self.base_delay += measurement.queue_delay;
             self.restart_episode(now);
         } else {
-            return self.decrease_estimate(now, &measurement);
+            return self.apply_measurement(now, &measurement);
         }
         Evaluation::Unchanged
     }
 
-    fn decrease_estimate(
+    fn evaluate_loss(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
+        match self.loss_monitor.evaluate_window(now, self.estimate_bps, peer_count) {
+            Some(LossVerdict::Bottleneck { capacity_bps }) => {
+                self.is_loss_limited = true;
+                return self.decrease_estimate(now, capacity_bps);
+            }
+            Some(LossVerdict::Random { previous_estimate_bps }) => {
+                self.estimate_bps = previous_estimate_bps
+            }
+            None => {}
+        }
+        Evaluation::Unchanged
+    }
+
+    fn apply_measurement(
         &mut self,
         now: MonotonicTime,
         measurement: &EpisodeMeasurement,
     ) -> Evaluation {
-        let capacity_bps = measurement.send_rate_bps * measurement.delivery_ratio.max(0.25);
+        self.loss_monitor.ignore_packets_until(now);
+        self.is_loss_limited = false;
+        self.decrease_estimate(
+            now,
+            measurement.send_rate_bps * measurement.delivery_ratio.max(0.25),
+        )
+    }
+
+    fn decrease_estimate(&mut self, now: MonotonicTime, capacity_bps: f64) -> Evaluation {
         let estimate_bps = ((capacity_bps * TARGET_UTILIZATION) as u64).max(MIN_ESTIMATE_BPS);
         self.estimate_bps = self.estimate_bps.min(estimate_bps);
         self.drain_until = now + MAX_DRAIN_DURATION;
@@ -291,47 +353,4 @@ impl UplinkEstimator {
         let ends = self.episode.front().zip(self.episode.back());
         ends.map_or(Duration::ZERO, |(first, last)| last.get_send_time() - first.get_send_time())
     }
-}
-
-struct EpisodeMeasurement {
-    send_rate_bps: f64,
-    /// The rate out of the queue divided by the rate into it.
-    delivery_ratio: f64,
-    /// The smallest queueing delay in the newer half of the episode.
-    queue_delay: Duration,
-}
-
-/// Compares the means of the older and the newer half of `episode`.
-fn measure_episode(episode: &VecDeque<DelayReport>) -> Option<EpisodeMeasurement> {
-    let mut delays: Vec<Duration> = episode.iter().map(|report| report.queue_delay).collect();
-    let median_delay = *delays.select_nth_unstable(episode.len() / 2).1;
-    // A much larger delay includes a queue on one path, or a stall of one peer.
-    let reports: Vec<&DelayReport> =
-        episode.iter().filter(|report| report.queue_delay <= median_delay * 2).collect();
-    let start = reports.first()?.get_send_time();
-    let (older, newer) = reports.split_at(reports.len() / 2);
-    let compute_increase = |select: &dyn Fn(&DelayReport) -> f64| {
-        let compute_mean = |half: &[&DelayReport]| {
-            half.iter().map(|report| select(report)).sum::<f64>() / half.len() as f64
-        };
-        compute_mean(newer) - compute_mean(older)
-    };
-    let send_seconds = compute_increase(&|report| (report.get_send_time() - start).as_secs_f64());
-    let departure_seconds =
-        send_seconds + compute_increase(&|report| report.queue_delay.as_secs_f64());
-    let uplink_bytes = compute_increase(&|report| report.interval.last_packet.uplink_bytes as f64);
-    if send_seconds.min(departure_seconds) < MIN_EPISODE_DURATION.as_secs_f64() / 3.0 {
-        return None;
-    }
-    let (sent_bytes, lost_bytes) = (reports.iter().map(|report| &report.interval))
-        .filter(|interval| interval.started_at >= start)
-        .fold((1, 0), |(sent, lost), interval| {
-            (sent + interval.sent_bytes, lost + interval.lost_bytes)
-        });
-    let loss_ratio = (lost_bytes as f64 / sent_bytes as f64).clamp(0.0, 1.0);
-    Some(EpisodeMeasurement {
-        send_rate_bps: uplink_bytes * 8.0 / send_seconds,
-        delivery_ratio: (1.0 - loss_ratio) * send_seconds / departure_seconds,
-        queue_delay: newer.iter().map(|report| report.queue_delay).min()?,
-    })
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use rand::RngExt;
 use snow::StatelessTransportState;
 use trackmesh_protocol::control::Peer;
@@ -26,6 +26,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const KEY_RETENTION: Duration = Duration::from_secs(10);
 const MAX_INITIATIONS: usize = 8;
 const MAX_KEYS: usize = 24;
+const MAX_SEEN_EPHEMERALS: usize = 256;
 /// Packets are decrypted into shared blocks of this size, one allocation per block.
 const RECEIVE_BLOCK_BYTES: usize = 16 << 10;
 
@@ -88,6 +89,8 @@ pub struct KeyStore {
     /// The key of the peer's newest packet.
     receive_id: Option<LinkId>,
     confirmed_at: MonotonicTime,
+    /// Prefixes of recent ephemeral keys, so that a repeated initiation costs no key agreement.
+    seen_ephemerals: VecDeque<u64>,
     /// An initiation that is not later than this one is a replay.
     latest_initiation: Option<(Incarnation, MonotonicTime)>,
 }
@@ -108,6 +111,7 @@ impl KeyStore {
             send_id: None,
             receive_id: None,
             confirmed_at: MonotonicTime::MIN,
+            seen_ephemerals: VecDeque::new(),
             latest_initiation: None,
         }
     }
@@ -151,6 +155,12 @@ impl KeyStore {
         let host = self.host;
         let failure = || DatagramError::AuthenticationFailed { host };
         let message = self.mac_key.verify_body(body).ok_or_else(failure)?;
+        let ephemeral_prefix = { message }.get_u64();
+        if self.seen_ephemerals.contains(&ephemeral_prefix) {
+            return Err(DatagramError::Replayed { host });
+        }
+        self.seen_ephemerals.push_front(ephemeral_prefix);
+        self.seen_ephemerals.truncate(MAX_SEEN_EPHEMERALS);
         let mut handshake = self.create_handshake(context, false);
         let peer_hello = handshake.read_hello(message).ok_or_else(failure)?;
         self.check_incarnation(peer_hello)?;

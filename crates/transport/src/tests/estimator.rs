@@ -111,3 +111,35 @@ fn faults_other_than_congestion_leave_the_estimate_unchanged() {
         }
     }
 }
+
+/// Runs the load and returns the estimate after each millisecond, in ascending order.
+fn sample_estimates(network: &mut Network, duration_ms: i64) -> Vec<u64> {
+    let mut estimates = Vec::new();
+    run_load(network, duration_ms, |network| estimates.push(get_estimate(network)));
+    estimates.sort_unstable();
+    estimates
+}
+
+#[test]
+fn bottleneck_with_a_shallow_queue_is_detected_from_loss() {
+    for (node_count, router_queue_us) in [(2, 5000), (16, 5000), (16, 20_000)] {
+        let mut network = create_loaded_network(node_count, 0);
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.router_queue_us) = (8_000_000, router_queue_us);
+        run_load(&mut network, 1000, |_| {});
+        let estimates = sample_estimates(&mut network, 20_000);
+        let (min_bps, max_bps) = (estimates[0], estimates[estimates.len() - 1]);
+        println!("router_queue_us={router_queue_us} min_bps={min_bps} max_bps={max_bps}");
+        assert!(min_bps >= 6_000_000 && max_bps <= 8_400_000);
+    }
+}
+
+#[test]
+fn decrease_for_heavy_random_loss_is_reverted() {
+    let mut network = create_loaded_network(16, 0);
+    network.loss_probability = 0.25;
+    let estimates = sample_estimates(&mut network, 20_000);
+    let reduced_ms = estimates.partition_point(|&estimate_bps| estimate_bps < LIMIT_BPS);
+    println!("reduced_ms={reduced_ms}");
+    assert!(reduced_ms <= 1000);
+}

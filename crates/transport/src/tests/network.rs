@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub const LIMIT_BPS: u64 = 25_000_000;
-const ROUTER_QUEUE_US: i64 = 100_000;
+
 const SOCKET_BUFFER_DATAGRAMS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub struct Node {
     pub drift_ppm: i64,
     pub paused: bool,
     pub capacity_bps: u64,
+    pub router_queue_us: i64,
     /// Added to the delay of the datagrams that this node sends.
     pub extra_delay_us: i64,
     /// Added to the delay of the datagrams that this node receives.
@@ -65,6 +66,7 @@ impl Node {
             drift_ppm: 0,
             paused: false,
             capacity_bps: LIMIT_BPS,
+            router_queue_us: 100_000,
             extra_delay_us: 0,
             downlink_delay_us: 0,
             messages: Vec::new(),
@@ -80,7 +82,7 @@ impl Node {
 
     /// Returns when the packet leaves the tail-drop queue, or `None` if it is dropped.
     pub fn enqueue_on_uplink(&mut self, now_us: i64, ip_bytes: usize) -> Option<i64> {
-        (self.uplink_idle_at_us - now_us < ROUTER_QUEUE_US).then(|| {
+        (self.uplink_idle_at_us - now_us < self.router_queue_us).then(|| {
             let duration_us = ip_bytes as i64 * 8_000_000 / self.capacity_bps as i64;
             self.uplink_idle_at_us = self.uplink_idle_at_us.max(now_us) + duration_us;
             self.uplink_idle_at_us

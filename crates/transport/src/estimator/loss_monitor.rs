@@ -1,0 +1,131 @@
+//! Detects a bottleneck that drops packets without delaying them: a policer or a shallow queue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::{DelayReport, PEER_QUORUM};
+
+const WINDOW: Duration = Duration::from_millis(600);
+const LOSS_THRESHOLD: f64 = 0.15;
+/// Smaller intervals hold only heartbeats.
+const MIN_INTERVAL_BYTES: i64 = 600;
+/// An outage appears in one report per link; a bottleneck appears in most.
+const MIN_LOSSY_REPORTS: u32 = 3;
+/// After a decrease that did not reduce the loss, loss is ignored for this long.
+const SUSPENSION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct LinkLoss {
+    sent_bytes: i64,
+    lost_bytes: i64,
+    duration: Duration,
+    lossy_report_count: u32,
+}
+
+impl LinkLoss {
+    fn compute_delivery_rate_bps(&self) -> f64 {
+        (self.sent_bytes - self.lost_bytes) as f64 * 8.0
+            / self.duration.max(WINDOW / 3).as_secs_f64()
+    }
+}
+
+pub enum LossVerdict {
+    Bottleneck {
+        capacity_bps: f64,
+    },
+    /// The loss does not depend on the sending rate, so the last decrease must be reverted.
+    Random {
+        previous_estimate_bps: u64,
+    },
+}
+
+/// A decrease whose effect the current window measures.
+struct Trial {
+    loss_ratio: f64,
+    previous_estimate_bps: u64,
+}
+
+pub struct LossMonitor {
+    links: BTreeMap<HostId, LinkLoss>,
+
+    ignore_until: MonotonicTime,
+    trial: Option<Trial>,
+    /// `MonotonicTime::MAX` until a lossy report opens a window.
+    pub evaluate_at: MonotonicTime,
+}
+
+impl LossMonitor {
+    pub fn new() -> Self {
+        Self {
+            links: BTreeMap::new(),
+
+            ignore_until: MonotonicTime::MIN,
+            trial: None,
+            evaluate_at: MonotonicTime::MAX,
+        }
+    }
+
+    /// Discards the window and ignores the packets sent before `time`.
+    pub fn ignore_packets_until(&mut self, time: MonotonicTime) {
+        *self = Self { ignore_until: self.ignore_until.max(time), ..Self::new() };
+    }
+
+    pub fn handle_report(&mut self, now: MonotonicTime, report: &DelayReport) {
+        let interval = &report.interval;
+        if interval.sent_bytes < MIN_INTERVAL_BYTES || interval.started_at < self.ignore_until {
+            return;
+        }
+        let is_lossy =
+            interval.lost_bytes as f64 > interval.sent_bytes as f64 * LOSS_THRESHOLD / 2.0;
+        if is_lossy && self.evaluate_at == MonotonicTime::MAX {
+            self.evaluate_at = now + WINDOW;
+            self.trial.take_if(|_| interval.started_at > self.ignore_until + WINDOW / 2);
+            self.ignore_until = report.get_send_time();
+        } else if self.evaluate_at < MonotonicTime::MAX {
+            let link = self.links.entry(report.peer).or_default();
+            link.sent_bytes += interval.sent_bytes;
+            link.lost_bytes += interval.lost_bytes.min(interval.sent_bytes);
+            link.duration += report.get_send_time() - interval.started_at;
+            link.lossy_report_count += u32::from(is_lossy);
+        }
+    }
+
+    /// Closes the window. `peer_count` excludes suspected peers.
+    pub fn evaluate_window(
+        &mut self,
+        now: MonotonicTime,
+
+        estimate_bps: u64,
+        peer_count: usize,
+    ) -> Option<LossVerdict> {
+        let (loss_ratio, trial) = (self.measure_shared_loss(peer_count), self.trial.take());
+        let capacity_bps = self.links.values().map(LinkLoss::compute_delivery_rate_bps).sum();
+        self.ignore_packets_until(self.ignore_until);
+        let loss_ratio = loss_ratio?;
+        if let Some(trial) = trial.filter(|trial| loss_ratio > trial.loss_ratio * 0.6) {
+            self.ignore_until = now + SUSPENSION;
+            return Some(LossVerdict::Random {
+                previous_estimate_bps: trial.previous_estimate_bps,
+            });
+        }
+        self.ignore_until = now;
+        self.trial = Some(Trial { loss_ratio, previous_estimate_bps: estimate_bps });
+
+        Some(LossVerdict::Bottleneck { capacity_bps })
+    }
+
+    /// Returns the loss ratio if it exceeds the threshold and most links lose packets repeatedly.
+    fn measure_shared_loss(&self, peer_count: usize) -> Option<f64> {
+        let links = self.links.values();
+        let lossy_count =
+            links.clone().filter(|link| link.lossy_report_count >= MIN_LOSSY_REPORTS).count();
+        let is_shared =
+            lossy_count >= PEER_QUORUM.min(peer_count) && 2 * lossy_count > links.clone().count();
+        let lost_bytes: i64 = links.clone().map(|link| link.lost_bytes).sum();
+        let loss_ratio = lost_bytes as f64 / links.map(|link| link.sent_bytes).sum::<i64>() as f64;
+        (is_shared && loss_ratio > LOSS_THRESHOLD).then_some(loss_ratio)
+    }
+}
