@@ -2,6 +2,7 @@
 
 mod director;
 mod host;
+mod lab;
 mod logging;
 mod up;
 
@@ -21,6 +22,9 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run scenarios and check recordings
+    #[command(subcommand)]
+    Lab(lab::LabCommand),
     /// Run an idle local cluster with one session
     Up(up::UpArguments),
     /// Run a director replica, or operate on the replica group
@@ -32,6 +36,7 @@ enum Command {
 /// Each command builds the tokio runtime that suits it.
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Lab(command) => command.run_command(),
         Command::Up(arguments) => up::run_cluster(arguments),
         Command::Director(arguments) => arguments.run_command(),
         Command::Host(arguments) => host::run_host(*arguments),

@@ -50,6 +50,11 @@ impl DirectorClient {
         Self { idempotency_key: Some(key.into()), ..self }
     }
 
+    /// Returns the state of the replica that responds. `T` has a subset of the response's fields.
+    pub async fn get_replica_status<T: DeserializeOwned>(&self) -> Result<T> {
+        self.get_json(&["status"]).await
+    }
+
     pub async fn create_session(&self, session: &str) -> Result<SessionSummary> {
         self.post_json(&["sessions"], &CreateSessionRequest { name: session.to_owned() }).await
     }

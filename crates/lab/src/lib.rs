@@ -2,4 +2,6 @@
 
 pub mod cluster;
 pub mod emulator;
+pub mod playback;
+pub mod process;
 pub mod recorder;

@@ -25,7 +25,15 @@ pub fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
         Signal::Continue => SIGCONT,
         Signal::Terminate => SIGTERM,
     };
-    Ok(kill(nix::unistd::Pid::from_raw(pid as i32), signal)?)
+    let pid = nix::unistd::Pid::from_raw(pid as i32);
+    kill(pid, signal)?;
+    // Waits until all threads have stopped, without reaping a process that has exited.
+    #[cfg(target_os = "linux")]
+    if signal == SIGSTOP {
+        use nix::sys::wait::{Id, WaitPidFlag, waitid};
+        waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
+    }
+    Ok(())
 }
 
 #[cfg(not(unix))]
@@ -92,4 +100,38 @@ pub fn count_socket_drops(addresses: &[std::net::SocketAddr]) -> Option<u64> {
 #[cfg(not(target_os = "linux"))]
 pub fn count_socket_drops(_addresses: &[std::net::SocketAddr]) -> Option<u64> {
     None
+}
+
+/// Returns the local ports of the IPv4 TCP sockets of a running process.
+#[cfg(target_os = "linux")]
+pub fn list_tcp_ports(pid: u32) -> Option<Vec<u16>> {
+    use procfs::process::{FDTarget, Process};
+    let process = Process::new(pid as i32).ok()?;
+    let inodes: Vec<_> = (process.fd().ok()?.flatten())
+        .filter_map(|descriptor| match descriptor.target {
+            FDTarget::Socket(inode) => Some(inode),
+            _ => None,
+        })
+        .collect();
+    let sockets = process.tcp().ok()?.into_iter().filter(|socket| inodes.contains(&socket.inode));
+    Some(sockets.map(|socket| socket.local_address.port()).collect())
+}
+
+/// The sockets of a process are listed only on Linux.
+#[cfg(not(target_os = "linux"))]
+pub fn list_tcp_ports(_pid: u32) -> Option<Vec<u16>> {
+    None
+}
+
+/// Raises the soft limit on open files, often 1,024, to the hard limit. A run needs about 20
+/// descriptors per host.
+pub fn raise_open_file_limit() {
+    #[cfg(unix)]
+    {
+        use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+        let result = getrlimit(RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(RLIMIT_NOFILE, hard, hard));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
+        }
+    }
 }

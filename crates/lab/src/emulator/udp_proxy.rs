@@ -12,7 +12,7 @@ use std::collections::{BinaryHeap, HashMap};
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -20,9 +20,9 @@ use anyhow::Context;
 use hdrhistogram::Histogram;
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
-use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, UdpSocketState};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::cluster::operating_system::count_socket_drops;
 use crate::recorder::HarnessClock;
@@ -35,7 +35,7 @@ const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 /// Datagrams that one worker holds until they are due.
 const QUEUE_CAPACITY: usize = 1 << 18;
 
-/// A datagram between the endpoints with the indices `source` and `destination`.
+/// A datagram between the hosts with the indices `source` and `destination`.
 #[derive(Clone, Copy, Debug)]
 pub struct SentDatagram {
     pub sent_at_us: i64,
@@ -44,13 +44,17 @@ pub struct SentDatagram {
     pub payload_bytes: usize,
 }
 
-pub trait DatagramModel: Send + 'static {
-    /// Returns the arrival times of the datagram and of its duplicate. Calls are not sorted by time.
-    fn schedule_datagram(&mut self, datagram: SentDatagram) -> [Option<i64>; 2];
+pub trait DatagramModel: Send + Sync + 'static {
+    /// Returns when each copy of `datagram` arrives at its destination's downlink. Calls are not
+    /// sorted by time.
+    fn schedule_arrivals(&self, datagram: SentDatagram) -> SmallVec<[i64; 2]>;
+
+    /// Returns when an arrived datagram leaves the downlink, or `None` if it is dropped.
+    fn schedule_delivery(&self, destination: usize, arrival_us: i64, payload_bytes: usize) -> Option<i64>;
 }
 
 /// How closely the proxy followed the model.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct EmulatorReport {
     pub forwarded_datagrams: u64,
     /// Time from the modelled arrival to the end of the send call.
@@ -61,40 +65,51 @@ pub struct EmulatorReport {
     pub queue_drops: u64,
     /// Datagrams lost to full receive buffers of the proxy; `None` if not measured.
     pub socket_drops: Option<u64>,
-    /// The same for the hosts that were running at the end.
+    /// The same for the hosts that exist at the end, stopped ones included.
     pub host_socket_drops: Option<u64>,
 }
 
 struct Endpoint {
     socket: UdpSocket,
     socket_state: UdpSocketState,
-    host_address: SocketAddr,
+    /// The host to which the socket is or was assigned.
+    host: AtomicUsize,
+}
+
+struct Host {
+    address: SocketAddr,
+    /// The index of the endpoint that is its current public address.
+    endpoint: AtomicUsize,
 }
 
 struct SharedState {
     clock: HarnessClock,
     endpoints: Vec<Endpoint>,
+    hosts: Vec<Host>,
     indices_by_host_address: HashMap<SocketAddr, usize>,
     stop_requested: AtomicBool,
 }
 
 pub struct UdpProxy {
-    /// The address that each host advertises.
+    /// The address that each host advertises, followed by the spare addresses.
     pub addresses: Vec<SocketAddr>,
+    next_spare_endpoint: usize,
     shared: Arc<SharedState>,
     threads: Vec<JoinHandle<io::Result<WorkerStatistics>>>,
 }
 
 impl UdpProxy {
+    /// Each call of [`Self::change_address`] takes one of `spare_address_count`.
     pub fn start<M: DatagramModel>(
         clock: HarnessClock,
         host_addresses: &[SocketAddr],
-        model: Arc<Mutex<M>>,
+        spare_address_count: usize,
+        model: Arc<M>,
         thread_count: usize,
     ) -> anyhow::Result<Self> {
         let polls = (0..thread_count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let (mut endpoints, mut addresses) = (Vec::new(), Vec::new());
-        for (index, &host_address) in host_addresses.iter().enumerate() {
+        for index in 0..host_addresses.len() + spare_address_count {
             let mut socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into())
                 .context("cannot bind an emulator socket")?;
             let socket_state = UdpSocketState::new((&socket).into())?;
@@ -102,21 +117,30 @@ impl UdpProxy {
             let registry = polls[index % thread_count].registry();
             registry.register(&mut socket, Token(index), Interest::READABLE)?;
             addresses.push(socket.local_addr()?);
-            endpoints.push(Endpoint { socket, socket_state, host_address });
+            endpoints.push(Endpoint { socket, socket_state, host: index.into() });
         }
+        let hosts = host_addresses.iter().enumerate();
         let shared = Arc::new(SharedState {
             clock,
             endpoints,
+            hosts: hosts.map(|(index, &address)| Host { address, endpoint: index.into() }).collect(),
             indices_by_host_address: host_addresses.iter().copied().zip(0..).collect(),
             stop_requested: AtomicBool::new(false),
         });
-        let mut proxy = Self { addresses, shared, threads: Vec::new() };
+        let mut proxy = Self { addresses, next_spare_endpoint: host_addresses.len(), shared, threads: Vec::new() };
         for poll in polls {
             let worker = Worker::new(proxy.shared.clone(), model.clone());
             let builder = std::thread::Builder::new().name("emulator".into());
             proxy.threads.push(builder.spawn(move || worker.forward_datagrams(poll))?);
         }
         Ok(proxy)
+    }
+
+    /// Gives `host` a new public address, as a NAT rebinding does. The old one drops all datagrams.
+    pub fn change_address(&mut self, host: usize) {
+        self.shared.endpoints[self.next_spare_endpoint].host.store(host, Ordering::Relaxed);
+        self.shared.hosts[host].endpoint.store(self.next_spare_endpoint, Ordering::Relaxed);
+        self.next_spare_endpoint += 1;
     }
 
     pub fn stop_forwarding(mut self) -> anyhow::Result<EmulatorReport> {
@@ -165,21 +189,22 @@ impl Default for WorkerStatistics {
 struct QueuedDatagram {
     due_at_us: i64,
     sequence: u64,
-    source: usize,
+    source_endpoint: usize,
     destination: usize,
+    passed_downlink: bool,
     payload: Box<[u8]>,
 }
 
 struct Worker<M> {
     shared: Arc<SharedState>,
-    model: Arc<Mutex<M>>,
+    model: Arc<M>,
     queue: BinaryHeap<Reverse<QueuedDatagram>>,
     next_sequence: u64,
     statistics: WorkerStatistics,
 }
 
 impl<M: DatagramModel> Worker<M> {
-    fn new(shared: Arc<SharedState>, model: Arc<Mutex<M>>) -> Self {
+    fn new(shared: Arc<SharedState>, model: Arc<M>) -> Self {
         let statistics = WorkerStatistics::default();
         Self { shared, model, queue: BinaryHeap::new(), next_sequence: 0, statistics }
     }
@@ -207,13 +232,13 @@ impl<M: DatagramModel> Worker<M> {
 
     fn drain_socket(
         &mut self,
-        destination: usize,
+        endpoint: usize,
         buffers: &mut [IoSliceMut],
         unix_offset_us: i64,
     ) -> io::Result<()> {
         let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_SIZE];
         loop {
-            let Endpoint { socket, socket_state, .. } = &self.shared.endpoints[destination];
+            let Endpoint { socket, socket_state, host } = &self.shared.endpoints[endpoint];
             let receive_batch = || socket_state.recv(socket.into(), buffers, &mut metadata);
             let count = match socket.try_io(receive_batch) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
@@ -221,6 +246,11 @@ impl<M: DatagramModel> Worker<M> {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionReset => continue,
                 result => result?,
             };
+            let destination = host.load(Ordering::Relaxed);
+            let host = self.shared.hosts.get(destination);
+            if host.is_none_or(|host| host.endpoint.load(Ordering::Relaxed) != endpoint) {
+                continue;
+            }
             let now_us = self.shared.clock.now_us();
             for (buffer, meta) in buffers.iter().zip(&metadata[..count]) {
                 let Some(&source) = self.shared.indices_by_host_address.get(&meta.addr) else {
@@ -238,35 +268,40 @@ impl<M: DatagramModel> Worker<M> {
     }
 
     fn enqueue_datagram(&mut self, datagram: SentDatagram, payload: &[u8]) {
-        let SentDatagram { source, destination, .. } = datagram;
-        let arrival_times = self.model.lock().schedule_datagram(datagram);
-        for due_at_us in arrival_times.into_iter().flatten() {
+        for due_at_us in self.model.schedule_arrivals(datagram) {
             if self.queue.len() == QUEUE_CAPACITY {
                 self.statistics.drop_count += 1;
                 continue;
             }
             self.next_sequence += 1;
-            let (sequence, payload) = (self.next_sequence, payload.into());
             self.queue.push(Reverse(QueuedDatagram {
                 due_at_us,
-                sequence,
-                source,
-                destination,
-                payload,
+                sequence: self.next_sequence,
+                source_endpoint: self.shared.hosts[datagram.source].endpoint.load(Ordering::Relaxed),
+                destination: datagram.destination,
+                passed_downlink: false,
+                payload: payload.into(),
             }));
         }
     }
 
     fn send_due_datagrams(&mut self) {
-        let SharedState { clock, endpoints, .. } = &*self.shared;
+        let SharedState { clock, endpoints, hosts, .. } = &*self.shared;
         let mut now_us = clock.now_us();
         while self.queue.peek().is_some_and(|next| next.0.due_at_us <= now_us) {
             let Reverse(datagram) = self.queue.pop().expect("the queue is not empty");
-            let destination = endpoints[datagram.destination].host_address;
-            let result = endpoints[datagram.source].socket.send_to(&datagram.payload, destination);
+            let QueuedDatagram { due_at_us, destination, ref payload, .. } = datagram;
+            if !datagram.passed_downlink {
+                if let Some(due_at_us) = self.model.schedule_delivery(destination, due_at_us, payload.len()) {
+                    self.queue.push(Reverse(QueuedDatagram { due_at_us, passed_downlink: true, ..datagram }));
+                }
+                continue;
+            }
+            let socket = &endpoints[datagram.source_endpoint].socket;
+            let result = socket.send_to(payload, hosts[destination].address);
             now_us = clock.now_us();
             match result {
-                Ok(_) => self.statistics.lateness_us += (now_us - datagram.due_at_us) as u64,
+                Ok(_) => self.statistics.lateness_us += (now_us - due_at_us) as u64,
                 Err(_) => self.statistics.drop_count += 1,
             }
         }

@@ -6,14 +6,14 @@ const DELAY_US: i64 = 20_000;
 struct ModelByLength;
 
 impl DatagramModel for ModelByLength {
-    fn schedule_datagram(&mut self, datagram: SentDatagram) -> [Option<i64>; 2] {
+    fn schedule_arrivals(&self, datagram: SentDatagram) -> SmallVec<[i64; 2]> {
         assert_eq!((datagram.source, datagram.destination), (0, 1));
-        let arrival_us = Some(datagram.sent_at_us + DELAY_US);
-        match datagram.payload_bytes {
-            1 => [None, None],
-            2 => [arrival_us, arrival_us],
-            _ => [arrival_us, None],
-        }
+        let copy_count = if datagram.payload_bytes == 2 { 2 } else { 1 };
+        smallvec::smallvec![datagram.sent_at_us + DELAY_US / 2; copy_count]
+    }
+
+    fn schedule_delivery(&self, _: usize, arrival_us: i64, payload_bytes: usize) -> Option<i64> {
+        (payload_bytes != 1).then_some(arrival_us + DELAY_US / 2)
     }
 }
 
@@ -22,8 +22,8 @@ fn datagrams_follow_the_model_and_come_from_the_advertised_address() {
     let sockets = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     let host_addresses = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
     let clock = HarnessClock::start();
-    let model = Arc::new(Mutex::new(ModelByLength));
-    let proxy = UdpProxy::start(clock, &host_addresses, model, 2).unwrap();
+    let model = Arc::new(ModelByLength);
+    let mut proxy = UdpProxy::start(clock, &host_addresses, 1, model, 2).unwrap();
 
     let sent_at_us = clock.now_us();
     for length in [1, 2, 1200] {
@@ -35,5 +35,9 @@ fn datagrams_follow_the_model_and_come_from_the_advertised_address() {
 
     assert!(clock.now_us() - sent_at_us >= DELAY_US);
     assert_eq!(received, [2, 2, 1200].map(|length| (length, proxy.addresses[0])));
-    assert_eq!(proxy.stop_forwarding().unwrap().forwarded_datagrams, 3);
+
+    proxy.change_address(0);
+    sockets[0].send_to(&[9; 3], proxy.addresses[1]).unwrap();
+    assert_eq!(sockets[1].recv_from(&mut [0; 2000]).unwrap(), (3, proxy.addresses[2]));
+    assert_eq!(proxy.stop_forwarding().unwrap().forwarded_datagrams, 4);
 }

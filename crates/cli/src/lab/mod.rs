@@ -1,0 +1,67 @@
+//! `trackmesh lab` and `trackmesh demo`.
+
+mod recording;
+mod run;
+
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+use trackmesh_lab::playback::Progress;
+use trackmesh_lab::scenario::{Overrides, Scenario};
+use trackmesh_lab::workload::Workload;
+use trackmesh_protocol::units::HumanDuration;
+
+#[derive(Subcommand)]
+pub enum LabCommand {
+    /// Run a scenario and check every promise; exit status 1 if one broke or a gate was missed
+    Run(run::RunArguments),
+    /// Check and score a recording from one or many machines
+    Check(recording::CheckArguments),
+    /// Print a recording as JSON Lines
+    Export(recording::ExportArguments),
+}
+
+impl LabCommand {
+    pub fn run_command(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Run(arguments) => run::run_scenario(arguments),
+            Self::Check(arguments) => recording::check_recording(arguments),
+            Self::Export(arguments) => recording::export_recording(arguments),
+        }
+    }
+}
+
+#[derive(Args)]
+struct WorkloadArguments {
+    /// The name of a built-in scenario, such as relay-failure, or a TOML or JSON scenario file
+    scenario: String,
+    /// Seed of the workload, the network and the faults
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    seed: u64,
+    /// Number of hosts in each generated session, instead of the scenario's
+    #[arg(long, value_name = "N")]
+    hosts: Option<usize>,
+    /// Duration, such as 10s, instead of the scenario's
+    #[arg(long)]
+    duration: Option<HumanDuration>,
+}
+
+impl WorkloadArguments {
+    fn load_workload(&self) -> anyhow::Result<Workload> {
+        let duration = self.duration.map(|duration| duration.0);
+        Scenario::load(&self.scenario)?.expand(self.seed, &Overrides { host_count: self.hosts, duration })
+    }
+}
+
+fn print_progress(progress: Progress) {
+    match progress.time_us {
+        Some(time_us) => eprintln!("{:5.1} s  {}", time_us as f64 / 1e6, progress.message),
+        None => eprintln!("{}", progress.message),
+    }
+}
+
+fn print_brief_progress(progress: Progress) {
+    if !progress.verbose {
+        print_progress(progress);
+    }
+}

@@ -1,0 +1,87 @@
+//! `trackmesh lab run`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Args, ValueEnum};
+use trackmesh_checker::Recording;
+use trackmesh_lab::playback::ProgressCallback;
+use trackmesh_lab::process::{self, HarnessReport, ProcessOptions};
+use trackmesh_lab::workload::Workload;
+
+use super::recording::{RunReport, write_criteria};
+use super::{WorkloadArguments, print_brief_progress};
+
+#[derive(Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// What runs the nodes
+    #[arg(long, default_value = "process")]
+    engine: Engine,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Args)]
+pub(super) struct OutputArguments {
+    /// Keep the recording and the nodes' logs in this directory
+    #[arg(long, value_name = "DIR")]
+    record: Option<PathBuf>,
+    /// Have each host trace every frame, which costs CPU time
+    #[arg(long, requires = "record")]
+    trace: bool,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(super) enum Engine {
+    /// Real processes, sockets and disks, in real time
+    Process,
+}
+
+pub(super) fn run_scenario(arguments: RunArguments) -> anyhow::Result<ExitCode> {
+    let workload = arguments.workload.load_workload()?;
+    run_and_check(&workload, arguments.engine, &arguments.output, print_brief_progress)
+}
+
+pub(super) fn run_and_check(
+    workload: &Workload,
+    engine: Engine,
+    output: &OutputArguments,
+    on_progress: ProgressCallback,
+) -> anyhow::Result<ExitCode> {
+    if let Some(directory) = &output.record {
+        write_criteria(directory, &workload.criteria)?;
+    }
+    let (recording, harness) = match engine {
+        Engine::Process => {
+            let (recording, harness) = run_processes(workload, output, on_progress)?;
+            (recording, Some(harness))
+        }
+    };
+    if let Some(directory) = &output.record {
+        recording.write(directory, "run")?;
+    }
+    let report = trackmesh_checker::check(&recording, &workload.criteria);
+    RunReport { report, harness }.print_report(output.json)
+}
+
+fn run_processes(
+    workload: &Workload,
+    output: &OutputArguments,
+    on_progress: ProgressCallback,
+) -> anyhow::Result<(Recording, HarnessReport)> {
+    let temporary_directory;
+    let directory = match &output.record {
+        Some(directory) => directory.clone(),
+        None => {
+            temporary_directory = tempfile::TempDir::with_prefix("trackmesh-")?;
+            temporary_directory.path().to_owned()
+        }
+    };
+    let executable = std::env::current_exe()?;
+    process::run_workload(workload, &ProcessOptions { executable, directory, trace: output.trace, on_progress })
+}

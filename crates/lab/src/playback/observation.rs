@@ -1,0 +1,99 @@
+//! Records the manifest and the plan that the directors report.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trackmesh_checker::{
+    Event, HostIndex, ManifestRead, ObservedRoute, PlanObservation, RouteEdge, SessionIndex,
+};
+use trackmesh_client::DirectorClient;
+use trackmesh_protocol::api::{DegradedSubscription, PlanView, RouteView};
+
+use super::Playback;
+use crate::workload::{Session, Workload};
+
+const PLAN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Limits each kind of request to 100 a second over all sessions.
+const MIN_REQUEST_SPACING: Duration = Duration::from_millis(10);
+
+/// Staggers the sessions, and lengthens `period` if there are many.
+fn create_poll_timer(workload: &Workload, session: SessionIndex, period: Duration) -> tokio::time::Interval {
+    let period = period.max(MIN_REQUEST_SPACING * workload.sessions.len() as u32);
+    let start = tokio::time::Instant::now() + MIN_REQUEST_SPACING * session;
+    let mut timer = tokio::time::interval_at(start, period);
+    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+    timer
+}
+
+pub(super) async fn poll_manifest(playback: Arc<Playback>, client: DirectorClient, index: SessionIndex) {
+    let Playback { workload, recorder, .. } = &*playback;
+    let session = &workload.sessions[index as usize];
+    let mut timer = create_poll_timer(workload, index, MANIFEST_POLL_INTERVAL);
+    loop {
+        timer.tick().await;
+        let requested_at_us = recorder.clock.now_us();
+        let Ok(manifest) = client.get_manifest(&session.name).await else { continue };
+        let replied_at_us = recorder.clock.now_us();
+        let subscriptions = (manifest.subscriptions.iter())
+            .filter_map(|entry| session.find_subscription(&entry.host, &entry.track));
+        let read = ManifestRead {
+            session: index,
+            latency_us: (replied_at_us - requested_at_us) as u32,
+            version: manifest.version,
+            subscriptions: subscriptions.collect(),
+        };
+        recorder.record_event_at(replied_at_us, Event::ManifestRead(Box::new(read)));
+    }
+}
+
+pub(super) async fn poll_plan(playback: Arc<Playback>, client: DirectorClient, session: SessionIndex) {
+    let mut timer = create_poll_timer(&playback.workload, session, PLAN_POLL_INTERVAL);
+    loop {
+        timer.tick().await;
+        observe_plan(&playback, &client, session).await;
+    }
+}
+
+/// Records the plan without its routes and stores it in `Playback::plans`, if a director replies.
+pub(crate) async fn observe_plan(playback: &Playback, client: &DirectorClient, session: SessionIndex) {
+    if let Ok(plan) = client.get_plan(&playback.workload.sessions[session as usize].name).await {
+        let observation =
+            PlanObservation { routes: vec![], ..describe_plan(&playback.workload, session, &plan) };
+        playback.recorder.record_event(Event::PlanObserved(Box::new(observation)));
+        *playback.plans[session as usize].lock() = Some(plan);
+    }
+}
+
+pub(crate) fn describe_plan(workload: &Workload, index: SessionIndex, plan: &PlanView) -> PlanObservation {
+    let session = &workload.sessions[index as usize];
+    let convert_subscriptions = |entries: &[DegradedSubscription]| {
+        entries.iter().filter_map(|entry| session.find_subscription(&entry.host, &entry.track)).collect()
+    };
+    let routes: Vec<_> = plan.routes.iter().filter_map(|route| describe_route(session, route)).collect();
+    let children: BTreeSet<_> = routes.iter().flat_map(|route| &route.edges).map(|edge| edge.child).collect();
+    PlanObservation {
+        session: index,
+        routes,
+        shed: convert_subscriptions(&plan.degradations.shed),
+        downgraded: convert_subscriptions(&plan.degradations.downgraded),
+        unprotected: convert_subscriptions(&plan.degradations.unprotected),
+        unrouted_hosts: session.hosts.values().copied().filter(|host| !children.contains(host)).collect(),
+    }
+}
+
+fn describe_route(session: &Session, route: &RouteView) -> Option<ObservedRoute> {
+    let edges = route.nodes.iter().filter_map(|node| {
+        let parent = *session.hosts.get(node.parent.as_ref()?)?;
+        Some(RouteEdge { parent, child: *session.hosts.get(&node.host)? })
+    });
+    Some(ObservedRoute { track: *session.tracks.get(&route.track)?, edges: edges.collect() })
+}
+
+/// Returns `(parent, backup)` of each route node that has a backup.
+pub(crate) fn list_backups(session: &Session, plan: &PlanView) -> Vec<(HostIndex, HostIndex)> {
+    let find_host = |name: &Option<String>| session.hosts.get(name.as_ref()?).copied();
+    let nodes = plan.routes.iter().flat_map(|route| &route.nodes);
+    nodes.filter_map(|node| find_host(&node.parent).zip(find_host(&node.backup))).collect()
+}

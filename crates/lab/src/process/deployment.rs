@@ -1,0 +1,129 @@
+//! The processes of a run and the proxies between them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
+use tokio::sync::watch;
+
+use super::media_network::MediaNetwork;
+use super::replica_network::ReplicaNetwork;
+use super::{count_worker_threads, list_fault_kinds};
+use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_udp_port};
+use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
+use crate::fault::FaultKind;
+use crate::playback::{create_sessions, format_node_name};
+use crate::recorder::Recorder;
+use crate::workload::Workload;
+
+/// A plan that has not changed for this long counts as converged.
+const CONVERGENCE_INTERVAL: Duration = Duration::from_millis(500);
+/// The workload starts after this long regardless, and the checker counts what it misses.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Deployment {
+    pub hosts: Vec<HostNode>,
+    pub directors: DirectorGroup,
+    pub media_network: Arc<MediaNetwork>,
+    pub udp_proxy: UdpProxy,
+    pub replica_network: ReplicaNetwork,
+    /// By host: the condition of its connections to all replicas.
+    pub director_links: Vec<watch::Sender<LinkCondition>>,
+    director_proxies: Vec<TcpProxy>,
+}
+
+impl Deployment {
+    /// Returns once all sessions are set up and all hosts have joined.
+    pub async fn start(
+        workload: &Workload,
+        launcher: &Launcher,
+        recorder: &Recorder,
+        trace: bool,
+    ) -> anyhow::Result<Self> {
+        let count_faults = |expected| list_fault_kinds(workload).filter(|&kind| kind == expected).count();
+        let mut replica_network = ReplicaNetwork::default();
+        let advertise = |replica, address| match count_faults(FaultKind::DirectorPartition) {
+            0 => Ok(address),
+            _ => replica_network.add_replica(replica, address),
+        };
+        let directors = DirectorGroup::start(launcher, workload.replica_count, advertise).await?;
+        let invitations = create_sessions(workload, recorder, &directors.client).await?;
+
+        let media_ports = workload.hosts.iter().map(|_| reserve_udp_port());
+        let media_ports = media_ports.collect::<anyhow::Result<Vec<_>>>()?;
+        let host_addresses: Vec<_> = media_ports.iter().map(|port| port.address).collect();
+        let media_network = Arc::new(MediaNetwork::new(workload));
+        let udp_proxy = UdpProxy::start(
+            recorder.clock,
+            &host_addresses,
+            count_faults(FaultKind::AddressChange),
+            media_network.clone(),
+            count_worker_threads(workload),
+        )?;
+        let mut deployment = Self {
+            hosts: Vec::new(),
+            directors,
+            media_network,
+            udp_proxy,
+            replica_network,
+            director_links: Vec::new(),
+            director_proxies: Vec::new(),
+        };
+        for (index, (invitation, media_port)) in invitations.into_iter().zip(media_ports).enumerate() {
+            let settings = HostSettings {
+                node_name: format_node_name(workload, index),
+                invitation,
+                media_port,
+                advertised_address: deployment.udp_proxy.addresses[index],
+                director_urls: deployment.start_director_proxies(workload, index)?,
+                uplink_limit_bps: workload.hosts[index].uplink_limit_bps,
+                trace,
+            };
+            deployment.hosts.push(HostNode::create(launcher, settings)?);
+        }
+        deployment.hosts.iter_mut().try_for_each(|host| host.node.start_process())?;
+        try_join_all(deployment.hosts.iter_mut().map(HostNode::wait_until_joined)).await?;
+        Ok(deployment)
+    }
+
+    /// Returns the URLs through which `host` reaches the replicas, which are at site 0.
+    fn start_director_proxies(&mut self, workload: &Workload, host: usize) -> anyhow::Result<Vec<String>> {
+        let site = workload.network.access_links[host].site;
+        let delays_us = &workload.network.site_delays_us;
+        let link = watch::Sender::new(LinkCondition {
+            delay_to_server: Duration::from_micros(delays_us[site][0] as u64),
+            delay_to_client: Duration::from_micros(delays_us[0][site] as u64),
+            blocked: false,
+        });
+        let mut urls = Vec::new();
+        for replica in &self.directors.replicas {
+            let condition = link.subscribe();
+            let proxy = TcpProxy::start(replica.port.address, move |_| condition.clone())?;
+            urls.push(format!("http://{}", proxy.address));
+            self.director_proxies.push(proxy);
+        }
+        urls.rotate_left(host % workload.replica_count);
+        self.director_links.push(link);
+        Ok(urls)
+    }
+
+    pub async fn wait_for_plans(&self, workload: &Workload) -> anyhow::Result<()> {
+        let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
+        let mut previous_versions = Vec::new();
+        while Instant::now() < deadline {
+            let mut versions = Vec::new();
+            let mut all_active = true;
+            for session in &workload.sessions {
+                let plan = self.directors.client.get_plan(&session.name).await?;
+                all_active &= plan.degradations.inactive.is_empty() && plan.degradations.staged.is_empty();
+                versions.push(plan.version);
+            }
+            if all_active && versions == previous_versions {
+                break;
+            }
+            previous_versions = versions;
+            tokio::time::sleep(CONVERGENCE_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Applies the workload's faults to real processes and to the proxies.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+
+use super::deployment::Deployment;
+use super::list_fault_kinds;
+use crate::cluster::DirectorNode;
+use crate::cluster::operating_system::Signal;
+use crate::fault::{ActiveFault, FaultKind, FaultTarget};
+use crate::playback::Playback;
+use crate::workload::{Clock, Workload};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Phase {
+    Start,
+    End,
+}
+
+/// Returns false for the faults that need privileges, which the process engine skips.
+pub(super) fn is_supported(kind: FaultKind) -> bool {
+    use FaultKind::*;
+    !matches!(kind, ClockStepMs(_) | DirectorClockStepMs(_) | DirectorDiskFull)
+}
+
+/// Returns the parts of `workload` that only the simulator applies.
+pub(super) fn list_unsupported_conditions(workload: &Workload) -> Vec<String> {
+    let mut conditions: Vec<_> = list_fault_kinds(workload)
+        .filter_map(|kind| match kind {
+            FaultKind::ClockStepMs(_) | FaultKind::DirectorClockStepMs(_) => Some("clock steps"),
+            FaultKind::DirectorDiskFull => Some("a full disk"),
+            FaultKind::DirectorPowerLoss => Some("loss of unsynced writes"),
+            _ => None,
+        })
+        .collect();
+    if workload.hosts.iter().any(|host| host.clock != Clock::default()) {
+        conditions.push("clock offset and drift");
+    }
+    conditions.sort_unstable();
+    conditions.dedup();
+    conditions.into_iter().map(str::to_owned).collect()
+}
+
+impl Deployment {
+    /// Applies the hosts' director delays and saves the data directories for a later rollback.
+    pub(super) fn prepare_faults(&self, workload: &Workload) -> anyhow::Result<()> {
+        for (link, host) in self.director_links.iter().zip(&workload.hosts) {
+            let delay = Duration::from_micros(host.director_delay_us as u64);
+            link.send_modify(|link| link.delay_to_client += delay);
+        }
+        if list_fault_kinds(workload).any(|kind| kind == FaultKind::DirectorDiskRollback) {
+            for replica in &self.directors.replicas {
+                replica.node.send_signal(Signal::Stop)?;
+                copy_directory(&replica.data_directory, &get_backup_path(replica))?;
+                replica.node.send_signal(Signal::Continue)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_fault(&mut self, playback: &Playback, fault: &ActiveFault, phase: Phase) -> anyhow::Result<()> {
+        match phase {
+            Phase::Start => self.media_network.start_fault(fault),
+            Phase::End => self.media_network.end_fault(fault.index),
+        }
+        let result = match &fault.target {
+            &FaultTarget::Host { host, .. } => self.apply_host_fault(playback, host as usize, fault.kind, phase),
+            FaultTarget::Replicas(replicas) => {
+                replicas.iter().try_for_each(|&replica| self.apply_replica_fault(replica, fault.kind, phase))
+            }
+        };
+        result.with_context(|| format!("cannot apply phase={phase:?} of fault={:?}", fault.description))
+    }
+
+    fn apply_host_fault(&mut self, playback: &Playback, host: usize, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
+        use FaultKind::*;
+        let node = &mut self.hosts[host].node;
+        let link = &self.director_links[host];
+        match (kind, phase) {
+            (Crash, Phase::Start) => node.kill_process(),
+            (Hang | Pause, Phase::Start) => node.send_signal(Signal::Stop)?,
+            (Leave, Phase::Start) => node.send_signal(Signal::Terminate)?,
+            (Pause, Phase::End) => node.send_signal(Signal::Continue)?,
+            (Crash | Hang | Leave, Phase::End) => node.start_process()?,
+            (StalledReader, _) => {
+                playback.hosts[host].reader_stalled.send_replace(phase == Phase::Start);
+            }
+            (DirectorDelay(delay), Phase::Start) => link.send_modify(|link| link.delay_to_client += delay.0),
+            (DirectorDelay(delay), Phase::End) => link.send_modify(|link| link.delay_to_client -= delay.0),
+            (AddressChange, Phase::Start) => self.udp_proxy.change_address(host),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn apply_replica_fault(&mut self, index: usize, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
+        use FaultKind::*;
+        let replica = &mut self.directors.replicas[index];
+        match (kind, phase) {
+            (DirectorCrash | DirectorDiskLoss | DirectorDiskRollback, Phase::Start) => replica.node.kill_process(),
+            (DirectorPause | DirectorPowerLoss, Phase::Start) => replica.node.send_signal(Signal::Stop)?,
+            (DirectorPause, Phase::End) => replica.node.send_signal(Signal::Continue)?,
+            (DirectorCrash | DirectorPowerLoss, Phase::End) => replica.node.start_process()?,
+            (DirectorDiskLoss | DirectorDiskRollback, Phase::End) => {
+                replica.node.kill_process();
+                fs::remove_dir_all(&replica.data_directory)?;
+                if kind == DirectorDiskRollback {
+                    copy_directory(&get_backup_path(replica), &replica.data_directory)?;
+                }
+                replica.node.start_process()?;
+            }
+            (DirectorPartition, Phase::Start) => self.replica_network.isolate_replica(index, replica.node.pid()),
+            (DirectorPartition, Phase::End) => self.replica_network.reconnect_replica(index),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn get_backup_path(replica: &DirectorNode) -> PathBuf {
+    replica.data_directory.with_extension("backup")
+}
+
+/// A data directory contains only regular files.
+fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
+    fs::create_dir_all(destination)?;
+    fs::read_dir(source)?.try_for_each(|entry| {
+        let entry = entry?;
+        fs::copy(entry.path(), destination.join(entry.file_name())).map(drop)
+    })
+}

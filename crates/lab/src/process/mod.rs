@@ -1,0 +1,118 @@
+//! The process engine: plays a workload on real director and host processes.
+
+mod deployment;
+mod faults;
+mod media_network;
+mod replica_network;
+mod supervisor;
+mod trace_import;
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+
+use serde::Serialize;
+use tokio::task::JoinSet;
+use trackmesh_checker::Recording;
+
+use self::deployment::Deployment;
+use self::supervisor::Supervisor;
+use crate::cluster::Launcher;
+use crate::emulator::EmulatorReport;
+use crate::fault::FaultKind;
+use crate::playback::{Playback, Progress, ProgressCallback, spawn_crew_clients, spawn_host_clients};
+use crate::recorder::{HarnessClock, Recorder};
+use crate::workload::{Action, Workload};
+
+/// Time for the clients to connect before the first frame.
+const START_DELAY_US: i64 = 500_000;
+const MEDIA_HOSTS_PER_THREAD: usize = 10;
+const CORES_PER_THREAD: usize = 3;
+
+pub struct ProcessOptions {
+    /// The `trackmesh` binary.
+    pub executable: PathBuf,
+    /// Receives a subdirectory with the nodes' data, logs and traces.
+    pub directory: PathBuf,
+    /// Whether hosts write traces. Implied by a gate or goal on duplicates, which only traces show.
+    pub trace: bool,
+    pub on_progress: ProgressCallback,
+}
+
+/// How closely the harness followed the workload.
+#[derive(Clone, Debug, Serialize)]
+pub struct HarnessReport {
+    pub emulator: EmulatorReport,
+    /// The longest time from a scheduled capture until the frame was generated.
+    pub capture_lateness_max_ms: f64,
+    pub traced: bool,
+    /// The parts of the scenario that were not applied because they need the simulator.
+    pub unsupported_conditions: Vec<String>,
+}
+
+/// Plays `workload` in real time. Fails on SIGINT or SIGTERM. All nodes have exited on return.
+pub fn run_workload(workload: &Workload, options: &ProcessOptions) -> anyhow::Result<(Recording, HarnessReport)> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(count_worker_threads(workload))
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        tokio::select! {
+            () = trackmesh_support::wait_for_shutdown_signal()? => anyhow::bail!("the run was interrupted"),
+            result = play_workload(workload, options) => result,
+        }
+    })
+}
+
+async fn play_workload(workload: &Workload, options: &ProcessOptions) -> anyhow::Result<(Recording, HarnessReport)> {
+    let report_setup = |message| (options.on_progress)(Progress { time_us: None, verbose: false, message });
+    let unsupported_conditions = faults::list_unsupported_conditions(workload);
+    for condition in &unsupported_conditions {
+        report_setup(format!("not applied, needs --engine sim: {condition}"));
+    }
+    let mut thresholds = workload.criteria.gates.iter().chain(&workload.criteria.goals);
+    let traced = options.trace || thresholds.any(|threshold| threshold.metric.ends_with("_duplicates"));
+
+    let (replica_count, host_count) = (workload.replica_count, workload.hosts.len());
+    report_setup(format!("starting {replica_count} director and {host_count} host processes"));
+    let recorder = Recorder::new(HarnessClock::start());
+    let launcher = Launcher::create(&options.executable, &options.directory)?;
+    let mut deployment = Deployment::start(workload, &launcher, &recorder, traced).await?;
+    deployment.wait_for_plans(workload).await?;
+    deployment.prepare_faults(workload)?;
+    let (track_count, duration_s) = (workload.tracks.len(), workload.end_us / 1_000_000);
+    report_setup(format!("all hosts joined; playing {track_count} tracks for {duration_s} s"));
+
+    let start_us = recorder.clock.now_us() + START_DELAY_US;
+    let playback = Playback::new(workload, recorder.clone(), start_us, options.on_progress);
+    let mut clients = JoinSet::new();
+    spawn_crew_clients(&mut clients, &playback, &deployment.directors.client);
+    for (host, index) in deployment.hosts.iter().zip(0..) {
+        spawn_host_clients(&mut clients, &playback, index, &host.client);
+    }
+    Supervisor::new(&playback, &mut deployment).run_timeline().await?;
+    clients.shutdown().await;
+
+    let emulator = deployment.udp_proxy.stop_forwarding()?;
+    deployment.hosts.iter_mut().for_each(|host| host.node.kill_process());
+    deployment.media_network.record_wire_bytes(&recorder);
+    trace_import::import_traces(workload, &deployment.hosts, &recorder)?;
+    let mut recording = recorder.take_recording();
+    recording.records.iter_mut().for_each(|record| record.time_us -= start_us);
+    recording.records.sort_by_key(|record| record.time_us);
+    let capture_lateness_max_ms = playback.max_capture_lateness_us.load(Ordering::Relaxed) as f64 / 1e3;
+    Ok((recording, HarnessReport { emulator, capture_lateness_max_ms, traced, unsupported_conditions }))
+}
+
+/// Returns the number of emulator threads, which is also the number of client threads.
+fn count_worker_threads(workload: &Workload) -> usize {
+    let media_host_count = workload.hosts.iter().filter(|host| host.carries_media).count();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    media_host_count.div_ceil(MEDIA_HOSTS_PER_THREAD).min(core_count / CORES_PER_THREAD).max(1)
+}
+
+fn list_fault_kinds(workload: &Workload) -> impl Iterator<Item = FaultKind> {
+    workload.timeline.iter().filter_map(|timed_action| match &timed_action.action {
+        Action::StartFault(fault) => Some(fault.kind),
+        _ => None,
+    })
+}

@@ -1,0 +1,140 @@
+//! Runs the fault timeline, samples resource usage and detects unplanned exits.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::Deserialize;
+use trackmesh_checker::{Event, Process};
+use trackmesh_client::DirectorClient;
+
+use super::deployment::Deployment;
+use super::faults::{Phase, is_supported};
+use crate::fault::{ClusterView, Fault, VictimSelector};
+use crate::playback::{Playback, describe_plan, list_backups, observe_plan};
+use crate::workload::{Action, DRAIN_US};
+
+const SAMPLE_INTERVAL_US: i64 = 1_000_000;
+const PROGRESS_INTERVAL_US: i64 = 5 * SAMPLE_INTERVAL_US;
+/// The longest that a fault waits for the directors to report the plan or the leader.
+const OBSERVATION_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub(super) struct Supervisor<'a> {
+    playback: &'a Playback,
+    deployment: &'a mut Deployment,
+    selector: VictimSelector,
+    last_known_leader: Option<usize>,
+    next_sample_us: i64,
+}
+
+/// The fields of a replica's `GET /v1/status` that identify the leader.
+#[derive(Deserialize)]
+struct LeaderStatus {
+    role: String,
+    term: u64,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(playback: &'a Playback, deployment: &'a mut Deployment) -> Self {
+        let selector = VictimSelector::default();
+        Self { playback, deployment, selector, last_known_leader: None, next_sample_us: 0 }
+    }
+
+    pub async fn run_timeline(mut self) -> anyhow::Result<()> {
+        for timed_action in &self.playback.workload.timeline {
+            match &timed_action.action {
+                Action::StartFault(fault) if is_supported(fault.kind) => {
+                    self.sample_until(timed_action.time_us).await;
+                    self.start_fault(fault).await?;
+                }
+                &Action::EndFault(index) => {
+                    self.sample_until(timed_action.time_us).await;
+                    self.end_fault(index)?;
+                }
+                _ => {}
+            }
+        }
+        self.sample_until(self.playback.workload.end_us + DRAIN_US).await;
+        Ok(())
+    }
+
+    async fn sample_until(&mut self, time_us: i64) {
+        while self.next_sample_us <= time_us {
+            self.playback.sleep_until(self.next_sample_us).await;
+            self.sample_processes();
+            if self.next_sample_us > 0 && self.next_sample_us % PROGRESS_INTERVAL_US == 0 {
+                let frame_count = self.playback.delivered_frame_count.load(Ordering::Relaxed);
+                self.playback.report_progress(format!("{frame_count} frames delivered"));
+            }
+            self.next_sample_us += SAMPLE_INTERVAL_US;
+        }
+        self.playback.sleep_until(time_us).await;
+    }
+
+    fn sample_processes(&mut self) {
+        let Deployment { hosts, directors, .. } = self.deployment;
+        let hosts = hosts.iter_mut().map(|host| &mut host.node).zip((0..).map(Process::Host));
+        let replicas = directors.replicas.iter_mut().map(|replica| &mut replica.node);
+        let recorder = &self.playback.recorder;
+        for (node, process) in hosts.chain(replicas.zip((0..).map(Process::Director))) {
+            if let Some(status) = node.poll_exit() {
+                let is_victim = matches!(process, Process::Host(host) if self.selector.is_host_down(host));
+                if !(is_victim && status.success()) {
+                    recorder.record_error(node.describe_failure(&format!("ended with {status}")));
+                }
+            } else if let Some(usage) = node.read_resource_usage() {
+                let (cpu_us, rss_bytes) = (usage.cpu_us, usage.rss_bytes);
+                recorder.record_event(Event::ResourceUsage { process, cpu_us, rss_bytes });
+            }
+        }
+    }
+
+    async fn start_fault(&mut self, fault: &Fault) -> anyhow::Result<()> {
+        let view = if fault.kind.targets_director() {
+            self.last_known_leader = self.find_leader().await.or(self.last_known_leader);
+            ClusterView { leader: self.last_known_leader, ..ClusterView::default() }
+        } else {
+            self.observe_routes(fault).await
+        };
+        let fault = self.selector.resolve_fault(&self.playback.workload, fault, &view)?;
+        self.playback.recorder.record_event(fault.to_event());
+        self.deployment.apply_fault(self.playback, &fault, Phase::Start)?;
+        self.playback.report_progress(format!("fault started: {}", fault.description));
+        Ok(())
+    }
+
+    fn end_fault(&mut self, index: u32) -> anyhow::Result<()> {
+        if let Some(fault) = self.selector.end_fault(index) {
+            self.deployment.apply_fault(self.playback, &fault, Phase::End)?;
+            self.playback.recorder.record_event(Event::FaultEnded { fault: index });
+            self.playback.report_progress(format!("fault ended: {}", fault.description));
+        }
+        Ok(())
+    }
+
+    /// Records the current routes or, during a director outage, the last ones reported.
+    async fn observe_routes(&self, fault: &Fault) -> ClusterView {
+        let Playback { workload, recorder, plans, .. } = self.playback;
+        let client = self.deployment.directors.client.clone().with_timeout(OBSERVATION_TIMEOUT);
+        observe_plan(self.playback, &client, fault.session).await;
+        let sent_bytes = self.deployment.media_network.count_recent_bytes(recorder.clock.now_us());
+        let mut view = ClusterView { sent_bytes, ..ClusterView::default() };
+        if let Some(plan) = &*plans[fault.session as usize].lock() {
+            let observation = describe_plan(workload, fault.session, plan);
+            view.routes = observation.routes.clone();
+            view.backups = list_backups(&workload.sessions[fault.session as usize], plan);
+            recorder.record_event(Event::PlanObserved(Box::new(observation)));
+        }
+        view
+    }
+
+    async fn find_leader(&self) -> Option<usize> {
+        let directors = &self.deployment.directors;
+        let requests = directors.replicas.iter().enumerate().map(async |(index, replica)| {
+            let client = DirectorClient::new([&replica.api_url], directors.token.clone()).ok()?;
+            let status: LeaderStatus = client.with_timeout(OBSERVATION_TIMEOUT).get_replica_status().await.ok()?;
+            (status.role == "leader").then_some((status.term, index))
+        });
+        join_all(requests).await.into_iter().flatten().max().map(|(_, index)| index)
+    }
+}
