@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use model::{GLOBAL, HEAVY, HOME_NETWORKS, OVERLOAD, Parameters, REFERENCE, Session};
 use trackmesh_planner::{compute_host_loads, plan_session, validate_delta};
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::DegradationState::{Downgraded, Shed, Staged, Unprotected};
 use trackmesh_protocol::route::Route;
@@ -57,6 +57,13 @@ impl Samples {
         let parents = session.collect_parents();
         self.time_planner(event, session);
         session.run_planner();
+        let interrupted = session.plan.degradations.iter().filter(|entry| {
+            let was_served = |rendition| {
+                parents.contains_key(&(StreamId { track: entry.track, rendition }, entry.host))
+            };
+            [Staged, Shed].contains(&entry.state) && (0..2).any(was_served)
+        });
+        self.add_sample(format!("{event}: interrupted subscriptions"), interrupted.count() as f64);
         for state in [Staged, Shed, Unprotected] {
             self.add_sample(
                 format!("{event}: {state:?} after one delta"),

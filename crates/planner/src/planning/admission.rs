@@ -303,8 +303,10 @@ impl Draft<'_> {
             return;
         }
         let node = node.to_detached();
-        for stream in request.renditions.start..current {
-            let failure_count = &mut failure_counts[stream];
+        let better_renditions = request.renditions.start..current;
+        for (stream, failure_count) in
+            better_renditions.clone().zip(&mut failure_counts[better_renditions])
+        {
             let may_search = *failure_count < MAX_FAILED_SEARCHES;
             let unprotected_count = self.streams[current].tree.count_unprotected_nodes();
             if self.run_transaction(|draft| {

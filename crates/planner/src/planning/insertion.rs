@@ -36,7 +36,11 @@ impl Draft<'_> {
             })
         }) || (!node.is_staged
             && self.run_transaction(|draft| {
-                draft.rebuild_tree(stream, Some(node), InsertionOrder::MostHeadroom)
+                // Two relay nodes suffice as parent and backup.
+                let mut new_nodes = draft.list_unused_relays(stream, &node);
+                new_nodes.truncate(2);
+                new_nodes.push(node);
+                draft.rebuild_tree(stream, &new_nodes, InsertionOrder::MostHeadroom)
             }))
     }
 
@@ -57,12 +61,7 @@ impl Draft<'_> {
         if attach(self) {
             return true;
         }
-        let get_link = |relay: &Node| self.network.get_link(node.host, relay.host);
-        let mut relays: Vec<_> = (self.network.relays.iter())
-            .map(|relay| Node::new_detached(*relay, false, node.is_staged))
-            .filter(|relay| get_link(relay).is_usable && self.can_insert(stream, relay))
-            .collect();
-        relays.sort_by(|left, right| get_link(left).cost_ms.total_cmp(&get_link(right).cost_ms));
+        let relays = self.list_unused_relays(stream, &node);
         let constraints = Constraints { required_parent: None, ..constraints };
         self.run_transaction(|draft| {
             let is_attached = (relays.iter())
@@ -72,6 +71,17 @@ impl Draft<'_> {
             }
             is_attached
         })
+    }
+
+    /// Returns the relay nodes outside the tree that could supply `node`, nearest first.
+    fn list_unused_relays(&self, stream: StreamIndex, node: &Node) -> Vec<Node> {
+        let get_link = |relay: &Node| self.network.get_link(node.host, relay.host);
+        let mut relays: Vec<_> = (self.network.relays.iter())
+            .map(|relay| Node::new_detached(*relay, false, node.is_staged))
+            .filter(|relay| get_link(relay).is_usable && self.can_insert(stream, relay))
+            .collect();
+        relays.sort_by(|left, right| get_link(left).cost_ms.total_cmp(&get_link(right).cost_ms));
+        relays
     }
 
     /// Adds `relay` as a leaf or, if no parent has capacity, between a leaf and its parent.

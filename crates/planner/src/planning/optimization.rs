@@ -38,8 +38,13 @@ impl Draft<'_> {
         for order in INSERTION_ORDERS {
             changed.iter().for_each(|stream| self.improve_tree(*stream, order, 0.0));
         }
+        let is_retirement_only = changed.is_empty()
+            && self.streams.iter().any(|state| {
+                state.routes.is_some_and(|routes| routes.previous.is_some())
+                    && !state.is_append_only
+            });
         // Optional transitions would delay the subscriptions that wait for capacity.
-        if !self.streams.iter().any(has_staged_node) {
+        if !is_retirement_only && !self.streams.iter().any(has_staged_node) {
             self.review_trees(unchanged);
         }
     }
@@ -64,7 +69,7 @@ impl Draft<'_> {
     fn improve_tree(&mut self, stream: StreamIndex, order: InsertionOrder, min_saving_share: f32) {
         let max_cost_ms = self.compute_tree_cost_ms(stream) * (1.0 - min_saving_share);
         self.run_transaction(|draft| {
-            draft.rebuild_tree(stream, None, order)
+            draft.rebuild_tree(stream, &[], order)
                 && draft.compute_tree_cost_ms(stream) < max_cost_ms
         });
     }
@@ -95,12 +100,12 @@ impl Draft<'_> {
             + moved_count as f32 * MOVE_COST_MS
     }
 
-    /// Builds the tree again with all nodes protected, adding `new_node`. Must run in a
+    /// Builds the tree again with all nodes protected, adding `new_nodes`. Must run in a
     /// transaction, because the tree is incomplete if the result is false.
     pub fn rebuild_tree(
         &mut self,
         stream: StreamIndex,
-        new_node: Option<Node>,
+        new_nodes: &[Node],
         order: InsertionOrder,
     ) -> bool {
         let state = &self.streams[stream];
@@ -109,7 +114,7 @@ impl Draft<'_> {
         }
         let root = state.tree.nodes()[0];
         let old_nodes = state.tree.nodes()[1..].iter().map(|node| node.to_detached());
-        let mut pending: Vec<_> = old_nodes.chain(new_node).collect();
+        let mut pending: Vec<_> = old_nodes.chain(new_nodes.iter().copied()).collect();
         self.set_nodes(stream, &[root]);
         self.sort_nodes(stream, &mut pending, order);
         for relay in pending.extract_if(.., |node| !node.is_subscriber) {
