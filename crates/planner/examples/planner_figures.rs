@@ -72,7 +72,12 @@ impl Samples {
         }
         session.adopt_routes();
         self.time_planner("retirement", session);
-        self.add_sample(format!("{event}: deltas"), 1.0 + session.settle_plan() as f64);
+        let delta_count = 1 + usize::from(session.run_planner().is_some());
+        self.add_sample(
+            format!("{event}: Staged after two deltas"),
+            session.count_degradations(Staged) as f64,
+        );
+        self.add_sample(format!("{event}: deltas"), (delta_count + session.settle_plan()) as f64);
         self.add_sample(
             format!("{event}: moved edges"),
             session.count_moved_edges(&parents) as f64,

@@ -15,7 +15,7 @@ use super::tree::Node;
 /// lowest rendition and are upgraded with the remaining capacity.
 const MAX_FULL_QUALITY_DEMAND_RATIO: f64 = 0.9;
 /// Failed searches after which one run adds only leaves to a stream. Bounds the time in overload.
-const MAX_FAILED_SEARCHES: u8 = 2;
+const MAX_FAILED_SEARCHES: u8 = 3;
 
 /// A subscription whose publisher and subscriber are up, and that is not served at full quality.
 struct Request {

@@ -9,7 +9,7 @@ use super::placement::{Constraints, Guarantee};
 use super::tree::{DELAY_BUDGET_MS, Node};
 
 /// Possible parents from which one insertion tries to move load.
-const MAX_RELEASE_ATTEMPTS: usize = 4;
+const MAX_RELEASE_ATTEMPTS: usize = 12;
 
 impl Draft<'_> {
     /// Adds the detached `node` as a leaf, below relay nodes if necessary. Moves no other edge.

@@ -17,9 +17,9 @@ const SIBLING_WEIGHT: f32 = 2.5;
 /// The price of 1 Mbit/s on a full uplink. It falls with the fourth power of utilization.
 const FULL_UPLINK_PRICE_MS: f32 = 60.0;
 /// The price of 1 Mbit/s of additional reserve.
-const RESERVE_PRICE_MS: f32 = 20.0;
+const RESERVE_PRICE_MS: f32 = 60.0;
 /// The cost of changing the parent or backup of a committed node.
-pub const MOVE_COST_MS: f32 = 15.0;
+pub const MOVE_COST_MS: f32 = 25.0;
 const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
 
 /// What a placement must provide, from strictest to weakest.
