@@ -29,7 +29,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct StorageReport {
     pub replica_id: ReplicaId,
     vote: Option<Vote>,
-    last_log_id: Option<LogId>,
+    pub last_log_id: Option<LogId>,
     membership: Membership,
     is_leader: bool,
 }
@@ -49,13 +49,18 @@ pub(super) struct Floor {
 }
 
 impl Floor {
-    pub fn from_reports(reports: &StorageReports) -> Self {
+    fn from_reports(reports: &StorageReports) -> Self {
         Self {
             vote: reports
                 .values()
                 .map(|report| report.vote)
                 .fold(None, |max, vote| if vote > max { vote } else { max }),
-            log_id: reports.values().filter_map(|report| report.last_log_id).max(),
+            // A learner cannot campaign, so no leader would reach an entry that only it holds.
+            log_id: reports
+                .values()
+                .filter(|report| report.membership.voter_ids().any(|id| id == report.replica_id))
+                .filter_map(|report| report.last_log_id)
+                .max(),
         }
     }
 }

@@ -12,7 +12,7 @@ use openraft::{BasicNode, ChangeMembers, StoredMembership};
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 
-use super::floor::{Floor, POLL_INTERVAL, PollResult};
+use super::floor::{POLL_INTERVAL, PollResult};
 use super::replica::Consensus;
 use super::rpc::{LeaderRequest, Request, call_replica};
 use super::types::{
@@ -71,7 +71,7 @@ impl<S: ReplicatedState> Consensus<S> {
     async fn collect_empty_replicas(&self) -> Option<BTreeMap<ReplicaId, BasicNode>> {
         loop {
             let PollResult::NoLeader(reports) = self.poll_replicas().await else { return None };
-            if Floor::from_reports(&reports).log_id.is_some() {
+            if reports.values().any(|report| report.last_log_id.is_some()) {
                 return None;
             }
             let nodes: Option<_> = (self.inner.config.seed_addresses.iter())

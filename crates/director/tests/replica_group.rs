@@ -1,0 +1,280 @@
+//! Replicas on real sockets and files, driven through the operator client.
+
+mod value_list;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tokio::net::TcpSocket;
+use tokio::sync::{mpsc, oneshot};
+use trackmesh_director::backup::{read_backup_file, read_data_directory, write_backup_file};
+use trackmesh_director::consensus::{Consensus, ReplicaMessage, ReplicatedState};
+use trackmesh_director::group::{GroupFile, NewGroup};
+use trackmesh_director::operator::OperatorClient;
+use trackmesh_director::server::{ReplicaServer, ServerConfig};
+use value_list::ValueList;
+
+/// A replica with its own runtime, so that dropping it releases its files and sockets.
+struct Replica {
+    consensus: Consensus<ValueList>,
+    messages: mpsc::Receiver<ReplicaMessage>,
+    _thread: ServerThread,
+}
+
+struct ServerThread(Option<(oneshot::Sender<()>, std::thread::JoinHandle<()>)>);
+
+impl Drop for ServerThread {
+    fn drop(&mut self) {
+        let (shutdown, thread) = self.0.take().unwrap();
+        drop(shutdown);
+        thread.join().unwrap();
+    }
+}
+
+struct Group {
+    directory: tempfile::TempDir,
+    /// Bound but not listening, which keeps other tests off these ports across restarts.
+    reserved_ports: Vec<TcpSocket>,
+}
+
+impl Group {
+    /// Creates a group of 3 replicas and reserves a fourth address.
+    fn create_files(initial_state: &ValueList) -> Self {
+        let reserve_port = |_| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            socket
+        };
+        let group = Self {
+            directory: tempfile::tempdir().unwrap(),
+            reserved_ports: (0..4).map(reserve_port).collect(),
+        };
+        group.describe_files().create_files(initial_state).unwrap();
+        group
+    }
+
+    fn describe_files(&self) -> NewGroup {
+        NewGroup {
+            group_file: self.directory.path().join("group.toml"),
+            token_file: self.directory.path().join("token"),
+            data_directory: self.get_data_directory(0),
+            replicas: (0..3).map(|index| self.get_address(index).to_string()).collect(),
+        }
+    }
+
+    fn get_address(&self, index: usize) -> SocketAddr {
+        self.reserved_ports[index].local_addr().unwrap()
+    }
+
+    fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("replica-{index}"))
+    }
+
+    fn create_config(&self, index: usize) -> ServerConfig {
+        ServerConfig {
+            group: GroupFile::read_file(&self.describe_files().group_file).unwrap(),
+            data_directory: self.get_data_directory(index),
+            listen_address: self.get_address(index),
+            advertised_address: None,
+        }
+    }
+
+    fn create_client(&self) -> OperatorClient {
+        OperatorClient::new(&self.create_config(0).group).unwrap()
+    }
+
+    fn start_replica(&self, index: usize) -> Replica {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (server, messages) = {
+            let _guard = runtime.enter();
+            ReplicaServer::open(&self.create_config(index)).unwrap()
+        };
+        let consensus = server.consensus.clone();
+        let (shutdown, signal) = oneshot::channel();
+        let serve = server.serve(axum::Router::new(), async { signal.await.unwrap_or(()) });
+        let thread = std::thread::spawn(move || runtime.block_on(serve).unwrap());
+        Replica { consensus, messages, _thread: ServerThread(Some((shutdown, thread))) }
+    }
+
+    async fn start_replicas(&self) -> Vec<Replica> {
+        let replicas: Vec<_> = (0..3).map(|index| self.start_replica(index)).collect();
+        for replica in &replicas {
+            replica.read_values().await;
+        }
+        replicas
+    }
+}
+
+/// Repeats `operation`, which an election on a loaded machine can interrupt.
+async fn retry_until_ok<T, E: std::fmt::Debug>(operation: impl AsyncFn() -> Result<T, E>) -> T {
+    let start_time = std::time::Instant::now();
+    loop {
+        match operation().await {
+            Ok(value) => return value,
+            Err(error) => assert!(start_time.elapsed() < Duration::from_secs(60), "{error:?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Replica {
+    async fn write_value(&self, value: u64) {
+        retry_until_ok(async || self.consensus.propose(&value).await).await;
+    }
+
+    /// Waits until the replica is ready. Omits the repetitions that retried writes can cause.
+    async fn read_values(&self) -> Vec<u64> {
+        retry_until_ok(async || {
+            self.consensus.get_leadership().is_ready.then_some(()).ok_or("not ready")
+        })
+        .await;
+        let mut values =
+            retry_until_ok(async || self.consensus.read_linearizable(|list| list.0.clone()).await)
+                .await;
+        values.dedup();
+        values
+    }
+
+    fn list_member_addresses(&self) -> Vec<SocketAddr> {
+        self.consensus
+            .get_status()
+            .members
+            .iter()
+            .map(|member| member.address.parse().unwrap())
+            .collect()
+    }
+}
+
+fn assert_error_contains<T>(result: anyhow::Result<T>, expected: &str) {
+    let message = format!("{:#}", result.err().expect(expected));
+    assert!(message.contains(expected), "message={message:?}, expected={expected:?}");
+}
+
+#[tokio::test]
+async fn writes_through_every_replica_survive_a_restart_with_one_empty_disk() {
+    let group = Group::create_files(&ValueList::default());
+    let replicas = group.start_replicas().await;
+    for (value, replica) in (1..).zip(&replicas) {
+        replica.write_value(value).await;
+    }
+    let old_id = replicas[0].consensus.replica_id();
+    drop(replicas);
+    std::fs::remove_dir_all(group.get_data_directory(0)).unwrap();
+
+    for replica in &group.start_replicas().await {
+        assert_eq!(replica.read_values().await, [1, 2, 3]);
+        let members = replica.consensus.get_status().members;
+        assert_eq!(members.len(), 3);
+        assert!(members.iter().all(|member| member.is_voter && member.replica_id != old_id));
+    }
+}
+
+#[tokio::test]
+async fn messages_arrive_in_order_and_the_leader_answers_calls() {
+    let group = Group::create_files(&ValueList::default());
+    let mut replicas = group.start_replicas().await;
+    let sender = replicas[0].consensus.clone();
+    for byte in 0..=u8::MAX {
+        sender.send_message(replicas[1].consensus.replica_id(), vec![byte]);
+    }
+    for byte in 0..=u8::MAX {
+        let message = replicas[1].messages.recv().await.unwrap();
+        assert_eq!((message.sender, message.body), (sender.replica_id(), vec![byte]));
+    }
+    let echo_calls = futures_util::future::join_all(replicas.iter_mut().map(async |replica| {
+        while let Some(message) = replica.messages.recv().await {
+            message.reply.unwrap().send(message.body.repeat(2)).ok();
+        }
+    }));
+    tokio::select! {
+        reply = retry_until_ok(async || sender.call_leader(vec![7]).await) => assert_eq!(reply, [7, 7]),
+        _ = echo_calls => panic!("the message queues closed"),
+    }
+}
+
+#[tokio::test]
+async fn operator_replaces_and_removes_replicas() {
+    let group = Group::create_files(&ValueList(vec![1]));
+    let mut replicas = group.start_replicas().await;
+    let client = group.create_client();
+    let get_address = |index| group.get_address(index).to_string();
+    assert_error_contains(client.add_replica(get_address(3), None).await, "cannot connect");
+    assert_error_contains(client.remove_replica(get_address(3)).await, "is not a member");
+    replicas.pop();
+    assert_error_contains(client.remove_replica(get_address(0)).await, "not a majority");
+
+    let replacement = group.start_replica(3);
+    retry_until_ok(async || client.add_replica(get_address(3), Some(get_address(2))).await).await;
+    assert_eq!(replacement.read_values().await, [1]);
+    assert!(!replacement.list_member_addresses().contains(&group.get_address(2)));
+
+    for index in [1, 0] {
+        retry_until_ok(async || client.remove_replica(get_address(index)).await).await;
+    }
+    drop(replicas);
+    replacement.write_value(2).await;
+    assert_eq!(replacement.list_member_addresses(), [group.get_address(3)]);
+}
+
+#[tokio::test]
+async fn online_and_offline_backups_restore_the_state() {
+    let group = Group::create_files(&ValueList(vec![1]));
+    let replicas = group.start_replicas().await;
+    replicas[1].write_value(2).await;
+    let client = group.create_client();
+    let state: ValueList = retry_until_ok(async || client.fetch_state().await).await;
+    drop(replicas);
+    let config = group.create_config(1);
+    assert_eq!(
+        read_data_directory::<ValueList>(&config.group, &config.data_directory).unwrap(),
+        state
+    );
+
+    let backup_file = group.directory.path().join("backup");
+    write_backup_file(&backup_file, &state).unwrap();
+    let restored = Group::create_files(&read_backup_file(&backup_file).unwrap());
+    assert_eq!(restored.start_replicas().await[2].read_values().await, [1, 2]);
+
+    let contents = std::fs::read(&backup_file).unwrap();
+    std::fs::write(&backup_file, &contents[..contents.len() - 1]).unwrap();
+    assert_error_contains(read_backup_file::<ValueList>(&backup_file), "truncated or corrupt");
+}
+
+#[tokio::test]
+async fn wrong_key_used_port_locked_directory_and_second_init_are_refused() {
+    let group = Group::create_files(&ValueList::default());
+    let _replica = group.start_replica(0);
+    let mut config = group.create_config(0);
+    assert_error_contains(
+        ReplicaServer::<ValueList>::open(&config),
+        &format!("cannot listen on TCP address {}", group.get_address(0)),
+    );
+    config.listen_address = group.get_address(3);
+    assert_error_contains(
+        ReplicaServer::<ValueList>::open(&config),
+        "cannot open log.redb in data_directory",
+    );
+
+    config.group.group_key = trackmesh_support::generate_secret();
+    let client = OperatorClient::new(&config.group).unwrap();
+    assert_error_contains(
+        client.trust_disk(&group.get_address(0).to_string()).await,
+        "different group key",
+    );
+
+    let mut files = group.describe_files();
+    assert_error_contains(files.create_files(&ValueList::default()), "initialized only once");
+    files.group_file.set_extension("new");
+    assert_error_contains(files.create_files(&ValueList::default()), "already holds the data");
+    for (replicas, expected) in [
+        (["a:1", "b"], "\"b\" must have the form HOST:PORT"),
+        (["a:1", "0.0.0.0:1"], "\"0.0.0.0:1\" must be one that the other replicas can connect to"),
+        (["a:1", " A:1"], "\" A:1\" is listed twice"),
+    ] {
+        files.replicas = replicas.map(String::from).into();
+        assert_error_contains(files.create_files(&ValueList::default()), expected);
+    }
+    assert!(!files.group_file.exists());
+}
