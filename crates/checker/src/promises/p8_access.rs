@@ -2,7 +2,7 @@
 
 use crate::Analysis;
 use crate::changes::{Lifetime, UnresolvedEffects};
-use crate::event::{Event, Subscription};
+use crate::event::{Event, FaultScope, Subscription};
 use crate::findings::Findings;
 use crate::interval::Interval;
 use crate::report::Rule;
@@ -37,7 +37,8 @@ pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
     }
 }
 
-/// A removal takes effect once the publisher has its new route, which a fault can delay.
+/// A removal takes effect once the publisher has its new route, which a fault can delay. A paused
+/// subscriber reads earlier datagrams from its socket when it resumes.
 fn permits_arrival(
     analysis: &Analysis,
     subscription: Subscription,
@@ -49,6 +50,7 @@ fn permits_arrival(
     time_us + run.clock_error_us >= lifetime.added.submitted_us
         && lifetime.removed.is_none_or(|removed| {
             removed.saved_us >= propagation.start_us
+                || run.overlaps_fault(FaultScope::Host(subscription.host), propagation)
                 || run.may_miss_updates(
                     run.get_track_declaration(subscription.track).publisher,
                     propagation,
