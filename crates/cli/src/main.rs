@@ -1,5 +1,6 @@
 //! The `trackmesh` binary.
 
+mod crew;
 mod director;
 mod host;
 mod lab;
@@ -31,12 +32,15 @@ enum Command {
     Director(Box<director::DirectorArguments>),
     /// Join a session as a host
     Host(Box<host::HostArguments>),
+    #[command(flatten)]
+    Crew(Box<crew::CrewCommand>),
 }
 
 /// Each command builds the tokio runtime that suits it.
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Lab(command) => command.run_command(),
+        Command::Crew(command) => crew::run_crew_command(*command),
         Command::Up(arguments) => up::run_cluster(arguments),
         Command::Director(arguments) => arguments.run_command(),
         Command::Host(arguments) => host::run_host(*arguments),

@@ -12,12 +12,14 @@ use trackmesh_protocol::keys::Secret;
 
 use crate::failover::ReplicaSet;
 use crate::http::{
-    build_http_client, check_status, decode_events, decode_json, join_path, parse_base_url,
+    check_status, create_client_builder, decode_events, decode_json, join_path, parse_base_url,
 };
 use crate::{ClientError, EventStream};
 
 /// Spans several elections.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+/// An event feed sends a keep-alive every 15 s, so a longer silence means that the replica hangs.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
 type Result<T> = std::result::Result<T, ClientError>;
 
@@ -36,7 +38,7 @@ impl DirectorClient {
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: Secret) -> Result<Self> {
         let urls = urls.into_iter().map(|url| parse_base_url(url.as_ref()));
         let replicas = Arc::new(ReplicaSet::new(urls.collect::<Result<_>>()?)?);
-        let http = build_http_client()?;
+        let http = create_client_builder().read_timeout(READ_TIMEOUT).build()?;
         Ok(Self { http, replicas, token, timeout: DEFAULT_TIMEOUT, idempotency_key: None })
     }
 

@@ -1,13 +1,15 @@
 //! Repeats an idempotent request on the replicas of a group until one completes it.
 
+use std::collections::VecDeque;
 use std::error::Error;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::Url;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ClientError;
 
@@ -37,8 +39,8 @@ impl ReplicaSet {
         timeout: Duration,
         attempt: impl Fn(&'a Url) -> F,
     ) -> Result<T, ClientError> {
-        let deadline = Instant::now() + timeout;
-        let mut idle_indices: std::collections::VecDeque<usize> = (0..self.urls.len()).collect();
+        let mut deadline = pin!(sleep(timeout));
+        let mut idle_indices: VecDeque<usize> = (0..self.urls.len()).collect();
         idle_indices.rotate_left(self.preferred_index.load(Ordering::Relaxed));
         let mut attempts = FuturesUnordered::new();
         let mut next_attempt_at = Instant::now();
@@ -55,7 +57,7 @@ impl ReplicaSet {
             let (index, result) = tokio::select! {
                 Some(completion) = attempts.next() => completion,
                 () = sleep_until(next_attempt_at), if !idle_indices.is_empty() => continue,
-                () = sleep_until(deadline) => {
+                () = &mut deadline => {
                     return Err(ClientError::Timeout { timeout, last_failure });
                 }
             };

@@ -18,7 +18,7 @@ use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::http::{
-    build_http_client, check_status, decode_events, decode_json, join_path, parse_base_url,
+    check_status, create_client_builder, decode_events, decode_json, join_path, parse_base_url,
 };
 use crate::{ClientError, EventStream};
 
@@ -36,7 +36,7 @@ pub struct HostClient {
 
 impl HostClient {
     pub fn new(url: &str, token: Secret) -> Result<Self, ClientError> {
-        Ok(Self { http: build_http_client()?, base_url: parse_base_url(url)?, token })
+        Ok(Self { http: create_client_builder().build()?, base_url: parse_base_url(url)?, token })
     }
 
     /// Returns whether the host is reachable and has joined its session.

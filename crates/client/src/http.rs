@@ -1,6 +1,6 @@
 //! URLs and response decoding.
 
-use eventsource_stream::Eventsource;
+use eventsource_stream::{EventStreamError, Eventsource};
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use reqwest::{Response, Url};
@@ -12,8 +12,8 @@ use crate::ClientError;
 pub type EventStream<T> = BoxStream<'static, Result<T, ClientError>>;
 
 /// Ignores the proxy variables of the environment, as the WebSocket connections do.
-pub(crate) fn build_http_client() -> Result<reqwest::Client, ClientError> {
-    Ok(reqwest::Client::builder().no_proxy().tcp_nodelay(true).build()?)
+pub(crate) fn create_client_builder() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().no_proxy().tcp_nodelay(true)
 }
 
 pub(crate) fn parse_base_url(text: &str) -> Result<Url, ClientError> {
@@ -47,7 +47,10 @@ pub(crate) async fn decode_json<T: DeserializeOwned>(response: Response) -> Resu
 
 pub(crate) fn decode_events<T: DeserializeOwned + 'static>(response: Response) -> EventStream<T> {
     let events = response.bytes_stream().eventsource().map(|event| {
-        let event = event.map_err(ClientError::from_invalid_response)?;
+        let event = event.map_err(|error| match error {
+            EventStreamError::Transport(error) => ClientError::Http(error),
+            error => ClientError::from_invalid_response(error),
+        })?;
         serde_json::from_str(&event.data).map_err(ClientError::from_invalid_response)
     });
     Box::pin(events)

@@ -49,7 +49,8 @@ struct WorkloadArguments {
 impl WorkloadArguments {
     fn load_workload(&self) -> anyhow::Result<Workload> {
         let duration = self.duration.map(|duration| duration.0);
-        Scenario::load(&self.scenario)?.expand(self.seed, &Overrides { host_count: self.hosts, duration })
+        Scenario::load(&self.scenario)?
+            .expand(self.seed, &Overrides { host_count: self.hosts, duration })
     }
 }
 

@@ -72,17 +72,23 @@ fn read_criteria(path: &Path) -> anyhow::Result<Criteria> {
 pub(super) fn check_recording(arguments: CheckArguments) -> anyhow::Result<ExitCode> {
     let CheckArguments { path, criteria, json } = arguments;
     let recording = Recording::read(&path)?;
-    let default_path =
-        if path.is_dir() { path.join(CRITERIA_FILE_NAME) } else { path.with_file_name(CRITERIA_FILE_NAME) };
+    let default_path = if path.is_dir() {
+        path.join(CRITERIA_FILE_NAME)
+    } else {
+        path.with_file_name(CRITERIA_FILE_NAME)
+    };
     let criteria = match criteria {
         Some(path) => read_criteria(&path)?,
         None if default_path.exists() => read_criteria(&default_path)?,
         None => {
-            eprintln!("{default_path:?} is missing; checking the promises without a scenario's gates");
+            eprintln!(
+                "{default_path:?} is missing; checking the promises without a scenario's gates"
+            );
             Criteria::default()
         }
     };
-    RunReport { report: trackmesh_checker::check(&recording, &criteria), harness: None }.print_report(json)
+    RunReport { report: trackmesh_checker::check(&recording, &criteria), harness: None }
+        .print_report(json)
 }
 
 pub(super) fn export_recording(arguments: ExportArguments) -> anyhow::Result<ExitCode> {

@@ -83,5 +83,8 @@ fn run_processes(
         }
     };
     let executable = std::env::current_exe()?;
-    process::run_workload(workload, &ProcessOptions { executable, directory, trace: output.trace, on_progress })
+    process::run_workload(
+        workload,
+        &ProcessOptions { executable, directory, trace: output.trace, on_progress },
+    )
 }

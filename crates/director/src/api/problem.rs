@@ -2,6 +2,7 @@
 
 use trackmesh_director_core::CommandError;
 use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::change::ChangeError;
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
 use crate::consensus::ConsensusError;
@@ -20,7 +21,11 @@ pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
         // Only the commands of the leader and of hosts fail in these ways.
         CommandError::StalePlan { .. } | CommandError::JoinRejected(_) => (500, "internal_error"),
     };
-    Problem::new(status, code, error)
+    let operation_index = match error {
+        CommandError::InvalidChange(ChangeError::InvalidOperation { index, .. }) => Some(index),
+        _ => None,
+    };
+    Problem { operation_index, ..Problem::new(status, code, error) }
 }
 
 impl From<ConsensusError> for Problem {

@@ -14,10 +14,9 @@ use prometheus_client::registry::Registry;
 use serde_json::json;
 use trackmesh_host_core::HostStatus;
 use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::http::OPENMETRICS_CONTENT_TYPE;
 
 use crate::handle::HostHandle;
-
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Debug)]
 struct StatusCollector {
@@ -40,7 +39,7 @@ pub async fn get_metrics(State(host): State<HostHandle>) -> Result<impl IntoResp
     let mut body = String::new();
     text::encode(&mut body, &registry)
         .map_err(|error| Problem::new(500, "internal_error", error))?;
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], body))
+    Ok(([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], body))
 }
 
 fn encode_metric(

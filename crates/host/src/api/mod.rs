@@ -9,15 +9,13 @@ mod state;
 use std::io;
 use std::sync::Arc;
 
+use axum::Router;
 use axum::middleware::from_fn_with_state;
-use axum::routing::get;
-use axum::{Json, Router};
 use tokio::net::TcpListener;
 use trackmesh_host_core::PublishError;
 use trackmesh_protocol::api::Problem;
-use trackmesh_protocol::http::add_problem_responses;
+use trackmesh_protocol::http::{add_openapi_route, add_problem_responses};
 use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -43,7 +41,7 @@ pub async fn serve_api(
 }
 
 fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
-    let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+    let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(publish::publish_track))
         .routes(routes!(frames::read_frames))
         .routes(routes!(state::get_clock))
@@ -55,10 +53,7 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(state::get_health))
         .routes(routes!(state::get_readiness))
         .split_for_parts();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("bearer", bearer);
-    let router = router.route("/openapi.json", get(Json(Arc::new(description))));
-    add_problem_responses(router)
+    add_problem_responses(add_openapi_route(router, description))
         .layer(from_fn_with_state(policy, access::require_trusted_origin))
         .with_state(host)
 }

@@ -129,7 +129,8 @@ pub fn raise_open_file_limit() {
     #[cfg(unix)]
     {
         use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-        let result = getrlimit(RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(RLIMIT_NOFILE, hard, hard));
+        let result =
+            getrlimit(RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(RLIMIT_NOFILE, hard, hard));
         if let Err(error) = result {
             tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
         }

@@ -50,7 +50,12 @@ pub trait DatagramModel: Send + Sync + 'static {
     fn schedule_arrivals(&self, datagram: SentDatagram) -> SmallVec<[i64; 2]>;
 
     /// Returns when an arrived datagram leaves the downlink, or `None` if it is dropped.
-    fn schedule_delivery(&self, destination: usize, arrival_us: i64, payload_bytes: usize) -> Option<i64>;
+    fn schedule_delivery(
+        &self,
+        destination: usize,
+        arrival_us: i64,
+        payload_bytes: usize,
+    ) -> Option<i64>;
 }
 
 /// How closely the proxy followed the model.
@@ -123,11 +128,18 @@ impl UdpProxy {
         let shared = Arc::new(SharedState {
             clock,
             endpoints,
-            hosts: hosts.map(|(index, &address)| Host { address, endpoint: index.into() }).collect(),
+            hosts: hosts
+                .map(|(index, &address)| Host { address, endpoint: index.into() })
+                .collect(),
             indices_by_host_address: host_addresses.iter().copied().zip(0..).collect(),
             stop_requested: AtomicBool::new(false),
         });
-        let mut proxy = Self { addresses, next_spare_endpoint: host_addresses.len(), shared, threads: Vec::new() };
+        let mut proxy = Self {
+            addresses,
+            next_spare_endpoint: host_addresses.len(),
+            shared,
+            threads: Vec::new(),
+        };
         for poll in polls {
             let worker = Worker::new(proxy.shared.clone(), model.clone());
             let builder = std::thread::Builder::new().name("emulator".into());
@@ -277,7 +289,9 @@ impl<M: DatagramModel> Worker<M> {
             self.queue.push(Reverse(QueuedDatagram {
                 due_at_us,
                 sequence: self.next_sequence,
-                source_endpoint: self.shared.hosts[datagram.source].endpoint.load(Ordering::Relaxed),
+                source_endpoint: self.shared.hosts[datagram.source]
+                    .endpoint
+                    .load(Ordering::Relaxed),
                 destination: datagram.destination,
                 passed_downlink: false,
                 payload: payload.into(),
@@ -292,8 +306,14 @@ impl<M: DatagramModel> Worker<M> {
             let Reverse(datagram) = self.queue.pop().expect("the queue is not empty");
             let QueuedDatagram { due_at_us, destination, ref payload, .. } = datagram;
             if !datagram.passed_downlink {
-                if let Some(due_at_us) = self.model.schedule_delivery(destination, due_at_us, payload.len()) {
-                    self.queue.push(Reverse(QueuedDatagram { due_at_us, passed_downlink: true, ..datagram }));
+                if let Some(due_at_us) =
+                    self.model.schedule_delivery(destination, due_at_us, payload.len())
+                {
+                    self.queue.push(Reverse(QueuedDatagram {
+                        due_at_us,
+                        passed_downlink: true,
+                        ..datagram
+                    }));
                 }
                 continue;
             }

@@ -20,7 +20,10 @@ pub(crate) async fn create_sessions(
 ) -> anyhow::Result<Vec<Secret>> {
     for session in &workload.sessions {
         let name = &session.name;
-        client.create_session(name).await.with_context(|| format!("cannot create session={name:?}"))?;
+        client
+            .create_session(name)
+            .await
+            .with_context(|| format!("cannot create session={name:?}"))?;
         match attempt_change(recorder, client, name, &session.setup).await {
             ChangeOutcome::Saved { .. } => {}
             outcome => bail!("cannot set up session={name:?}: outcome={outcome:?}"),
@@ -31,7 +34,9 @@ pub(crate) async fn create_sessions(
         let request = InvitationRequest { host: host.name.clone(), expires_in_seconds: None };
         let session = &workload.sessions[host.session as usize].name;
         let response = client.create_invitation(session, &request).await;
-        invitations.push(response.with_context(|| format!("cannot invite host={:?}", host.name))?.invitation);
+        invitations.push(
+            response.with_context(|| format!("cannot invite host={:?}", host.name))?.invitation,
+        );
     }
     Ok(invitations)
 }
@@ -49,7 +54,9 @@ pub(super) async fn submit_changes(
             playback.sleep_until(timed_action.time_us).await;
             let result = loop {
                 match attempt_change(&playback.recorder, &client, name, change).await {
-                    ChangeOutcome::Saved { version } => break format!("saved as version {version}"),
+                    ChangeOutcome::Saved { version } => {
+                        break format!("saved as version {version}");
+                    }
                     ChangeOutcome::Rejected { reason } => break format!("rejected: {reason}"),
                     ChangeOutcome::Unknown => tokio::time::sleep(RECONNECT_INTERVAL).await,
                 }

@@ -38,8 +38,12 @@ pub(super) async fn submit_edits(playback: Arc<Playback>, client: DirectorClient
         if let Some((operation, target_timestamp_us, event)) = tracker.prepare_edit(edit, now) {
             playback.recorder.record_event(event);
             let session = &playback.workload.get_host_session(track.publisher).name;
-            let request =
-                EditRequest { track: track.name.clone(), target_timestamp_us, offset_us: None, operation };
+            let request = EditRequest {
+                track: track.name.clone(),
+                target_timestamp_us,
+                offset_us: None,
+                operation,
+            };
             requests.push(wait_for_verdict(&playback, &client, session, edit.command, request));
         }
     }

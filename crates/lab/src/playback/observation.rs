@@ -19,7 +19,11 @@ const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_REQUEST_SPACING: Duration = Duration::from_millis(10);
 
 /// Staggers the sessions, and lengthens `period` if there are many.
-fn create_poll_timer(workload: &Workload, session: SessionIndex, period: Duration) -> tokio::time::Interval {
+fn create_poll_timer(
+    workload: &Workload,
+    session: SessionIndex,
+    period: Duration,
+) -> tokio::time::Interval {
     let period = period.max(MIN_REQUEST_SPACING * workload.sessions.len() as u32);
     let start = tokio::time::Instant::now() + MIN_REQUEST_SPACING * session;
     let mut timer = tokio::time::interval_at(start, period);
@@ -27,7 +31,11 @@ fn create_poll_timer(workload: &Workload, session: SessionIndex, period: Duratio
     timer
 }
 
-pub(super) async fn poll_manifest(playback: Arc<Playback>, client: DirectorClient, index: SessionIndex) {
+pub(super) async fn poll_manifest(
+    playback: Arc<Playback>,
+    client: DirectorClient,
+    index: SessionIndex,
+) {
     let Playback { workload, recorder, .. } = &*playback;
     let session = &workload.sessions[index as usize];
     let mut timer = create_poll_timer(workload, index, MANIFEST_POLL_INTERVAL);
@@ -48,7 +56,11 @@ pub(super) async fn poll_manifest(playback: Arc<Playback>, client: DirectorClien
     }
 }
 
-pub(super) async fn poll_plan(playback: Arc<Playback>, client: DirectorClient, session: SessionIndex) {
+pub(super) async fn poll_plan(
+    playback: Arc<Playback>,
+    client: DirectorClient,
+    session: SessionIndex,
+) {
     let mut timer = create_poll_timer(&playback.workload, session, PLAN_POLL_INTERVAL);
     loop {
         timer.tick().await;
@@ -57,7 +69,11 @@ pub(super) async fn poll_plan(playback: Arc<Playback>, client: DirectorClient, s
 }
 
 /// Records the plan without its routes and stores it in `Playback::plans`, if a director replies.
-pub(crate) async fn observe_plan(playback: &Playback, client: &DirectorClient, session: SessionIndex) {
+pub(crate) async fn observe_plan(
+    playback: &Playback,
+    client: &DirectorClient,
+    session: SessionIndex,
+) {
     if let Ok(plan) = client.get_plan(&playback.workload.sessions[session as usize].name).await {
         let observation =
             PlanObservation { routes: vec![], ..describe_plan(&playback.workload, session, &plan) };
@@ -66,20 +82,34 @@ pub(crate) async fn observe_plan(playback: &Playback, client: &DirectorClient, s
     }
 }
 
-pub(crate) fn describe_plan(workload: &Workload, index: SessionIndex, plan: &PlanView) -> PlanObservation {
+pub(crate) fn describe_plan(
+    workload: &Workload,
+    index: SessionIndex,
+    plan: &PlanView,
+) -> PlanObservation {
     let session = &workload.sessions[index as usize];
     let convert_subscriptions = |entries: &[DegradedSubscription]| {
-        entries.iter().filter_map(|entry| session.find_subscription(&entry.host, &entry.track)).collect()
+        entries
+            .iter()
+            .filter_map(|entry| session.find_subscription(&entry.host, &entry.track))
+            .collect()
     };
-    let routes: Vec<_> = plan.routes.iter().filter_map(|route| describe_route(session, route)).collect();
-    let children: BTreeSet<_> = routes.iter().flat_map(|route| &route.edges).map(|edge| edge.child).collect();
+    let routes: Vec<_> =
+        plan.routes.iter().filter_map(|route| describe_route(session, route)).collect();
+    let children: BTreeSet<_> =
+        routes.iter().flat_map(|route| &route.edges).map(|edge| edge.child).collect();
     PlanObservation {
         session: index,
         routes,
         shed: convert_subscriptions(&plan.degradations.shed),
         downgraded: convert_subscriptions(&plan.degradations.downgraded),
         unprotected: convert_subscriptions(&plan.degradations.unprotected),
-        unrouted_hosts: session.hosts.values().copied().filter(|host| !children.contains(host)).collect(),
+        unrouted_hosts: session
+            .hosts
+            .values()
+            .copied()
+            .filter(|host| !children.contains(host))
+            .collect(),
     }
 }
 

@@ -65,7 +65,8 @@ impl Encoder<'_> {
                     queued |= queue.try_send((metadata, payload)).is_ok();
                 }
             }
-            recorder.record_event_at(captured_at_us, frame.to_event(timestamp_us.filter(|_| queued)));
+            recorder
+                .record_event_at(captured_at_us, frame.to_event(timestamp_us.filter(|_| queued)));
         }
     }
 

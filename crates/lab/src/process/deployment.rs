@@ -40,7 +40,8 @@ impl Deployment {
         recorder: &Recorder,
         trace: bool,
     ) -> anyhow::Result<Self> {
-        let count_faults = |expected| list_fault_kinds(workload).filter(|&kind| kind == expected).count();
+        let count_faults =
+            |expected| list_fault_kinds(workload).filter(|&kind| kind == expected).count();
         let mut replica_network = ReplicaNetwork::default();
         let advertise = |replica, address| match count_faults(FaultKind::DirectorPartition) {
             0 => Ok(address),
@@ -69,7 +70,9 @@ impl Deployment {
             director_links: Vec::new(),
             director_proxies: Vec::new(),
         };
-        for (index, (invitation, media_port)) in invitations.into_iter().zip(media_ports).enumerate() {
+        for (index, (invitation, media_port)) in
+            invitations.into_iter().zip(media_ports).enumerate()
+        {
             let settings = HostSettings {
                 node_name: format_node_name(workload, index),
                 invitation,
@@ -87,7 +90,11 @@ impl Deployment {
     }
 
     /// Returns the URLs through which `host` reaches the replicas, which are at site 0.
-    fn start_director_proxies(&mut self, workload: &Workload, host: usize) -> anyhow::Result<Vec<String>> {
+    fn start_director_proxies(
+        &mut self,
+        workload: &Workload,
+        host: usize,
+    ) -> anyhow::Result<Vec<String>> {
         let site = workload.network.access_links[host].site;
         let delays_us = &workload.network.site_delays_us;
         let link = watch::Sender::new(LinkCondition {
@@ -115,7 +122,8 @@ impl Deployment {
             let mut all_active = true;
             for session in &workload.sessions {
                 let plan = self.directors.client.get_plan(&session.name).await?;
-                all_active &= plan.degradations.inactive.is_empty() && plan.degradations.staged.is_empty();
+                all_active &=
+                    plan.degradations.inactive.is_empty() && plan.degradations.staged.is_empty();
                 versions.push(plan.version);
             }
             if all_active && versions == previous_versions {

@@ -61,21 +61,36 @@ impl Deployment {
         Ok(())
     }
 
-    pub(super) fn apply_fault(&mut self, playback: &Playback, fault: &ActiveFault, phase: Phase) -> anyhow::Result<()> {
+    pub(super) fn apply_fault(
+        &mut self,
+        playback: &Playback,
+        fault: &ActiveFault,
+        phase: Phase,
+    ) -> anyhow::Result<()> {
         match phase {
             Phase::Start => self.media_network.start_fault(fault),
             Phase::End => self.media_network.end_fault(fault.index),
         }
         let result = match &fault.target {
-            &FaultTarget::Host { host, .. } => self.apply_host_fault(playback, host as usize, fault.kind, phase),
-            FaultTarget::Replicas(replicas) => {
-                replicas.iter().try_for_each(|&replica| self.apply_replica_fault(replica, fault.kind, phase))
+            &FaultTarget::Host { host, .. } => {
+                self.apply_host_fault(playback, host as usize, fault.kind, phase)
             }
+            FaultTarget::Replicas(replicas) => replicas
+                .iter()
+                .try_for_each(|&replica| self.apply_replica_fault(replica, fault.kind, phase)),
         };
-        result.with_context(|| format!("cannot apply phase={phase:?} of fault={:?}", fault.description))
+        result.with_context(|| {
+            format!("cannot apply phase={phase:?} of fault={:?}", fault.description)
+        })
     }
 
-    fn apply_host_fault(&mut self, playback: &Playback, host: usize, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
+    fn apply_host_fault(
+        &mut self,
+        playback: &Playback,
+        host: usize,
+        kind: FaultKind,
+        phase: Phase,
+    ) -> anyhow::Result<()> {
         use FaultKind::*;
         let node = &mut self.hosts[host].node;
         let link = &self.director_links[host];
@@ -88,20 +103,33 @@ impl Deployment {
             (StalledReader, _) => {
                 playback.hosts[host].reader_stalled.send_replace(phase == Phase::Start);
             }
-            (DirectorDelay(delay), Phase::Start) => link.send_modify(|link| link.delay_to_client += delay.0),
-            (DirectorDelay(delay), Phase::End) => link.send_modify(|link| link.delay_to_client -= delay.0),
+            (DirectorDelay(delay), Phase::Start) => {
+                link.send_modify(|link| link.delay_to_client += delay.0)
+            }
+            (DirectorDelay(delay), Phase::End) => {
+                link.send_modify(|link| link.delay_to_client -= delay.0)
+            }
             (AddressChange, Phase::Start) => self.udp_proxy.change_address(host),
             _ => {}
         }
         Ok(())
     }
 
-    fn apply_replica_fault(&mut self, index: usize, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
+    fn apply_replica_fault(
+        &mut self,
+        index: usize,
+        kind: FaultKind,
+        phase: Phase,
+    ) -> anyhow::Result<()> {
         use FaultKind::*;
         let replica = &mut self.directors.replicas[index];
         match (kind, phase) {
-            (DirectorCrash | DirectorDiskLoss | DirectorDiskRollback, Phase::Start) => replica.node.kill_process(),
-            (DirectorPause | DirectorPowerLoss, Phase::Start) => replica.node.send_signal(Signal::Stop)?,
+            (DirectorCrash | DirectorDiskLoss | DirectorDiskRollback, Phase::Start) => {
+                replica.node.kill_process()
+            }
+            (DirectorPause | DirectorPowerLoss, Phase::Start) => {
+                replica.node.send_signal(Signal::Stop)?
+            }
             (DirectorPause, Phase::End) => replica.node.send_signal(Signal::Continue)?,
             (DirectorCrash | DirectorPowerLoss, Phase::End) => replica.node.start_process()?,
             (DirectorDiskLoss | DirectorDiskRollback, Phase::End) => {
@@ -112,7 +140,9 @@ impl Deployment {
                 }
                 replica.node.start_process()?;
             }
-            (DirectorPartition, Phase::Start) => self.replica_network.isolate_replica(index, replica.node.pid()),
+            (DirectorPartition, Phase::Start) => {
+                self.replica_network.isolate_replica(index, replica.node.pid())
+            }
             (DirectorPartition, Phase::End) => self.replica_network.reconnect_replica(index),
             _ => {}
         }

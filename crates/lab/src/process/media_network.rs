@@ -51,7 +51,10 @@ impl MediaNetwork {
 
     pub fn count_recent_bytes(&self, now_us: i64) -> Vec<u64> {
         let first_bucket = ((now_us - RECENT_INTERVAL_US).max(0) / BUCKET_US) as usize;
-        self.senders.iter().map(|sender| sender.lock().sent_bytes.iter().skip(first_bucket).sum()).collect()
+        self.senders
+            .iter()
+            .map(|sender| sender.lock().sent_bytes.iter().skip(first_bucket).sum())
+            .collect()
     }
 
     pub fn record_wire_bytes(&self, recorder: &Recorder) {
@@ -78,7 +81,12 @@ impl DatagramModel for MediaNetwork {
         sender.uplink.send_datagram(sender.latest_sent_at_us, destination, datagram.payload_bytes)
     }
 
-    fn schedule_delivery(&self, destination: usize, arrival_us: i64, payload_bytes: usize) -> Option<i64> {
+    fn schedule_delivery(
+        &self,
+        destination: usize,
+        arrival_us: i64,
+        payload_bytes: usize,
+    ) -> Option<i64> {
         self.downlinks[destination].lock().receive_datagram(arrival_us, payload_bytes)
     }
 }

@@ -19,7 +19,9 @@ use self::supervisor::Supervisor;
 use crate::cluster::Launcher;
 use crate::emulator::EmulatorReport;
 use crate::fault::FaultKind;
-use crate::playback::{Playback, Progress, ProgressCallback, spawn_crew_clients, spawn_host_clients};
+use crate::playback::{
+    Playback, Progress, ProgressCallback, spawn_crew_clients, spawn_host_clients,
+};
 use crate::recorder::{HarnessClock, Recorder};
 use crate::workload::{Action, Workload};
 
@@ -50,7 +52,10 @@ pub struct HarnessReport {
 }
 
 /// Plays `workload` in real time. Fails on SIGINT or SIGTERM. All nodes have exited on return.
-pub fn run_workload(workload: &Workload, options: &ProcessOptions) -> anyhow::Result<(Recording, HarnessReport)> {
+pub fn run_workload(
+    workload: &Workload,
+    options: &ProcessOptions,
+) -> anyhow::Result<(Recording, HarnessReport)> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(count_worker_threads(workload))
         .enable_all()
@@ -63,14 +68,19 @@ pub fn run_workload(workload: &Workload, options: &ProcessOptions) -> anyhow::Re
     })
 }
 
-async fn play_workload(workload: &Workload, options: &ProcessOptions) -> anyhow::Result<(Recording, HarnessReport)> {
-    let report_setup = |message| (options.on_progress)(Progress { time_us: None, verbose: false, message });
+async fn play_workload(
+    workload: &Workload,
+    options: &ProcessOptions,
+) -> anyhow::Result<(Recording, HarnessReport)> {
+    let report_setup =
+        |message| (options.on_progress)(Progress { time_us: None, verbose: false, message });
     let unsupported_conditions = faults::list_unsupported_conditions(workload);
     for condition in &unsupported_conditions {
         report_setup(format!("not applied, needs --engine sim: {condition}"));
     }
     let mut thresholds = workload.criteria.gates.iter().chain(&workload.criteria.goals);
-    let traced = options.trace || thresholds.any(|threshold| threshold.metric.ends_with("_duplicates"));
+    let traced =
+        options.trace || thresholds.any(|threshold| threshold.metric.ends_with("_duplicates"));
 
     let (replica_count, host_count) = (workload.replica_count, workload.hosts.len());
     report_setup(format!("starting {replica_count} director and {host_count} host processes"));
@@ -99,8 +109,12 @@ async fn play_workload(workload: &Workload, options: &ProcessOptions) -> anyhow:
     let mut recording = recorder.take_recording();
     recording.records.iter_mut().for_each(|record| record.time_us -= start_us);
     recording.records.sort_by_key(|record| record.time_us);
-    let capture_lateness_max_ms = playback.max_capture_lateness_us.load(Ordering::Relaxed) as f64 / 1e3;
-    Ok((recording, HarnessReport { emulator, capture_lateness_max_ms, traced, unsupported_conditions }))
+    let capture_lateness_max_ms =
+        playback.max_capture_lateness_us.load(Ordering::Relaxed) as f64 / 1e3;
+    Ok((
+        recording,
+        HarnessReport { emulator, capture_lateness_max_ms, traced, unsupported_conditions },
+    ))
 }
 
 /// Returns the number of emulator threads, which is also the number of client threads.

@@ -27,7 +27,8 @@ impl PartitionState {
     fn update_conditions(&mut self) {
         self.connections.retain(|connection| !connection.condition.is_closed());
         let pids = self.isolated_replicas.values().flatten();
-        let isolated_ports: Vec<_> = pids.filter_map(|&pid| list_tcp_ports(pid)).flatten().collect();
+        let isolated_ports: Vec<_> =
+            pids.filter_map(|&pid| list_tcp_ports(pid)).flatten().collect();
         for connection in &self.connections {
             let blocked = self.isolated_replicas.contains_key(&connection.server_replica)
                 || isolated_ports.contains(&connection.client_port);
@@ -44,12 +45,20 @@ pub(super) struct ReplicaNetwork {
 
 impl ReplicaNetwork {
     /// Returns the address that the replica advertises.
-    pub fn add_replica(&mut self, server_replica: usize, address: SocketAddr) -> anyhow::Result<SocketAddr> {
+    pub fn add_replica(
+        &mut self,
+        server_replica: usize,
+        address: SocketAddr,
+    ) -> anyhow::Result<SocketAddr> {
         let state = self.state.clone();
         let proxy = TcpProxy::start(address, move |client_address| {
             let (condition, receiver) = watch::channel(LinkCondition::default());
             let mut state = state.lock();
-            state.connections.push(Connection { client_port: client_address.port(), server_replica, condition });
+            state.connections.push(Connection {
+                client_port: client_address.port(),
+                server_replica,
+                condition,
+            });
             state.update_conditions();
             receiver
         })?;

@@ -78,7 +78,8 @@ impl<'a> Supervisor<'a> {
         let recorder = &self.playback.recorder;
         for (node, process) in hosts.chain(replicas.zip((0..).map(Process::Director))) {
             if let Some(status) = node.poll_exit() {
-                let is_victim = matches!(process, Process::Host(host) if self.selector.is_host_down(host));
+                let is_victim =
+                    matches!(process, Process::Host(host) if self.selector.is_host_down(host));
                 if !(is_victim && status.success()) {
                     recorder.record_error(node.describe_failure(&format!("ended with {status}")));
                 }
@@ -132,7 +133,8 @@ impl<'a> Supervisor<'a> {
         let directors = &self.deployment.directors;
         let requests = directors.replicas.iter().enumerate().map(async |(index, replica)| {
             let client = DirectorClient::new([&replica.api_url], directors.token.clone()).ok()?;
-            let status: LeaderStatus = client.with_timeout(OBSERVATION_TIMEOUT).get_replica_status().await.ok()?;
+            let status: LeaderStatus =
+                client.with_timeout(OBSERVATION_TIMEOUT).get_replica_status().await.ok()?;
             (status.role == "leader").then_some((status.term, index))
         });
         join_all(requests).await.into_iter().flatten().max().map(|(_, index)| index)

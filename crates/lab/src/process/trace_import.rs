@@ -16,7 +16,11 @@ use crate::workload::Workload;
 /// One in this many received frames is recorded.
 const MEDIA_SAMPLE_INTERVAL: u64 = 16;
 
-pub(super) fn import_traces(workload: &Workload, hosts: &[HostNode], recorder: &Recorder) -> anyhow::Result<()> {
+pub(super) fn import_traces(
+    workload: &Workload,
+    hosts: &[HostNode],
+    recorder: &Recorder,
+) -> anyhow::Result<()> {
     let unix_offset_us = recorder.clock.measure_unix_offset_us();
     let mut track_indices = HashMap::new();
     let mut receipts = Vec::new();
@@ -26,20 +30,28 @@ pub(super) fn import_traces(workload: &Workload, hosts: &[HostNode], recorder: &
         let describe_failure = || format!("cannot read trace_file={path:?}");
         for line in BufReader::new(File::open(path).with_context(describe_failure)?).split(b'\n') {
             // A killed host may leave an incomplete line.
-            let Ok(record) = serde_json::from_slice::<TraceRecord>(&line.with_context(describe_failure)?) else {
+            let Ok(record) =
+                serde_json::from_slice::<TraceRecord>(&line.with_context(describe_failure)?)
+            else {
                 continue;
             };
             let time_us = record.unix_time_us - unix_offset_us;
             match record.event {
                 TraceEvent::Duplicate { repair, .. } => {
-                    recorder.record_event_at(time_us, Event::DuplicatesReceived { host, count: 1, repair });
+                    recorder.record_event_at(
+                        time_us,
+                        Event::DuplicatesReceived { host, count: 1, repair },
+                    );
                 }
                 TraceEvent::Published { stream, track, .. } => {
                     let index = workload.get_host_session(host).tracks.get(&track);
-                    let index = index.with_context(|| format!("unknown track={track:?} in {path:?}"))?;
+                    let index =
+                        index.with_context(|| format!("unknown track={track:?} in {path:?}"))?;
                     track_indices.insert((session, stream.track), *index);
                 }
-                TraceEvent::FrameCompleted { stream, frame, .. } if frame % MEDIA_SAMPLE_INTERVAL == 0 => {
+                TraceEvent::FrameCompleted { stream, frame, .. }
+                    if frame % MEDIA_SAMPLE_INTERVAL == 0 =>
+                {
                     receipts.push((time_us, host, (session, stream.track)));
                 }
                 _ => {}

@@ -22,6 +22,9 @@ pub struct Problem {
     pub detail: String,
     /// Identifies the kind of problem, such as `version_conflict`.
     pub code: String,
+    /// For `invalid_change`, the index of the invalid operation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation_index: Option<usize>,
 }
 
 impl Problem {
@@ -35,6 +38,7 @@ impl Problem {
             status,
             detail,
             code: code.to_owned(),
+            operation_index: None,
         }
     }
 }

@@ -1,0 +1,125 @@
+//! Manifests, operations and changes as text.
+
+use trackmesh_protocol::api::{History, HistoryEntry, ManifestView};
+use trackmesh_protocol::manifest::Rendition;
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::units::Bitrate;
+
+use super::ChangeReport;
+use crate::crew::output::{format_degradations, format_scalar, format_table, format_timestamp};
+
+/// The operations of one change that the history prints; `--json` prints all.
+const MAX_SUMMARY_OPERATIONS: usize = 3;
+
+pub(super) fn format_manifest(manifest: &ManifestView) -> String {
+    let hosts = manifest.hosts.iter().map(|host| {
+        let slots = host
+            .layout
+            .slots
+            .iter()
+            .map(|slot| format!("{}: {}", slot.name, format_scalar(&slot.source)));
+        let subscriptions = (manifest.subscriptions.iter().filter(|entry| entry.host == host.host))
+            .map(|entry| format_subscription(&entry.track, entry.priority, entry.standby));
+        [
+            host.host.clone(),
+            format_scalar(host.role) + if host.private { ", private" } else { "" },
+            Vec::from_iter(subscriptions).join("\n"),
+            Vec::from_iter(slots).join("\n"),
+        ]
+    });
+    let tracks = manifest.tracks.iter().map(|track| {
+        [
+            track.track.clone(),
+            format_scalar(track.kind),
+            format_bitrates(track.bitrate_bps, &track.renditions),
+        ]
+    });
+    let mut text = format!("Manifest version {}\n\n", manifest.version)
+        + &format_table(["HOST", "ROLE", "SUBSCRIPTIONS", "SLOTS"], hosts)
+        + &format_table(["TRACK", "KIND", "BITRATE"], tracks);
+    if !manifest.scenes.is_empty() {
+        let scenes = manifest.scenes.iter().map(|(name, scene)| {
+            let is_current = manifest.current_scene.as_ref() == Some(name);
+            [name.clone(), scene.hosts.len().to_string(), is_current.to_string()]
+        });
+        text += &format_table(["SCENE", "HOSTS", "CURRENT"], scenes);
+    }
+    text
+}
+
+pub(super) fn format_change(ChangeReport { operations, response }: &ChangeReport) -> String {
+    let text = format_operations(operations);
+    match &response.plan {
+        None if operations.is_empty() => text,
+        None => format!("{text}\n\nSaved as version {}.", response.version),
+        Some(plan) => format!(
+            "{text}\n\n{}Dry run: the change {} the uplinks of the hosts that are up. Nothing was saved.",
+            format_degradations(&plan.degradations),
+            if response.fits == Some(true) { "fits" } else { "does not fit" }
+        ),
+    }
+}
+
+pub(super) fn format_history(history: &History) -> String {
+    let rows = history.changes.iter().map(|change| {
+        [
+            change.version.to_string(),
+            format_timestamp(change.timestamp_us),
+            change.author.clone(),
+            summarize_change(change).join("\n"),
+        ]
+    });
+    format_table(["VERSION", "TIME", "AUTHOR", "OPERATIONS"], rows)
+}
+
+pub fn summarize_change(change: &HistoryEntry) -> Vec<String> {
+    let mut lines =
+        Vec::from_iter(change.operations.iter().take(MAX_SUMMARY_OPERATIONS).map(format_operation));
+    if change.operations.len() > lines.len() {
+        lines.push(format!("and {} more", change.operations.len() - lines.len()));
+    }
+    lines
+}
+
+pub(super) fn format_operations(operations: &[Operation]) -> String {
+    if operations.is_empty() {
+        return "The manifest matches the file.".to_owned();
+    }
+    Vec::from_iter(operations.iter().map(format_operation)).join("\n")
+}
+
+pub(super) fn format_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::AddHost { host, role, private } => {
+            format!("add {}{} {host}", if *private { "private " } else { "" }, format_scalar(role))
+        }
+        Operation::RemoveHost { host } => format!("remove host {host}"),
+        Operation::AddTrack { track, kind, bitrate_bps, renditions } => {
+            let bitrates = format_bitrates(*bitrate_bps, renditions);
+            format!("add {} track {track} at {bitrates}", format_scalar(kind))
+        }
+        Operation::UpdateTrack { track, bitrate_bps, renditions } => {
+            format!("set track {track} to {}", format_bitrates(*bitrate_bps, renditions))
+        }
+        Operation::RemoveTrack { track } => format!("remove track {track}"),
+        Operation::Subscribe { host, track, priority, standby } => {
+            format!("subscribe {host} to {}", format_subscription(track, *priority, *standby))
+        }
+        Operation::Unsubscribe { host, track } => format!("unsubscribe {host} from {track}"),
+        Operation::SetLayout { host, .. } => format!("set the layout of {host}"),
+        Operation::SetScene { name, .. } => format!("set scene {name}"),
+        Operation::RemoveScene { name } => format!("remove scene {name}"),
+        Operation::TakeScene { name } => format!("take scene {name}"),
+    }
+}
+
+fn format_subscription(track: &str, priority: i32, standby: bool) -> String {
+    let priority = if priority == 0 { String::new() } else { format!(", priority {priority}") };
+    format!("{track}{priority}{}", if standby { ", standby" } else { "" })
+}
+
+fn format_bitrates(bitrate_bps: u64, renditions: &[Rendition]) -> String {
+    renditions.iter().fold(Bitrate(bitrate_bps).to_string(), |text, rendition| {
+        format!("{text}, {} {}", rendition.name, Bitrate(rendition.bitrate_bps))
+    })
+}

@@ -1,0 +1,61 @@
+//! The crew's commands.
+
+mod connection;
+mod edit;
+mod manifest;
+mod output;
+mod session;
+mod show_file;
+mod status;
+
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+
+use self::connection::{Connection, ConnectionArguments};
+
+#[derive(Subcommand)]
+pub enum CrewCommand {
+    /// Create, list and end sessions, invite hosts and manage tokens
+    Session(CrewArguments<session::SessionArguments>),
+    /// Show and change the hosts, tracks, subscriptions and scenes of a session
+    Manifest(CrewArguments<manifest::ManifestArguments>),
+    /// Mask, crop, blank or mute a track from an exact frame
+    Edit(CrewArguments<edit::EditArguments>),
+    /// Show the state of a session's hosts, links and subscriptions
+    Status(CrewArguments<status::StatusArguments>),
+}
+
+#[derive(Args)]
+pub struct CrewArguments<T: Args> {
+    #[command(flatten)]
+    command: T,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl<T: Args> CrewArguments<T> {
+    async fn run_command(
+        self,
+        run: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<ExitCode>,
+    ) -> anyhow::Result<ExitCode> {
+        let output = self.connection.output;
+        let result =
+            async { run(&self.connection.resolve_connection()?, self.command).await }.await;
+        result.or_else(|error| output.report_error(error))
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_crew_command(command: CrewCommand) -> anyhow::Result<ExitCode> {
+    match command {
+        CrewCommand::Session(arguments) => {
+            arguments.run_command(session::run_session_command).await
+        }
+        CrewCommand::Manifest(arguments) => {
+            arguments.run_command(manifest::run_manifest_command).await
+        }
+        CrewCommand::Edit(arguments) => arguments.run_command(edit::run_edit_command).await,
+        CrewCommand::Status(arguments) => arguments.run_command(status::run_status_command).await,
+    }
+}

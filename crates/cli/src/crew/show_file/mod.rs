@@ -1,0 +1,188 @@
+//! The TOML show file: a declarative description of a manifest.
+
+mod diff;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::de::{self, DeserializeOwned, IntoDeserializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use trackmesh_protocol::api::ManifestView;
+use trackmesh_protocol::layout::Layout;
+use trackmesh_protocol::manifest::{HostRole, SceneSubscription, TrackKind};
+use trackmesh_protocol::units::Bitrate;
+use trackmesh_support::read_text_file;
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShowFile {
+    /// [`FORMAT_VERSION`] if absent.
+    format_version: Option<u32>,
+    hosts: BTreeMap<String, ShowHost>,
+    /// By scene name, then by host name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    scenes: BTreeMap<String, BTreeMap<String, ShowSceneHost>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ShowHost {
+    #[serde(deserialize_with = "deserialize_keyword", skip_serializing_if = "is_default")]
+    role: HostRole,
+    #[serde(skip_serializing_if = "is_default")]
+    private: bool,
+    /// By name without the `HOST/` prefix.
+    #[serde(skip_serializing_if = "is_default")]
+    tracks: BTreeMap<String, ShowTrack>,
+    subscriptions: Subscriptions,
+    #[serde(skip_serializing_if = "is_default")]
+    layout: Layout,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShowTrack {
+    #[serde(deserialize_with = "deserialize_keyword")]
+    kind: TrackKind,
+    bitrate: ShowBitrate,
+    #[serde(default, skip_serializing_if = "is_default")]
+    renditions: BTreeMap<String, ShowBitrate>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ShowSceneHost {
+    subscriptions: Subscriptions,
+    #[serde(skip_serializing_if = "is_default")]
+    layout: Layout,
+}
+
+impl ShowFile {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        Self::parse_text(&read_text_file(path)?)
+            .with_context(|| format!("invalid show file {path:?}"))
+    }
+
+    fn parse_text(text: &str) -> anyhow::Result<Self> {
+        let mut show: Self = toml::from_str(text)?;
+        let version = *show.format_version.get_or_insert(FORMAT_VERSION);
+        ensure!(version == FORMAT_VERSION, "format_version={version} must be {FORMAT_VERSION}");
+        Ok(show)
+    }
+}
+
+impl From<ManifestView> for ShowFile {
+    fn from(manifest: ManifestView) -> Self {
+        let mut hosts = BTreeMap::<String, ShowHost>::new();
+        for view in manifest.hosts {
+            let host = hosts.entry(view.host).or_default();
+            (host.role, host.private, host.layout) = (view.role, view.private, view.layout);
+        }
+        for view in manifest.tracks {
+            let (host, name) = view.track.split_once('/').unwrap_or_default();
+            let renditions = (view.renditions.into_iter())
+                .map(|rendition| (rendition.name, ShowBitrate(rendition.bitrate_bps)))
+                .collect();
+            let track =
+                ShowTrack { kind: view.kind, bitrate: ShowBitrate(view.bitrate_bps), renditions };
+            hosts.entry(host.to_owned()).or_default().tracks.insert(name.to_owned(), track);
+        }
+        for view in manifest.subscriptions {
+            let subscription = SceneSubscription {
+                track: view.track,
+                priority: view.priority,
+                standby: view.standby,
+            };
+            hosts.entry(view.host).or_default().subscriptions.insert(subscription);
+        }
+        let scenes = manifest.scenes.into_iter().map(|(name, scene)| {
+            let hosts = scene.hosts.into_iter().map(|(name, host)| {
+                let mut subscriptions = Subscriptions::default();
+                for subscription in host.subscriptions {
+                    subscriptions.insert(subscription);
+                }
+                (name, ShowSceneHost { subscriptions, layout: host.layout })
+            });
+            (name, hosts.collect())
+        });
+        Self { format_version: Some(FORMAT_VERSION), hosts, scenes: scenes.collect() }
+    }
+}
+
+/// By track name. In a file, a list of `"HOST/TRACK"` or `{ track, priority, standby }`.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Subscriptions(BTreeMap<String, SceneSubscription>);
+
+impl Subscriptions {
+    /// Returns the replaced subscription.
+    fn insert(&mut self, subscription: SceneSubscription) -> Option<SceneSubscription> {
+        self.0.insert(subscription.track.clone(), subscription)
+    }
+}
+
+impl Serialize for Subscriptions {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.values().map(|subscription| match subscription {
+            SceneSubscription { track, priority: 0, standby: false } => serde_json::json!(track),
+            _ => serde_json::json!(subscription),
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for Subscriptions {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut subscriptions = Self::default();
+        for element in Vec::<toml::Value>::deserialize(deserializer)? {
+            let subscription = match element {
+                toml::Value::String(track) => {
+                    SceneSubscription { track, priority: 0, standby: false }
+                }
+                table => table.try_into().map_err(de::Error::custom)?,
+            };
+            if let Some(SceneSubscription { track, .. }) = subscriptions.insert(subscription) {
+                return Err(de::Error::custom(format!("track={track:?} is listed twice")));
+            }
+        }
+        Ok(subscriptions)
+    }
+}
+
+/// Bits per second, written with a unit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct ShowBitrate(u64);
+
+impl Serialize for ShowBitrate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&Bitrate(self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for ShowBitrate {
+    /// Encoders take kbps or bps, so a number without a unit is ambiguous.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match toml::Value::deserialize(deserializer)? {
+            toml::Value::String(text) if text.contains(char::is_alphabetic) => {
+                text.parse().map(|Bitrate(bps)| Self(bps)).map_err(de::Error::custom)
+            }
+            value => Err(de::Error::custom(format!(
+                "bitrate={value} must be a string with a unit, such as \"1.5 Mbps\" or \"64 kbps\""
+            ))),
+        }
+    }
+}
+
+/// Ignores letter case and surrounding whitespace.
+fn deserialize_keyword<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    T::deserialize(String::deserialize(deserializer)?.trim().to_lowercase().into_deserializer())
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

@@ -1,0 +1,99 @@
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::operation::Operation;
+
+use super::*;
+
+const EXAMPLE: &str = include_str!("../../../../../examples/show.toml");
+const DUET: &str = r#"
+[hosts.aoi]
+tracks.main = { kind = "video", bitrate = "1.5 Mbps" }
+tracks.extra = { kind = "audio", bitrate = "64 kbps" }
+[hosts."さくら"]
+subscriptions = ["aoi/main", { track = "aoi/extra", priority = 1 }]
+layout.slots = [{ name = "full", source = "aoi/main" }]
+[scenes.solo."さくら"]
+subscriptions = ["aoi/extra"]
+"#;
+
+fn export_manifest(manifest: &Manifest) -> ShowFile {
+    ManifestView::from(manifest).into()
+}
+
+fn compute_diff(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Vec<Operation>> {
+    export_manifest(manifest).compute_diff(&ShowFile::parse_text(text)?, prune)
+}
+
+fn apply_text(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Manifest> {
+    let operations = compute_diff(manifest, text, prune)?;
+    Ok(if operations.is_empty() {
+        manifest.clone()
+    } else {
+        manifest.apply_operations(&operations)?
+    })
+}
+
+fn build_manifest(text: &str) -> Manifest {
+    apply_text(&Manifest::default(), text, false).unwrap()
+}
+
+#[test]
+fn one_change_turns_any_show_into_any_other() {
+    let texts = [
+        EXAMPLE.to_owned(),
+        DUET.to_owned(),
+        DUET.replace("\"audio\"", "\"video\""),
+        DUET.replace("[hosts.aoi]", "[hosts.aoi]\nprivate = true"),
+        DUET.replace("[hosts.\"さくら\"]", "[hosts.\"さくら\"]\nprivate = true"),
+        DUET.replace("\"1.5 Mbps\"", "\"3 Mbps\", renditions = { low = \"1 Mbps\" }"),
+        DUET.replace("priority = 1", "standby = true"),
+        DUET.replace("main", "camera").replace("solo", "finale"),
+        DUET.replace("[\"aoi/main\", ", "["),
+        "[hosts.aoi]\nrole = \"relay\"".to_owned(),
+    ];
+    for source in &texts {
+        for target in &texts {
+            let manifest = apply_text(&build_manifest(source), target, true).unwrap();
+            assert_eq!(export_manifest(&manifest), ShowFile::parse_text(target).unwrap());
+            assert_eq!(compute_diff(&manifest, target, true).unwrap(), []);
+        }
+    }
+}
+
+#[test]
+fn an_exported_manifest_has_no_diff() {
+    let manifest = build_manifest(EXAMPLE);
+    let text = toml::to_string(&export_manifest(&manifest)).unwrap();
+    assert_eq!(compute_diff(&manifest, &text, true).unwrap(), []);
+}
+
+#[test]
+fn no_host_or_scene_is_removed_without_prune() {
+    let manifest = build_manifest(DUET);
+    assert_eq!(compute_diff(&manifest, "[hosts]", false).unwrap(), []);
+    let error = compute_diff(&manifest, "hosts.aoi.private = true", false).unwrap_err();
+    assert!(error.to_string().contains("--prune"), "error={error}");
+}
+
+#[test]
+fn spelling_of_keywords_and_units_makes_no_diff() {
+    let text = DUET.replace("\"video\"", "\" Video \"").replace("1.5 Mbps", "1500 KBIT/S");
+    assert_eq!(compute_diff(&build_manifest(DUET), &text, true).unwrap(), []);
+}
+
+#[test]
+fn an_invalid_file_is_reported_with_its_value() {
+    for (text, expected) in [
+        (String::new(), "missing field `hosts`"),
+        (format!("format_version = 2\n{DUET}"), "format_version=2"),
+        (DUET.replace("\"1.5 Mbps\"", "1500"), "bitrate=1500 must be a string with a unit"),
+        (DUET.replace("1.5 Mbps", "1,5 Mbps"), "comma is ambiguous"),
+        (DUET.replace("\"audio\"", "\"sound\""), "unknown variant `sound`"),
+        (DUET.replace("priority", "prio"), "unknown field `prio`"),
+        (DUET.replace("track = \"aoi/extra\"", "track = \"aoi/main\""), "listed twice"),
+        (DUET.replace("tracks.main", "tracks.other"), "track=\"aoi/main\" is not"),
+        (DUET.replacen("main", "other", 2), "source=\"aoi/main\" is not"),
+    ] {
+        let error = apply_text(&build_manifest(DUET), &text, true).unwrap_err();
+        assert!(error.to_string().contains(expected), "expected={expected:?} error={error}");
+    }
+}
