@@ -2,6 +2,11 @@
 
 pub mod cluster;
 pub mod emulator;
+pub mod fault;
+pub mod network;
 pub mod playback;
 pub mod process;
+mod random;
 pub mod recorder;
+pub mod scenario;
+pub mod workload;

@@ -1,0 +1,176 @@
+//! The faults that both engines inject.
+
+mod selection;
+
+use serde::Deserialize;
+use trackmesh_checker::{Event, FaultScope, HostIndex, SessionIndex};
+use trackmesh_protocol::units::HumanDuration;
+
+pub use self::selection::{ClusterView, VictimSelector};
+
+/// Each variant says what starts the fault, and what ends it unless that is the plain reverse.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// The host process is killed. It restarts at the end.
+    Crash,
+    /// The host process stops without closing a socket. It is killed and restarted at the end.
+    Hang,
+    /// The host process stops. It resumes at the end, with stale socket buffers.
+    Pause,
+    /// The host leaves gracefully. It restarts at the end.
+    Leave,
+    /// The local client stops reading delivered frames.
+    StalledReader,
+    /// Messages from the director reach the host this much later.
+    #[display("director_delay={_0}")]
+    DirectorDelay(HumanDuration),
+    /// The host's clock steps by this many milliseconds. Has no end.
+    #[display("clock_step_ms={_0}")]
+    ClockStepMs(i32),
+    /// The host's public UDP address changes without notice, and the old one drops all. Has no end.
+    AddressChange,
+
+    // `crate::network::Uplink` implements this group.
+    /// Datagrams between the victim and the peer, or all hosts, are dropped in both directions.
+    Cut,
+    /// As `Cut`, for datagrams from the victim only.
+    CutOutbound,
+    /// As `Cut`, for datagrams to the victim only.
+    CutInbound,
+    /// The victim's media-sized datagrams are dropped, and its heartbeats pass.
+    DropMedia,
+    /// The victim's uplink cap is multiplied by this factor, unannounced.
+    #[display("uplink_factor={_0}")]
+    UplinkFactor(f64),
+    /// This share of the victim's datagrams is lost, on top of the usual loss.
+    #[display("loss={_0}")]
+    Loss(f64),
+    #[display("duplication={_0}")]
+    Duplication(f64),
+    #[display("reordering={_0}")]
+    Reordering(f64),
+
+    /// The replica is killed. It restarts at the end.
+    DirectorCrash,
+    DirectorPause,
+    /// The replica cannot reach the other replicas. Hosts still reach it.
+    DirectorPartition,
+    /// As `DirectorCrash`, but connections stay open and unsynced writes are lost.
+    DirectorPowerLoss,
+    /// The replica's writes fail.
+    DirectorDiskFull,
+    /// As `DirectorCrash`, and the replica restarts with an empty data directory.
+    DirectorDiskLoss,
+    /// As `DirectorCrash`, and the replica restarts with its data directory of time 0.
+    DirectorDiskRollback,
+    /// The replica's wall clock steps by this many milliseconds. Has no end.
+    #[display("director_clock_step_ms={_0}")]
+    DirectorClockStepMs(i32),
+}
+
+impl FaultKind {
+    /// Returns whether the victims are director replicas.
+    pub fn targets_director(self) -> bool {
+        matches!(
+            self,
+            Self::DirectorCrash
+                | Self::DirectorPause
+                | Self::DirectorPartition
+                | Self::DirectorPowerLoss
+                | Self::DirectorDiskFull
+                | Self::DirectorDiskLoss
+                | Self::DirectorDiskRollback
+                | Self::DirectorClockStepMs(_)
+        )
+    }
+
+    /// Returns whether the fault can be limited to the datagrams of one peer.
+    pub fn accepts_peer(self) -> bool {
+        matches!(
+            self,
+            Self::Cut
+                | Self::CutOutbound
+                | Self::CutInbound
+                | Self::DropMedia
+                | Self::Loss(_)
+                | Self::Duplication(_)
+                | Self::Reordering(_)
+        )
+    }
+}
+
+/// A host or replica, by name or by its role when the fault starts. A role never selects a host
+/// that is down.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Victim {
+    Host(String),
+    /// `MostDependents` with an odd seed, `MostBytesSent` with an even one.
+    BusiestRelay,
+    /// The host through which most subscriptions to other hosts' tracks pass.
+    MostDependents,
+    MostBytesSent,
+    MostRelayedTracks,
+    Random,
+    /// The victim of the latest earlier host fault.
+    Previous,
+    /// The host that was the backup of most children of `Previous`.
+    BackupOfPrevious,
+    Replica(usize),
+    Leader,
+    Follower,
+    AllReplicas,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub index: u32,
+    pub kind: FaultKind,
+    /// The session in which hosts are selected.
+    pub session: SessionIndex,
+    pub victim: Victim,
+    /// Limits a network fault to the datagrams exchanged with this host.
+    pub peer: Option<Victim>,
+}
+
+/// A fault whose victims are selected.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ActiveFault {
+    pub index: u32,
+    pub kind: FaultKind,
+    pub target: FaultTarget,
+    pub description: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultTarget {
+    Host { host: HostIndex, peer: Option<HostIndex> },
+    Replicas(Vec<usize>),
+}
+
+impl ActiveFault {
+    /// Returns what the checker excludes while the fault lasts.
+    pub fn get_scope(&self) -> FaultScope {
+        use FaultKind::*;
+        match (self.kind, &self.target) {
+            (DirectorClockStepMs(_), _) => FaultScope::Network,
+            (_, FaultTarget::Replicas(_)) => FaultScope::Director,
+            (StalledReader, &FaultTarget::Host { host, .. }) => FaultScope::Reader(host),
+            (
+                Crash | Hang | Pause | Leave | Cut | CutOutbound | CutInbound | DropMedia,
+                &FaultTarget::Host { host, peer: None },
+            ) => FaultScope::Host(host),
+            _ => FaultScope::Network,
+        }
+    }
+
+    pub fn to_event(&self) -> Event {
+        Event::FaultStarted(Box::new(trackmesh_checker::Fault {
+            fault: self.index,
+            description: self.description.clone(),
+            scope: self.get_scope(),
+        }))
+    }
+}

@@ -1,0 +1,224 @@
+//! The schema of a scenario file. Each `at` counts from the end of the warm-up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Deserialize;
+use trackmesh_checker::Criteria;
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::units::{Bitrate, HumanDuration};
+
+use crate::fault::{FaultKind, Victim};
+use crate::workload::TraceFrame;
+
+pub(super) const fn from_millis(milliseconds: u64) -> HumanDuration {
+    HumanDuration(Duration::from_millis(milliseconds))
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(skip)]
+    pub name: String,
+    pub version: u32,
+    pub warm_up: HumanDuration,
+    pub duration: HumanDuration,
+    pub replica_count: usize,
+    /// One-way delay by the sender's site, then the receiver's.
+    pub site_delays_ms: Vec<Vec<f64>>,
+    pub host_defaults: HostSettings,
+    pub sessions: Vec<SessionSettings>,
+    pub faults: Vec<TimedFault>,
+    pub criteria: Criteria,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        let metropolitan_delays_ms = [
+            [7.0, 14.0, 24.0, 38.0, 50.0],
+            [14.0, 7.0, 17.0, 30.0, 40.0],
+            [24.0, 17.0, 7.0, 22.0, 32.0],
+            [38.0, 30.0, 22.0, 7.0, 18.0],
+            [50.0, 40.0, 32.0, 18.0, 7.0],
+        ];
+        let generator = Some(Generator::default());
+        Self {
+            name: String::new(),
+            version: 1,
+            warm_up: from_millis(3000),
+            duration: from_millis(30_000),
+            replica_count: 3,
+            site_delays_ms: metropolitan_delays_ms.map(Vec::from).into(),
+            host_defaults: HostSettings::default(),
+            sessions: vec![SessionSettings { generator, ..SessionSettings::default() }],
+            faults: Vec::new(),
+            criteria: Criteria::default(),
+        }
+    }
+}
+
+/// An absent value comes from `Scenario::host_defaults`, or else from the reference load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostSettings {
+    pub role: Option<HostRole>,
+    pub private: Option<bool>,
+    pub carries_media: Option<bool>,
+    pub site: Option<usize>,
+    pub uplink: Option<Bitrate>,
+    pub uplink_limit: Option<Bitrate>,
+    pub downlink: Option<Bitrate>,
+    pub queue: Option<HumanDuration>,
+    pub mtu: Option<usize>,
+    pub jitter: Option<HumanDuration>,
+    pub loss: Option<f64>,
+    pub loss_burst_length: Option<f64>,
+    pub duplication: Option<f64>,
+    pub reordering: Option<f64>,
+    pub clock_offset_ms: Option<i32>,
+    pub clock_drift_ppm: Option<i16>,
+    pub director_delay: Option<HumanDuration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SessionSettings {
+    pub name: Option<String>,
+    /// The number of sessions to create from these settings.
+    pub count: Option<usize>,
+    pub carries_media: Option<bool>,
+    pub generator: Option<Generator>,
+    /// Adds to the generated hosts, or replaces one with the same name. Likewise `tracks`.
+    pub hosts: BTreeMap<String, HostSettings>,
+    pub tracks: BTreeMap<String, TrackSettings>,
+    /// Track names by host name.
+    pub subscriptions: BTreeMap<String, Vec<String>>,
+    pub unreachable_pairs: Vec<[String; 2]>,
+    pub changes: Vec<TimedChange>,
+    pub edits: Vec<TimedEdit>,
+}
+
+/// An absent value is that of the reference load for the track's kind.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrackSettings {
+    pub kind: Option<TrackKind>,
+    pub bitrate: Option<Bitrate>,
+    pub frames_per_second: Option<f64>,
+    pub keyframe_interval: Option<HumanDuration>,
+    pub keyframe_ratio: Option<f64>,
+    pub size_variation: Option<f64>,
+    pub aligned_keyframes: bool,
+    pub answers_keyframe_requests: bool,
+    pub renditions: Vec<Rendition>,
+    pub trace: Vec<TraceFrame>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Generator {
+    pub host_count: usize,
+    pub private_host_count: usize,
+    pub relay_node_count: usize,
+    pub relay_node_uplink: Bitrate,
+    /// Assigned to the hosts in rotation.
+    pub uplinks: Vec<Bitrate>,
+    pub unreachable_pair_share: f64,
+    pub max_clock_offset_ms: u16,
+    pub max_clock_drift_ppm: u8,
+    pub max_director_delay: HumanDuration,
+    pub tracks_per_host: PerKind,
+    pub video: TrackSettings,
+    pub audio: TrackSettings,
+    pub subscriptions_per_host: PerKind,
+    pub subscription_steps: Vec<SubscriptionStep>,
+    pub zipf_exponent: f64,
+    /// Zero disables generated changes.
+    pub change_interval: HumanDuration,
+    /// Every change with a multiple of this number is a scene change; zero for none.
+    pub scene_change_period: u32,
+    pub scene_change_share: f64,
+    /// Zero disables generated edits.
+    pub edit_interval: HumanDuration,
+    pub min_edit_lead_ms: i32,
+    pub max_edit_lead_ms: i32,
+}
+
+impl Default for Generator {
+    fn default() -> Self {
+        Self {
+            host_count: 40,
+            private_host_count: 0,
+            relay_node_count: 0,
+            relay_node_uplink: Bitrate(500_000_000),
+            uplinks: Vec::new(),
+            unreachable_pair_share: 0.0,
+            max_clock_offset_ms: 1000,
+            max_clock_drift_ppm: 20,
+            max_director_delay: from_millis(0),
+            tracks_per_host: PerKind { video: 2, audio: 2 },
+            video: TrackSettings::default(),
+            audio: TrackSettings::default(),
+            subscriptions_per_host: PerKind { video: 10, audio: 10 },
+            subscription_steps: Vec::new(),
+            zipf_exponent: 1.0,
+            change_interval: from_millis(3000),
+            scene_change_period: 5,
+            scene_change_share: 0.2,
+            edit_interval: from_millis(1000),
+            min_edit_lead_ms: 100,
+            max_edit_lead_ms: 700,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PerKind {
+    pub video: u8,
+    pub audio: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubscriptionStep {
+    pub at: HumanDuration,
+    pub subscriptions_per_host: PerKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimedChange {
+    pub at: HumanDuration,
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimedEdit {
+    pub at: HumanDuration,
+    pub track: String,
+    pub operation: EditOperation,
+    /// `None` targets the next frame.
+    pub lead_ms: Option<i32>,
+    pub clear_after: Option<HumanDuration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimedFault {
+    pub at: HumanDuration,
+    /// The fault starts at a random time up to this long after `at`.
+    #[serde(default)]
+    pub jitter: HumanDuration,
+    /// `None` lasts until the run ends.
+    pub duration: Option<HumanDuration>,
+    pub kind: FaultKind,
+    /// The busiest relay or the leader, if absent.
+    pub victim: Option<Victim>,
+    pub peer: Option<Victim>,
+    /// The first session, if absent.
+    pub session: Option<String>,
+}

@@ -1,0 +1,259 @@
+//! Validates and numbers the timed changes, edits and faults of a scenario.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::RngExt;
+use trackmesh_checker::{Change, SessionIndex, Subscription};
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::units::HumanDuration;
+use trackmesh_protocol::validation::{validate_range, validate_region};
+
+use super::expansion::{convert_duration, validate_share};
+use super::{Overrides, Scenario, SessionSettings, TimedFault};
+use crate::fault::{Fault, FaultKind, Victim};
+use crate::random::derive_random;
+use crate::workload::{
+    Action, EditAction, EditTarget, ManifestChange, ScheduledEdit, Session, TimedAction, Workload,
+};
+
+/// Converts the times of a scenario file to workload time.
+#[derive(Clone, Copy)]
+pub(super) struct TimeScale {
+    pub warm_up_us: i64,
+    pub end_us: i64,
+    declared_duration: HumanDuration,
+}
+
+impl TimeScale {
+    pub fn new(scenario: &Scenario, overrides: &Overrides) -> Result<Self> {
+        let duration = overrides.duration.map_or(scenario.duration, HumanDuration);
+        let shortest = duration.min(scenario.duration);
+        ensure!(shortest.0.as_secs() >= 1, "duration={shortest} must be at least 1s");
+        let warm_up_us = convert_duration("warm_up", scenario.warm_up)?;
+        let end_us = warm_up_us + convert_duration("duration", duration)?;
+        Ok(Self { warm_up_us, end_us, declared_duration: scenario.duration })
+    }
+
+    fn scale_duration(self, parameter: &str, value: HumanDuration) -> Result<i64> {
+        let limit = self.declared_duration;
+        ensure!(value <= limit, "{parameter}={value} exceeds the scenario's duration={limit}");
+        Ok((value.0.div_duration_f64(limit.0) * (self.end_us - self.warm_up_us) as f64).round()
+            as i64)
+    }
+
+    pub fn convert_time(self, at: HumanDuration) -> Result<i64> {
+        Ok(self.warm_up_us + self.scale_duration("at", at)?)
+    }
+}
+
+/// What the crew of one session does, in workload time and in any order.
+#[derive(Default)]
+pub(super) struct Activity {
+    pub changes: Vec<(i64, Vec<Operation>)>,
+    pub edits: Vec<PlannedEdit>,
+}
+
+pub(super) struct PlannedEdit {
+    pub time_us: i64,
+    pub track: String,
+    pub operation: EditOperation,
+    pub lead_ms: Option<i32>,
+    pub clear_after_us: Option<i64>,
+}
+
+pub(super) struct Timeline {
+    pub scale: TimeScale,
+    actions: Vec<TimedAction>,
+    change_count: u32,
+    edit_count: u32,
+}
+
+impl Timeline {
+    pub fn new(scale: TimeScale) -> Self {
+        Self { scale, actions: Vec::new(), change_count: 0, edit_count: 0 }
+    }
+
+    pub fn into_actions(mut self) -> Vec<TimedAction> {
+        self.actions.retain(|action| action.time_us <= self.scale.end_us);
+        self.actions.sort_by_key(|action| action.time_us);
+        self.actions
+    }
+
+    fn push_action(&mut self, time_us: i64, action: Action) {
+        self.actions.push(TimedAction { time_us, action });
+    }
+
+    /// Returns the explicit changes and edits of `settings`.
+    pub fn convert_activity(&self, settings: &SessionSettings) -> Result<Activity> {
+        let mut activity = Activity::default();
+        for change in &settings.changes {
+            let time_us = self.scale.convert_time(change.at).context("changes")?;
+            activity.changes.push((time_us, change.operations.clone()));
+        }
+        for edit in &settings.edits {
+            let scale_delay = |delay| self.scale.scale_duration("clear_after", delay);
+            activity.edits.push(PlannedEdit {
+                time_us: self.scale.convert_time(edit.at).context("edits")?,
+                track: edit.track.clone(),
+                operation: edit.operation,
+                lead_ms: edit.lead_ms,
+                clear_after_us: edit.clear_after.map(scale_delay).transpose()?,
+            });
+        }
+        Ok(activity)
+    }
+
+    /// Schedules `changes` and returns the change for `setup`. Each is applied to a manifest
+    /// here, so that an invalid operation is reported before the run.
+    pub fn add_changes(
+        &mut self,
+        index: SessionIndex,
+        session: &Session,
+        setup: Vec<Operation>,
+        mut changes: Vec<(i64, Vec<Operation>)>,
+    ) -> Result<ManifestChange> {
+        let mut manifest = Manifest::default();
+        let mut previous = BTreeSet::new();
+        let mut build_change = |operations: Vec<Operation>| -> Result<ManifestChange> {
+            manifest = manifest.apply_operations(&operations)?;
+            let current = list_subscriptions(session, &manifest)?;
+            let effect = Change {
+                change: self.change_count,
+                session: index,
+                cleared_hosts: Vec::new(),
+                unsubscribed: previous.difference(&current).copied().collect(),
+                subscribed: current.difference(&previous).copied().collect(),
+            };
+            self.change_count += 1;
+            previous = current;
+            Ok(ManifestChange { operations, effect })
+        };
+        let setup = build_change(setup)?;
+        changes.sort_by_key(|(time_us, _)| *time_us);
+        for (time_us, operations) in changes {
+            let at_ms = (time_us - self.scale.warm_up_us) / 1000;
+            let change =
+                build_change(operations).with_context(|| format!("change at={at_ms}ms"))?;
+            self.actions.push(TimedAction { time_us, action: Action::Change(change) });
+        }
+        Ok(setup)
+    }
+
+    pub fn add_edit(
+        &mut self,
+        workload: &Workload,
+        session: &Session,
+        edit: &PlannedEdit,
+    ) -> Result<()> {
+        let track = session.require_track(&edit.track)?;
+        let expected_kind = match &edit.operation {
+            EditOperation::Mask(region) | EditOperation::Crop(region) => {
+                validate_region(region).map(|()| TrackKind::Video)?
+            }
+            EditOperation::Blank => TrackKind::Video,
+            EditOperation::Mute | EditOperation::Gain { .. } => TrackKind::Audio,
+            EditOperation::Clear { .. } => {
+                bail!("operation=clear needs an edit ID; use clear_after")
+            }
+        };
+        ensure!(
+            workload.tracks[track as usize].kind == expected_kind,
+            "operation={:?} does not apply to the kind of track={:?}",
+            edit.operation,
+            edit.track
+        );
+        let command = self.edit_count;
+        let mut schedule_edit = |time_us, lead_us: Option<i64>, action| {
+            let target = lead_us.map_or(EditTarget::NextFrame, EditTarget::LeadUs);
+            let edit = ScheduledEdit { command: self.edit_count, track, target, action };
+            self.edit_count += 1;
+            self.push_action(time_us, Action::Edit(edit));
+        };
+        let lead_us = edit.lead_ms.map(|lead_ms| i64::from(lead_ms) * 1000);
+        schedule_edit(edit.time_us, lead_us, EditAction::Apply(edit.operation));
+        if let Some(delay_us) = edit.clear_after_us {
+            // The next frame is never too late, but it could precede a distant target.
+            let lead_us = lead_us.filter(|lead_us| lead_us * 2 > delay_us);
+            schedule_edit(edit.time_us + delay_us, lead_us, EditAction::Clear { command });
+        }
+        Ok(())
+    }
+
+    pub fn add_fault(
+        &mut self,
+        workload: &Workload,
+        index: u32,
+        settings: &TimedFault,
+    ) -> Result<()> {
+        let session = match &settings.session {
+            Some(name) => (workload.sessions.iter().position(|session| session.name == *name))
+                .with_context(|| format!("session={name:?} is not declared"))?,
+            None => 0,
+        };
+        let kind = settings.kind;
+        let default_victim =
+            if kind.targets_director() { Victim::Leader } else { Victim::BusiestRelay };
+        let victim = settings.victim.clone().unwrap_or(default_victim);
+        let fault =
+            Fault { index, kind, session: session as u32, victim, peer: settings.peer.clone() };
+        validate_fault(workload, &fault)?;
+
+        let jitter_us = self.scale.scale_duration("jitter", settings.jitter)?;
+        let earliest_us = self.scale.convert_time(settings.at)?;
+        let latest_us = (earliest_us + jitter_us).min(self.scale.end_us);
+        let time_us =
+            derive_random(workload.seed, "fault time", index).random_range(earliest_us..=latest_us);
+        self.push_action(time_us, Action::StartFault(fault));
+        if let Some(duration) = settings.duration {
+            let end_us = time_us + self.scale.scale_duration("duration", duration)?;
+            self.push_action(end_us, Action::EndFault(index));
+        }
+        Ok(())
+    }
+}
+
+fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
+    let kind = fault.kind;
+    match kind {
+        FaultKind::UplinkFactor(factor) => validate_range("uplink_factor", factor, 0.001..=1000.0)?,
+        FaultKind::Loss(share) | FaultKind::Duplication(share) | FaultKind::Reordering(share) => {
+            validate_share("share", share).with_context(|| kind.to_string())?;
+        }
+        FaultKind::DirectorDelay(delay) => {
+            convert_duration("director_delay", delay)?;
+        }
+        _ => {}
+    }
+    ensure!(fault.peer.is_none() || kind.accepts_peer(), "kind={kind} takes no peer");
+    for victim in std::iter::once(&fault.victim).chain(&fault.peer) {
+        let is_replica = match victim {
+            Victim::Host(name) => {
+                workload.sessions[fault.session as usize].require_host(name).map(|_| false)?
+            }
+            Victim::Replica(replica) => {
+                validate_range("replica", *replica, 0..=workload.replica_count - 1)
+                    .map(|()| true)?
+            }
+            _ => matches!(victim, Victim::Leader | Victim::Follower | Victim::AllReplicas),
+        };
+        ensure!(
+            is_replica == kind.targets_director(),
+            "kind={kind} does not apply to victim={victim:?}"
+        );
+    }
+    Ok(())
+}
+
+fn list_subscriptions(session: &Session, manifest: &Manifest) -> Result<BTreeSet<Subscription>> {
+    let mut subscriptions = BTreeSet::new();
+    for track in manifest.tracks.values() {
+        for host in track.subscriptions.keys() {
+            let host = session.require_host(&manifest.hosts[host].name)?;
+            subscriptions.insert(Subscription { host, track: session.require_track(&track.name)? });
+        }
+    }
+    Ok(subscriptions)
+}

@@ -1,0 +1,114 @@
+//! The explicit run that a scenario and a seed expand to. Both engines play it.
+//!
+//! Times are microseconds from the first frame. An engine saves `Session::setup` and lets all
+//! hosts join before time 0. Indices are positions in the lists of [`Workload`], and are those
+//! of the recording.
+
+mod edit;
+mod frames;
+mod observation;
+
+use serde::Deserialize;
+use trackmesh_checker::{Change, Criteria, HostIndex, SessionIndex};
+use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
+use trackmesh_protocol::operation::Operation;
+
+pub use self::edit::{EditAction, EditTarget, EditTracker, ScheduledEdit};
+pub use self::frames::{CapturedFrame, FrameSchedule, FrameSizes, FrameSource, TraceFrame};
+pub use self::observation::convert_verdict;
+use crate::fault::Fault;
+use crate::network::NetworkConfig;
+
+/// How long an engine keeps playing frames and recording after `Workload::end_us`.
+pub const DRAIN_US: i64 = 1_000_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    /// The measurement starts at this time.
+    pub warm_up_us: i64,
+    /// The measurement ends at this time.
+    pub end_us: i64,
+    pub replica_count: usize,
+    pub sessions: Vec<Session>,
+    pub hosts: Vec<Host>,
+    pub tracks: Vec<Track>,
+    pub network: NetworkConfig,
+    /// Sorted by time.
+    pub timeline: Vec<TimedAction>,
+    pub criteria: Criteria,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Session {
+    pub name: String,
+    /// By host name.
+    pub hosts: std::collections::BTreeMap<String, HostIndex>,
+    /// By `HOST/TRACK`.
+    pub tracks: std::collections::BTreeMap<String, trackmesh_checker::TrackIndex>,
+    /// Adds the hosts, tracks and first subscriptions.
+    pub setup: ManifestChange,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Host {
+    /// Unique within the session.
+    pub name: String,
+    pub session: SessionIndex,
+    pub role: HostRole,
+    pub private: bool,
+    /// False if the host publishes and expects no frame.
+    pub carries_media: bool,
+    /// The limit with which the host is configured. The network has its own cap.
+    pub uplink_limit_bps: u64,
+    pub clock: Clock,
+    /// Added to each message from the director to this host.
+    pub director_delay_us: i64,
+}
+
+/// The error of a machine's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clock {
+    pub offset_ms: i32,
+    pub drift_ppm: i16,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Track {
+    /// `HOST/TRACK`.
+    pub name: String,
+    /// `name` without the host.
+    pub local_name: String,
+    pub publisher: HostIndex,
+    pub kind: TrackKind,
+    pub bitrate_bps: u64,
+    pub renditions: Vec<Rendition>,
+    pub schedule: FrameSchedule,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct TimedAction {
+    pub time_us: i64,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Submit a session's changes in order, and retry each until it is saved or rejected.
+    Change(ManifestChange),
+    /// Pass it to [`EditTracker::prepare_edit`].
+    Edit(ScheduledEdit),
+    /// Pass it to [`crate::fault::VictimSelector::resolve_fault`].
+    StartFault(Fault),
+    /// Undoes the fault with this index.
+    EndFault(u32),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ManifestChange {
+    pub operations: Vec<Operation>,
+    /// The index and session of the change, and its effect, for `Event::ChangeSubmitted`.
+    pub effect: Change,
+}

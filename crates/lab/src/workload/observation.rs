@@ -1,0 +1,104 @@
+//! Conversions from the workload and the product's replies to the events of a recording.
+
+use trackmesh_checker::{
+    DeliveredFrame, EditVerdict, Event, HostDeclaration, HostIndex, MediaKind, Payload, Record,
+    Subscription, TrackDeclaration,
+};
+use trackmesh_media::synthetic::SyntheticFrame;
+use trackmesh_protocol::edit::{Refusal, Verdict};
+use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::manifest::{HostRole, TrackKind};
+
+use super::{Session, Workload};
+
+impl Workload {
+    /// Returns the declarations of all sessions, hosts and tracks, and the measurement's bounds.
+    pub fn list_declarations(&self) -> Vec<Record> {
+        let sessions = self.sessions.iter().zip(0..).map(|(session, index)| {
+            Event::SessionDeclared { session: index, name: session.name.clone() }
+        });
+        let hosts = self.hosts.iter().zip(0..).map(|(host, index)| {
+            Event::HostDeclared(Box::new(HostDeclaration {
+                host: index,
+                session: host.session,
+                name: host.name.clone(),
+                relay_node: host.role == HostRole::Relay,
+                carries_media: host.carries_media,
+                uplink_limit_bps: host.uplink_limit_bps,
+            }))
+        });
+        let tracks = self.tracks.iter().zip(0..).map(|(track, index)| {
+            Event::TrackDeclared(Box::new(TrackDeclaration {
+                track: index,
+                publisher: track.publisher,
+                name: track.name.clone(),
+                kind: match track.kind {
+                    TrackKind::Audio => MediaKind::Audio,
+                    TrackKind::Video => MediaKind::Video,
+                },
+                bitrate_bps: track.bitrate_bps,
+                frame_interval_us: (1e6 / track.schedule.frames_per_second).ceil() as u32,
+            }))
+        });
+        let bounds =
+            [(self.warm_up_us, Event::MeasurementStarted), (self.end_us, Event::MeasurementEnded)];
+        let events = sessions.chain(hosts).chain(tracks).map(|event| (0, event)).chain(bounds);
+        events.map(|(time_us, event)| Record { time_us, event }).collect()
+    }
+
+    pub fn get_host_session(&self, host: HostIndex) -> &Session {
+        &self.sessions[self.hosts[host as usize].session as usize]
+    }
+
+    /// Verifies the payload of a frame that `host` delivered, and returns the event to record.
+    pub fn describe_delivery(
+        &self,
+        host: HostIndex,
+        metadata: &FrameMetadata,
+        payload: &[u8],
+    ) -> Event {
+        let Some(&track) = self.get_host_session(host).tracks.get(&*metadata.track) else {
+            let message = format!("host={host} delivered the unknown track={:?}", metadata.track);
+            return Event::HarnessError { message };
+        };
+        let content = match SyntheticFrame::decode_payload(payload) {
+            Ok(frame) if frame.track == track && frame.rendition == metadata.rendition => {
+                Payload::Valid { frame: frame.sequence as u32 }
+            }
+            _ if payload.is_empty() => Payload::Empty,
+            _ => Payload::Corrupt,
+        };
+        Event::FrameDelivered(DeliveredFrame {
+            host,
+            track,
+            payload: content,
+            payload_bytes: payload.len() as u32,
+            incarnation: metadata.incarnation.0,
+            sequence: metadata.sequence,
+            timestamp_us: metadata.timestamp_us.0,
+            keyframe: metadata.keyframe,
+            rendition: metadata.rendition,
+            gap: metadata.gap,
+            edit_ids: metadata.edits.iter().map(|edit| edit.id.0).collect(),
+        })
+    }
+}
+
+impl Session {
+    /// Returns `None` if the session has no such host or track.
+    pub fn find_subscription(&self, host: &str, track: &str) -> Option<Subscription> {
+        Some(Subscription { host: *self.hosts.get(host)?, track: *self.tracks.get(track)? })
+    }
+}
+
+pub fn convert_verdict(verdict: Verdict) -> EditVerdict {
+    match verdict {
+        Verdict::Pending => EditVerdict::Pending,
+        Verdict::Accepted { target } => EditVerdict::Accepted { target_timestamp_us: target.0 },
+        Verdict::Indeterminate { target } => {
+            EditVerdict::Indeterminate { target_timestamp_us: target.0 }
+        }
+        Verdict::Refused(Refusal::TooLate { .. }) => EditVerdict::TooLate,
+        Verdict::Refused(Refusal::PublisherUnavailable) => EditVerdict::PublisherUnavailable,
+    }
+}
