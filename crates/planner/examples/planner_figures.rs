@@ -41,15 +41,17 @@ impl Samples {
         self.0.entry(metric.into()).or_default().push(value);
     }
 
+    /// Takes the fastest of three identical runs, to exclude interference from other processes.
     #[expect(clippy::disallowed_methods, reason = "the example measures wall-clock time")]
     fn time_planner(&mut self, event: &str, session: &Session) {
-        let start = Instant::now();
-        let delta = plan_session(&session.get_input());
-        black_box(delta.map(|delta| validate_delta(&session.get_input(), &delta)));
-        self.add_sample(
-            format!("{event}: plan and validate, ms"),
-            start.elapsed().as_secs_f64() * 1e3,
-        );
+        let durations_ms = [(); 3].map(|()| {
+            let start = Instant::now();
+            let delta = plan_session(&session.get_input());
+            black_box(delta.map(|delta| validate_delta(&session.get_input(), &delta)));
+            start.elapsed().as_secs_f64() * 1e3
+        });
+        let duration_ms = durations_ms.into_iter().fold(f64::INFINITY, f64::min);
+        self.add_sample(format!("{event}: plan and validate, ms"), duration_ms);
     }
 
     /// Measures the first delta after `event`, and the settled plan.

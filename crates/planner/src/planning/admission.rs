@@ -169,7 +169,7 @@ impl Draft<'_> {
     }
 
     /// Adds `host` to this run's route or, if that does not fit, as a staged node.
-    fn insert_subscriber(
+    pub fn insert_subscriber(
         &mut self,
         stream: StreamIndex,
         host: HostIndex,
@@ -211,7 +211,7 @@ impl Draft<'_> {
             return Ok(());
         }
         if failure_counts[stream] < 2 * MAX_FAILED_SEARCHES {
-            if suppliers.iter().any(|parent| self.preempt_children(*parent, request)) {
+            if self.insert_by_preemption(stream, host, request.rank, &suppliers) {
                 return Ok(());
             }
             failure_counts[stream] += 1;
@@ -226,74 +226,6 @@ impl Draft<'_> {
         } else {
             DegradationCause::UplinkCapacity
         })
-    }
-
-    /// Downgrades or sheds children of `parent`, lowest rank first, until `request` fits.
-    fn preempt_children(&mut self, parent: HostIndex, request: &Request) -> bool {
-        let mut victims = self.list_children(parent);
-        victims.retain(|(stream, child)| {
-            self.streams[*stream].is_movable(*child)
-                && self.find_rank(*stream, *child).is_some_and(|rank| {
-                    rank < request.rank
-                        || (rank == request.rank && !self.find_lower_renditions(*stream).is_empty())
-                })
-        });
-        victims.sort_by_cached_key(|&(stream, child)| {
-            let track_count =
-                self.streams.iter().filter_map(|other| other.tree.find_index(child)).count();
-            let child_count = self.streams[stream].usage.count_children(child);
-            (self.find_rank(stream, child), child_count, Reverse(track_count))
-        });
-        self.run_transaction(|draft| {
-            victims.iter().any(|&(stream, child)| {
-                draft.run_transaction(|draft| {
-                    draft.preempt_child(stream, child, parent, request.rank)
-                }) && draft.insert_subscriber(request.renditions.end - 1, request.host, false)
-            })
-        })
-    }
-
-    /// Removes `child` from `stream`. Returns false if that sheds a subscription of at least `rank`
-    /// or downgrades one above it.
-    fn preempt_child(
-        &mut self,
-        stream: StreamIndex,
-        child: HostIndex,
-        parent: HostIndex,
-        rank: Rank,
-    ) -> bool {
-        if self.streams[stream].tree.find_index(child).is_none() {
-            return false;
-        }
-        let removed_hosts = self.remove_subscriber(stream, child, Some(parent));
-        removed_hosts.into_iter().all(|host| {
-            self.find_rank(stream, host).is_none_or(|victim_rank| {
-                let mut renditions = self.find_lower_renditions(stream);
-                victim_rank <= rank
-                    && (renditions.any(|lower| self.insert_subscriber(lower, host, false))
-                        || victim_rank < rank)
-            })
-        })
-    }
-
-    /// Removes `host` and repairs the tree. Returns `host` and the descendants that no longer fit.
-    fn remove_subscriber(
-        &mut self,
-        stream: StreamIndex,
-        host: HostIndex,
-        excluded_host: Option<HostIndex>,
-    ) -> Vec<HostIndex> {
-        self.remove_hosts(stream, &[host]);
-        let mut removed_hosts =
-            self.reattach_orphans(stream, &[Guarantee::Protected], excluded_host);
-        self.assign_missing_backups(stream);
-        removed_hosts.push(host);
-        removed_hosts
-    }
-
-    fn find_lower_renditions(&self, stream: StreamIndex) -> Range<StreamIndex> {
-        let state = &self.streams[stream];
-        stream + 1..state.track.map_or(0, |track| self.find_renditions(state.id.track, track).end)
     }
 
     /// Moves a served request to the best rendition that fits without interrupting any subscriber.

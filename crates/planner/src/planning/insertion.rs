@@ -166,14 +166,18 @@ impl Draft<'_> {
 
     fn move_child(&mut self, stream: StreamIndex, child: HostIndex, parent: HostIndex) -> bool {
         let state = &self.streams[stream];
-        let node = state.tree.nodes()[state.tree.get_index(child)];
-        let has_alternative = state.tree.nodes().iter().any(|other| {
-            ![child, parent].contains(&other.host)
-                && self.has_parent_capacity(state, other.host, &node, Guarantee::Protected)
-        });
+        let Some(node) = state.tree.find_node(child).filter(|node| node.parent == Some(parent))
+        else {
+            return false;
+        };
+        let has_alternative = !self.network.relays.is_empty()
+            || state.tree.nodes().iter().any(|other| {
+                ![child, parent].contains(&other.host)
+                    && self.has_parent_capacity(state, other.host, &node, Guarantee::Protected)
+            });
         has_alternative
             && state.is_movable(child)
-            && self.reattach_node(stream, child, Constraints::excluding(parent))
+            && self.reattach_using_relays(stream, child, Constraints::excluding(parent))
     }
 
     /// Moves backups away from `host`. Returns whether its peak load is then within `limit_bps`.

@@ -9,6 +9,7 @@ mod loading;
 mod network;
 mod optimization;
 mod placement;
+mod preemption;
 mod repair;
 mod tree;
 

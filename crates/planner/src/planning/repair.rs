@@ -81,7 +81,7 @@ impl Draft<'_> {
         removed_hosts
     }
 
-    fn reattach_using_relays(
+    pub fn reattach_using_relays(
         &mut self,
         stream: StreamIndex,
         host: HostIndex,

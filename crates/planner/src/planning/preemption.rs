@@ -1,0 +1,109 @@
+//! Takes capacity from running subscriptions by downgrading or shedding them.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use super::draft::{Draft, Rank, StreamIndex};
+use super::network::HostIndex;
+use super::placement::Guarantee;
+use super::tree::Node;
+
+#[derive(Clone, Copy)]
+struct Preemption {
+    /// The host whose capacity is needed.
+    parent: HostIndex,
+    /// Subscriptions up to this rank may be downgraded, and those below it shed.
+    rank: Rank,
+    /// Whether a downgraded subscription may be staged, which interrupts it until a retirement.
+    may_interrupt: bool,
+}
+
+impl Draft<'_> {
+    /// Adds `host` to `stream` at the expense of the children of one of `parents`.
+    pub fn insert_by_preemption(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        rank: Rank,
+        parents: &[HostIndex],
+    ) -> bool {
+        let mut attempts = [false, true].into_iter().flat_map(|may_interrupt| {
+            parents.iter().map(move |&parent| Preemption { parent, rank, may_interrupt })
+        });
+        attempts.any(|preemption| {
+            self.run_transaction(|draft| {
+                draft.list_victims(preemption).into_iter().any(|(other, child)| {
+                    draft.run_transaction(|draft| draft.preempt_child(other, child, preemption))
+                        && draft.insert_subscriber(stream, host, false)
+                })
+            })
+        })
+    }
+
+    /// Returns children by increasing rank; within a rank, leaves and well-served hosts first.
+    fn list_victims(&self, preemption: Preemption) -> Vec<(StreamIndex, HostIndex)> {
+        let mut victims = self.list_children(preemption.parent);
+        victims.retain(|(stream, child)| {
+            self.streams[*stream].is_movable(*child)
+                && self.find_rank(*stream, *child).is_some_and(|rank| {
+                    rank < preemption.rank
+                        || (rank == preemption.rank
+                            && !self.find_lower_renditions(*stream).is_empty())
+                })
+        });
+        victims.sort_by_cached_key(|&(stream, child)| {
+            let track_count =
+                self.streams.iter().filter_map(|other| other.tree.find_index(child)).count();
+            let child_count = self.streams[stream].usage.count_children(child);
+            (self.find_rank(stream, child), child_count, Reverse(track_count))
+        });
+        victims
+    }
+
+    /// Removes `child` from `stream`. Returns false if a subscription loses more than `preemption`
+    /// allows.
+    fn preempt_child(
+        &mut self,
+        stream: StreamIndex,
+        child: HostIndex,
+        preemption: Preemption,
+    ) -> bool {
+        if self.streams[stream].tree.find_index(child).is_none() {
+            return false;
+        }
+        self.remove_subscriber(stream, child, Some(preemption.parent)).into_iter().all(|host| {
+            let Some(rank) = self.find_rank(stream, host) else { return true };
+            let node = Node::new_detached(host, true, false);
+            let is_downgraded = self.find_lower_renditions(stream).any(|lower| {
+                self.insert_leaf(lower, node, Guarantee::Protected)
+                    || ((preemption.may_interrupt || rank < preemption.rank)
+                        && self.insert_leaf(
+                            lower,
+                            Node { is_staged: true, ..node },
+                            Guarantee::Protected,
+                        ))
+            });
+            rank < preemption.rank || (rank == preemption.rank && is_downgraded)
+        })
+    }
+
+    /// Removes `host` and repairs the tree. Returns `host` and the descendants that no longer fit.
+    pub fn remove_subscriber(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        excluded_host: Option<HostIndex>,
+    ) -> Vec<HostIndex> {
+        self.remove_hosts(stream, &[host]);
+        let mut removed_hosts =
+            self.reattach_orphans(stream, &[Guarantee::Protected], excluded_host);
+        self.assign_missing_backups(stream);
+        removed_hosts.push(host);
+        removed_hosts
+    }
+
+    fn find_lower_renditions(&self, stream: StreamIndex) -> Range<StreamIndex> {
+        let state = &self.streams[stream];
+        stream + 1..state.track.map_or(0, |track| self.find_renditions(state.id.track, track).end)
+    }
+}
