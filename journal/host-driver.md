@@ -1,0 +1,26 @@
+# Keeping stale frames out of the local API
+
+## Problem
+
+The host core drops frames at their deadline, but TCP buffers on either side of it hold frames
+without aging them. A stalled reader, or a paused host, could turn those into a late replay.
+
+## Readers
+
+All readers share one ring of 2,048 frames, and each checks a frame's deadline when it takes it. A
+reader derives `gap` from the sequence numbers that it has seen, so overflow, expiry and a late start
+need no separate bookkeeping.
+
+The kernel's send buffer would still grow to megabytes. On Linux the listener sets
+`TCP_NOTSENT_LOWAT` to 16 KiB. A small `SO_SNDBUF` was not tried there, because loopback segments are
+64 KiB and a buffer of one or two would wait for delayed acknowledgements; other systems use it. The
+test `stalled_readers_lose_expired_frames_and_delay_no_other_reader` bounds what remains, which is
+the reader's own receive buffer.
+
+## Publishers
+
+A frame without `timestamp_us` is stamped on arrival. The first version would therefore have
+published, as new, every frame that an encoder wrote while the host process was stopped. Requiring
+timestamps would break the simplest clients. Instead, a timer that is over 250 ms late marks a pause,
+and frames without a timestamp are withheld for the next 100 ms while the backlog drains. Frames with
+a timestamp are unaffected.
