@@ -54,8 +54,8 @@ impl Samples {
         self.add_sample(format!("{event}: plan and validate, ms"), duration_ms);
     }
 
-    /// Measures the first delta after `event`, and the settled plan.
-    fn measure_event(&mut self, event: &str, session: &mut Session) {
+    /// Measures the deltas after `event` until the plan has settled.
+    fn measure_transition(&mut self, event: &str, session: &mut Session) {
         let parents = session.collect_parents();
         self.time_planner(event, session);
         session.run_planner();
@@ -84,6 +84,11 @@ impl Samples {
             format!("{event}: moved edges"),
             session.count_moved_edges(&parents) as f64,
         );
+    }
+
+    /// Measures the deltas after `event`, and the settled plan.
+    fn measure_event(&mut self, event: &str, session: &mut Session) {
+        self.measure_transition(event, session);
         self.time_planner("no change", session);
         for state in [Shed, Unprotected, Downgraded] {
             self.add_sample(
@@ -122,6 +127,12 @@ impl Samples {
     }
 }
 
+fn find_busiest_performer(session: &Session) -> HostId {
+    let loads = compute_host_loads(&session.plan);
+    let performers = loads.range(..HostId(session.parameters.performer_count));
+    *performers.max_by_key(|(_, load)| load.planned_bps).unwrap().0
+}
+
 fn measure_workload(parameters: Parameters) -> Samples {
     let mut samples = Samples::default();
     for seed in 0..SEED_COUNT {
@@ -137,11 +148,10 @@ fn measure_workload(parameters: Parameters) -> Samples {
                 samples.measure_event("change at one host", &mut session);
             }
         }
-        let loads = compute_host_loads(&session.plan);
-        let performers = loads.range(..HostId(parameters.performer_count));
-        let (busiest, _) = performers.max_by_key(|(_, load)| load.planned_bps).unwrap();
-        session.measurements.remove(busiest);
+        session.measurements.remove(&find_busiest_performer(&session));
         samples.measure_event("host failure", &mut session);
+        session.get_measurement_mut(find_busiest_performer(&session)).uplink_estimate_bps /= 3;
+        samples.measure_transition("uplink collapse", &mut session);
     }
     samples
 }
