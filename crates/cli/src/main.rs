@@ -23,6 +23,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Play a show on a local cluster, kill the busiest relay and check every promise
+    Demo(lab::DemoArguments),
     /// Run scenarios and check recordings
     #[command(subcommand)]
     Lab(lab::LabCommand),
@@ -39,6 +41,7 @@ enum Command {
 /// Each command builds the tokio runtime that suits it.
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo(arguments) => lab::run_demo(arguments),
         Command::Lab(command) => command.run_command(),
         Command::Crew(command) => crew::run_crew_command(*command),
         Command::Up(arguments) => up::run_cluster(arguments),

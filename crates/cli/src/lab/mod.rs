@@ -1,5 +1,6 @@
 //! `trackmesh lab` and `trackmesh demo`.
 
+mod demo;
 mod recording;
 mod run;
 
@@ -10,6 +11,8 @@ use trackmesh_lab::playback::Progress;
 use trackmesh_lab::scenario::{Overrides, Scenario};
 use trackmesh_lab::workload::Workload;
 use trackmesh_protocol::units::HumanDuration;
+
+pub use demo::{DemoArguments, run_demo};
 
 #[derive(Subcommand)]
 pub enum LabCommand {

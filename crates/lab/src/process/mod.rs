@@ -4,20 +4,20 @@ mod deployment;
 mod faults;
 mod media_network;
 mod replica_network;
+mod report;
 mod supervisor;
 mod trace_import;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
-use serde::Serialize;
 use tokio::task::JoinSet;
 use trackmesh_checker::Recording;
 
 use self::deployment::Deployment;
+pub use self::report::HarnessReport;
 use self::supervisor::Supervisor;
 use crate::cluster::Launcher;
-use crate::emulator::EmulatorReport;
 use crate::fault::FaultKind;
 use crate::playback::{
     Playback, Progress, ProgressCallback, spawn_crew_clients, spawn_host_clients,
@@ -38,17 +38,6 @@ pub struct ProcessOptions {
     /// Whether hosts write traces. Implied by a gate or goal on duplicates, which only traces show.
     pub trace: bool,
     pub on_progress: ProgressCallback,
-}
-
-/// How closely the harness followed the workload.
-#[derive(Clone, Debug, Serialize)]
-pub struct HarnessReport {
-    pub emulator: EmulatorReport,
-    /// The longest time from a scheduled capture until the frame was generated.
-    pub capture_lateness_max_ms: f64,
-    pub traced: bool,
-    /// The parts of the scenario that were not applied because they need the simulator.
-    pub unsupported_conditions: Vec<String>,
 }
 
 /// Plays `workload` in real time. Fails on SIGINT or SIGTERM. All nodes have exited on return.
@@ -75,9 +64,6 @@ async fn play_workload(
     let report_setup =
         |message| (options.on_progress)(Progress { time_us: None, verbose: false, message });
     let unsupported_conditions = faults::list_unsupported_conditions(workload);
-    for condition in &unsupported_conditions {
-        report_setup(format!("not applied, needs --engine sim: {condition}"));
-    }
     let mut thresholds = workload.criteria.gates.iter().chain(&workload.criteria.goals);
     let traced =
         options.trace || thresholds.any(|threshold| threshold.metric.ends_with("_duplicates"));
