@@ -1,0 +1,24 @@
+# Settling an edit whose publisher does not answer
+
+A verdict must never contradict a delivered frame. `indeterminate` keeps the edit in force, so it is
+wrong if any frame at or after the target is delivered without the edit. The first design committed it
+once the publisher was down and no survivor had seen such a frame. Reasoning found two holes.
+
+**A down publisher can return.** After a pause or partition it continues its incarnation, and may send
+unedited frames before it hears from a director.
+
+| Option | Consequence |
+|---|---|
+| Stay `pending` until it restarts | Safe, but the edit of a dead host never settles |
+| Subscribers withhold its unedited frames | State on every subscriber, and a message to release it |
+| Suspend its links until it acknowledges the verdict | An acknowledgement, and a second handshake within one incarnation |
+| End its incarnation after 2 s | Chosen: it reuses fencing and joining, and affects only a host that fails with an edit in flight |
+
+**An answer can be out of date.** A subscriber that saw nothing may receive a frame afterwards. A query
+therefore names a revision, and its replica sends it only after the updates up to that revision. "Nothing
+seen" counts only if that revision includes the end of the incarnation, and the first such query waits
+one delivery deadline for frames in transit.
+
+The cost is time. On the tests' virtual clock a restarted publisher gets its verdict after 400 to 450 ms,
+and a crashed one within 3 s. While a subscriber is up but has no director connection, the edit stays
+pending and a restarted publisher withholds the track from the target on.
