@@ -41,7 +41,7 @@ struct PendingEdit {
     waiting_since: MonotonicTime,
     query_at: MonotonicTime,
     proposed_at: MonotonicTime,
-    /// A revision by which the edit's incarnation or track had ended.
+    /// A revision by which the edit's incarnation had ended.
     orphaned_revision: Option<u64>,
     /// The hosts that saw no deciding frame and had applied `orphaned_revision`.
     responders: BTreeSet<HostId>,
@@ -67,8 +67,8 @@ impl EditSettlement {
                 orphaned_revision: None,
                 responders: BTreeSet::new(),
             });
-            let is_orphaned = session.find_publisher(record.edit.track).is_none()
-                || session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
+            let is_orphaned =
+                session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
             if is_orphaned && pending.orphaned_revision.is_none() {
                 pending.orphaned_revision = Some(session.revision);
                 pending.waiting_since = now;

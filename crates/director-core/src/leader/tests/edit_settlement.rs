@@ -76,3 +76,15 @@ fn edit_of_a_restarted_publisher_settles_after_one_deadline() {
     assert_eq!(read_verdict_after(&mut cluster, 400), Verdict::Pending);
     assert_eq!(read_verdict_after(&mut cluster, 50), Verdict::Indeterminate { target });
 }
+
+#[test]
+fn edit_of_a_removed_track_is_pending_while_its_publisher_may_still_send() {
+    let (mut cluster, _) = create_cluster_with_edit();
+    cluster.get_host(0).has_director_link = false;
+    cluster
+        .replica
+        .change_manifest(serde_json::json!([{"op": "remove_track", "track": "h0/video"}]));
+    assert_eq!(read_verdict_after(&mut cluster, 2000), Verdict::Pending);
+    cluster.get_host(1).observed_verdict = TOO_LATE;
+    assert_eq!(read_verdict_after(&mut cluster, 500), TOO_LATE);
+}
