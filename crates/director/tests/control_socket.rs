@@ -1,0 +1,117 @@
+//! The control WebSocket of a single replica, on a real socket and disk.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
+use trackmesh_director::driver::Driver;
+use trackmesh_director::group::{GroupFile, NewGroup};
+use trackmesh_director::server::{ReplicaServer, ServerConfig};
+use trackmesh_director_core::{Action, CrewRequest, DirectorState};
+use trackmesh_protocol::codec::{decode, encode_wire};
+use trackmesh_protocol::control::DirectorMessage::{self, *};
+use trackmesh_protocol::control::{CONTROL_PATH, Hello, HelloIntent, HostMessage, Rejection};
+use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::keys::{PublicKey, Secret};
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::time::SessionTimestamp;
+
+type Socket = WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>;
+
+async fn start_replica(directory: &std::path::Path) -> (Driver, SocketAddr) {
+    let listen_address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let files = NewGroup {
+        group_file: directory.join("group"),
+        token_file: directory.join("token"),
+        data_directory: directory.join("data"),
+        replicas: vec![listen_address.to_string()],
+    };
+    files.create_files(&DirectorState::default()).unwrap();
+    let (group, data_directory) =
+        (GroupFile::read_file(&files.group_file).unwrap(), files.data_directory);
+    let config = ServerConfig { group, data_directory, listen_address, advertised_address: None };
+    let (server, messages) = ReplicaServer::open(&config).unwrap();
+    let mut leadership = server.consensus.watch_leadership();
+    let driver = Driver::start(server.consensus.clone(), messages);
+    tokio::spawn(server.serve(driver.create_control_router(), std::future::pending()));
+    leadership.wait_for(|leadership| leadership.is_leader).await.unwrap();
+    (driver, listen_address)
+}
+
+async fn add_host(driver: &Driver, host: &str) {
+    let request =
+        CrewRequest { session: "show".into(), author: "crew".into(), idempotency_key: None };
+    let operations =
+        [Operation::AddHost { host: host.into(), role: Default::default(), private: false }].into();
+    driver
+        .submit_action(Action::ChangeManifest { request, operations, expected_version: None })
+        .await
+        .unwrap();
+}
+
+async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent) -> Socket {
+    let (mut socket, _) =
+        tokio_tungstenite::connect_async(format!("ws://{address}{CONTROL_PATH}")).await.unwrap();
+    let hello = Hello {
+        session: "show".into(),
+        invitation: Secret(invitation.into()),
+        public_key: PublicKey([1; 32]),
+        key_proof: Secret("proof".into()),
+        intent,
+    };
+    socket.send(Message::binary(encode_wire(&HostMessage::Hello(hello.into())))).await.unwrap();
+    socket
+}
+
+/// Skips `ReportRequested`, whose position depends on the time of the election.
+async fn receive_message(socket: &mut Socket) -> DirectorMessage {
+    loop {
+        let message = tokio::time::timeout(Duration::from_secs(60), socket.next()).await.unwrap();
+        match decode(&message.unwrap().unwrap().into_data()).unwrap() {
+            ReportRequested => {}
+            message => return message,
+        }
+    }
+}
+
+#[tokio::test]
+async fn host_joins_resumes_and_is_fenced() {
+    let directory = tempfile::tempdir().unwrap();
+    let (driver, address) = start_replica(directory.path()).await;
+    driver.submit_action(Action::CreateSession { session: "show".into() }).await.unwrap();
+    add_host(&driver, "a").await;
+    let invitation = Action::CreateInvitation {
+        session: "show".into(),
+        host: "a".into(),
+        hash: Secret("valid".into()).compute_hash(),
+        expires_at: SessionTimestamp(u64::MAX),
+    };
+    driver.submit_action(invitation).await.unwrap();
+    let create_join = |nonce| HelloIntent::Join { nonce, addresses: Vec::new() };
+
+    let mut socket = connect_host(address, "invalid", create_join(1)).await;
+    assert!(matches!(receive_message(&mut socket).await, Rejected(Rejection::Unauthorized(_))));
+
+    socket = connect_host(address, "valid", create_join(1)).await;
+    let Welcome { incarnation, .. } = receive_message(&mut socket).await else {
+        panic!("no Welcome")
+    };
+    let Snapshot(snapshot) = receive_message(&mut socket).await else { panic!("no Snapshot") };
+    add_host(&driver, "b").await;
+    let update = receive_message(&mut socket).await;
+    assert!(matches!(update, Update { revision, .. } if revision == snapshot.revision + 1));
+
+    socket = connect_host(
+        address,
+        "valid",
+        HelloIntent::Resume { incarnation, revision: snapshot.revision },
+    )
+    .await;
+    assert!(matches!(receive_message(&mut socket).await, Welcome { .. }));
+    assert_eq!(receive_message(&mut socket).await, update);
+
+    let _successor = connect_host(address, "valid", create_join(2)).await;
+    assert_eq!(receive_message(&mut socket).await, Rejected(Rejection::Fenced(Incarnation(2))));
+}
