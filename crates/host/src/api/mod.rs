@@ -23,6 +23,8 @@ pub use access::AccessPolicy;
 
 use crate::handle::{HostError, HostHandle};
 
+const INVALID_TIMESTAMP_CODE: &str = "invalid_timestamp";
+
 #[derive(OpenApi)]
 #[openapi(
     info(title = "trackmesh host API", description = "Publishes and reads the frames of one host."),
@@ -70,7 +72,7 @@ impl From<HostError> for Problem {
             HostError::Publish(PublishError::UnknownRendition { .. }) => (404, "unknown_rendition"),
             HostError::Publish(PublishError::FrameTooLarge { .. }) => (413, "frame_too_large"),
             HostError::Publish(PublishError::TimestampOutOfRange { .. }) => {
-                (422, "invalid_timestamp")
+                (422, INVALID_TIMESTAMP_CODE)
             }
             HostError::Publish(PublishError::EditUnsettled { .. }) | HostError::UnknownFrameAge => {
                 (503, "frame_withheld")

@@ -18,6 +18,7 @@ use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_FRAME_METADATA_BYTES};
 use trackmesh_protocol::validation::validate_name;
 use utoipa::IntoParams;
 
+use super::INVALID_TIMESTAMP_CODE;
 use crate::handle::HostHandle;
 use crate::publisher::Publisher;
 
@@ -93,6 +94,7 @@ async fn receive_frames(
     replies: &mpsc::Sender<Message>,
 ) -> Result<(), Problem> {
     let mut next_warning_at = Instant::now();
+    let mut previous_problem = None;
     loop {
         let message = tokio::select! {
             biased;
@@ -110,11 +112,14 @@ async fn receive_frames(
                 "invalid_frame",
                 "a frame must be a binary message, not text",
             )),
-            Some(Ok(_)) => Ok(()),
+            Some(Ok(_)) => continue,
             Some(Err(error)) => return Err(Problem::new(400, "invalid_message", error)),
             None => return Ok(()),
         };
-        if let Err(problem) = result {
+        let previous = std::mem::replace(&mut previous_problem, result.clone().err());
+        if let Err(problem) = result
+            && !previous.is_some_and(|previous| has_same_cause(&previous, &problem))
+        {
             if Instant::now() >= next_warning_at {
                 next_warning_at = Instant::now() + WARNING_INTERVAL;
                 tracing::warn!(reason = problem.detail, "frame not published");
@@ -122,6 +127,12 @@ async fn receive_frames(
             queue_message(replies, encode_reply(&problem.into()));
         }
     }
+}
+
+/// Consecutive frames that fail for one cause get one reply. Some WebSocket clients stop reading,
+/// control frames included, after a few messages that their application ignores.
+fn has_same_cause(previous: &Problem, problem: &Problem) -> bool {
+    previous == problem || (previous.code == problem.code && problem.code == INVALID_TIMESTAMP_CODE)
 }
 
 async fn publish_message(publisher: &Publisher, message: &Bytes) -> Result<(), Problem> {

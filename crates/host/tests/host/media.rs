@@ -135,7 +135,7 @@ async fn a_new_publisher_replaces_the_old_one() {
 }
 
 #[tokio::test]
-async fn an_invalid_frame_gets_an_error_and_keeps_the_connection() {
+async fn a_repeated_invalid_frame_gets_one_error_and_keeps_the_connection() {
     let session = TestSession::start(|_| {}).await;
     let mut unknown = session.alice.open_socket("/v1/publish/screen").await;
     unknown.send(build_frame(true, b"picture")).await.unwrap();
@@ -148,6 +148,7 @@ async fn an_invalid_frame_gets_an_error_and_keeps_the_connection() {
         (Message::binary(&b"\x00\x00\x00\x12{\"timestamp_us\":1}"[..]), "invalid_timestamp"),
         (build_frame(true, &vec![0; MAX_FRAME_BYTES + 1]), "frame_too_large"),
     ] {
+        encoder.send(message.clone()).await.unwrap();
         encoder.send(message).await.unwrap();
         assert_eq!(read_error_code(&mut encoder).await, expected_code);
     }
