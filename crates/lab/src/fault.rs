@@ -26,9 +26,9 @@ pub enum FaultKind {
     /// Messages from the director reach the host this much later.
     #[display("director_delay={_0}")]
     DirectorDelay(HumanDuration),
-    /// The host's clock steps by this many milliseconds. Has no end.
+    /// The host's monotonic clock jumps forward by this many milliseconds. Has no end.
     #[display("clock_step_ms={_0}")]
-    ClockStepMs(i32),
+    ClockStepMs(u32),
     /// The host's public UDP address changes without notice, and the old one drops all. Has no end.
     AddressChange,
 

@@ -9,4 +9,5 @@ pub mod process;
 mod random;
 pub mod recorder;
 pub mod scenario;
+pub mod simulator;
 pub mod workload;

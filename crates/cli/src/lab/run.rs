@@ -7,6 +7,7 @@ use clap::{Args, ValueEnum};
 use trackmesh_checker::Recording;
 use trackmesh_lab::playback::ProgressCallback;
 use trackmesh_lab::process::{self, HarnessReport, ProcessOptions};
+use trackmesh_lab::simulator;
 use trackmesh_lab::workload::Workload;
 
 use super::recording::{RunReport, write_criteria};
@@ -40,10 +41,15 @@ pub(super) struct OutputArguments {
 pub(super) enum Engine {
     /// Real processes, sockets and disks, in real time
     Process,
+    /// The same protocol code on a virtual clock and network; one seed gives one result
+    Sim,
 }
 
 pub(super) fn run_scenario(arguments: RunArguments) -> anyhow::Result<ExitCode> {
-    let workload = arguments.workload.load_workload()?;
+    let mut workload = arguments.workload.load_workload()?;
+    if let Engine::Sim = arguments.engine {
+        workload.criteria.late_delivery_tolerance_ms = simulator::LATE_DELIVERY_TOLERANCE_MS;
+    }
     run_and_check(&workload, arguments.engine, &arguments.output, print_brief_progress)
 }
 
@@ -57,6 +63,10 @@ pub(super) fn run_and_check(
         write_criteria(directory, &workload.criteria)?;
     }
     let (recording, harness) = match engine {
+        Engine::Sim => {
+            let trace_directory = output.record.as_deref().filter(|_| output.trace);
+            (simulator::simulate(workload, trace_directory)?, None)
+        }
         Engine::Process => {
             let (recording, harness) = run_processes(workload, output, on_progress)?;
             (recording, Some(harness))

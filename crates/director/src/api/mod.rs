@@ -14,6 +14,8 @@ mod sessions;
 mod status;
 mod tokens;
 
+pub use plan::describe_plan;
+
 use std::sync::Arc;
 
 use axum::Router;

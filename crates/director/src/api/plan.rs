@@ -28,7 +28,7 @@ pub(super) async fn get_plan(
     Ok(Json(describe_plan(&session.manifest, &session.plan)))
 }
 
-pub(super) fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
+pub fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
     let routes = (plan.streams.iter())
         .filter(|(stream, _)| manifest.tracks.contains_key(&stream.track))
         .map(|(_, routes)| describe_route(manifest, &routes.current));

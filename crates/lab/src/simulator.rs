@@ -1,0 +1,155 @@
+//! Runs the real host core, planner and director core on a virtual clock and network.
+
+mod crew;
+mod director_link;
+mod group;
+mod host;
+mod replica;
+mod trace;
+mod world;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use trackmesh_checker::{Event, HostIndex, Recording, TrackIndex};
+
+use self::crew::Crew;
+use self::group::DirectorGroup;
+use self::host::SimulatedHost;
+use self::world::{Input, World};
+use crate::fault::{ActiveFault, Fault, FaultTarget, VictimSelector};
+use crate::workload::{Action, DRAIN_US, FrameSource, Workload};
+
+const SAMPLE_INTERVAL_US: i64 = 50_000;
+/// The time before the first frame in which hosts join and open their links.
+const STARTUP_US: i64 = 1_000_000;
+/// The checker's `late_delivery_tolerance_ms`. Only the hosts' clock error needs any here.
+pub const LATE_DELIVERY_TOLERANCE_MS: u32 = 20;
+
+/// Plays `workload` on the calling thread. The same workload always gives the same recording.
+///
+/// Writes each host's trace to `trace_directory`, if given. Fails if a timeout does not advance.
+pub fn simulate(workload: &Workload, trace_directory: Option<&Path>) -> Result<Recording> {
+    let mut simulation = Simulation::new(workload, trace_directory)?;
+    while let Some(input) = simulation.world.advance_time(workload.end_us + DRAIN_US) {
+        let time_us = simulation.world.now_us;
+        (simulation.handle_input(input))
+            .with_context(|| format!("the simulation failed at time_us={time_us}"))?;
+    }
+    simulation.world.traces.flush_files()?;
+    Ok(simulation.world.recording)
+}
+
+struct Simulation<'a> {
+    world: World<'a>,
+    hosts: Vec<SimulatedHost>,
+    group: DirectorGroup,
+    crew: Crew<'a>,
+    sources: Vec<FrameSource>,
+    selector: VictimSelector,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(workload: &'a Workload, trace_directory: Option<&Path>) -> Result<Self> {
+        let max_delay_us = workload.hosts.iter().map(|host| host.director_delay_us).max();
+        let start_us = -STARTUP_US - 2 * max_delay_us.unwrap_or(0);
+        let mut world = World::new(workload, start_us, trace_directory)?;
+        let mut group = DirectorGroup::new(&mut world);
+        let crew = Crew::set_up_sessions(&mut world, &mut group)?;
+        let network = Arc::new(workload.network.clone());
+        let hosts = (0..workload.hosts.len() as HostIndex)
+            .map(|host| SimulatedHost::new(&mut world, host, &network))
+            .collect();
+        let mut sources = Vec::new();
+        for (track, index) in workload.tracks.iter().zip(0..) {
+            let source = FrameSource::new(workload, index);
+            if workload.hosts[track.publisher as usize].carries_media {
+                world.schedule_at(source.next_capture_time_us(), Input::Capture(index));
+            }
+            sources.push(source);
+        }
+        for (index, action) in workload.timeline.iter().enumerate() {
+            world.schedule_at(action.time_us, Input::Action(index));
+        }
+        world.schedule_after(SAMPLE_INTERVAL_US, Input::Sample);
+        Ok(Self { world, hosts, group, crew, sources, selector: VictimSelector::default() })
+    }
+
+    fn handle_input(&mut self, input: Input) -> Result<()> {
+        let world = &mut self.world;
+        match input {
+            Input::Host(host, input) => self.hosts[host as usize].handle_input(world, input)?,
+            Input::Group(input) => self.group.handle_input(world, *input)?,
+            Input::Crew(input) => self.crew.handle_input(world, *input),
+            Input::Capture(track) => self.capture_frame(track)?,
+            Input::Action(index) => self.run_action(index)?,
+            Input::Sample => {
+                self.hosts.iter_mut().for_each(|host| host.record_sent_bytes(world));
+                world.schedule_after(SAMPLE_INTERVAL_US, Input::Sample);
+            }
+        }
+        Ok(())
+    }
+
+    fn capture_frame(&mut self, track: TrackIndex) -> Result<()> {
+        let source = &mut self.sources[track as usize];
+        if self.world.keyframe_requests.remove(&track) {
+            source.request_keyframe();
+        }
+        let frame = source.capture_frame();
+        self.world.schedule_at(source.next_capture_time_us(), Input::Capture(track));
+        let publisher = self.world.workload.tracks[track as usize].publisher;
+        self.hosts[publisher as usize].publish_frame(&mut self.world, frame)
+    }
+
+    fn run_action(&mut self, index: usize) -> Result<()> {
+        let workload = self.world.workload;
+        match &workload.timeline[index].action {
+            Action::Change(change) => self.crew.enqueue_change(&mut self.world, change),
+            Action::Edit(edit) => {
+                let publisher =
+                    &self.hosts[workload.tracks[edit.track as usize].publisher as usize];
+                let timestamp = publisher.get_session_timestamp(&self.world);
+                self.crew.submit_edit(&mut self.world, *edit, timestamp);
+            }
+            Action::StartFault(fault) => self.start_fault(fault)?,
+            Action::EndFault(index) => {
+                if let Some(fault) = self.selector.end_fault(*index) {
+                    self.world.record_event(Event::FaultEnded { fault: *index });
+                    self.end_fault(&fault)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn start_fault(&mut self, fault: &Fault) -> Result<()> {
+        let world = &mut self.world;
+        let mut view = self.crew.observe_routes(world, fault.session);
+        view.sent_bytes = self.hosts.iter().map(SimulatedHost::count_recent_bytes).collect();
+        view.leader = Some(self.group.last_leader);
+        let fault = self.selector.resolve_fault(world.workload, fault, &view)?;
+        world.record_event(fault.to_event());
+        self.hosts.iter_mut().for_each(|host| host.uplink.start_fault(&fault));
+        match &fault.target {
+            FaultTarget::Host { host, .. } => {
+                self.hosts[*host as usize].start_fault(world, fault.kind)?
+            }
+            FaultTarget::Replicas(replicas) => self.group.start_fault(world, replicas, fault.kind),
+        }
+        Ok(())
+    }
+
+    fn end_fault(&mut self, fault: &ActiveFault) -> Result<()> {
+        let world = &mut self.world;
+        self.hosts.iter_mut().for_each(|host| host.uplink.end_fault(fault.index));
+        match &fault.target {
+            FaultTarget::Host { host, .. } => {
+                self.hosts[*host as usize].end_fault(world, fault.kind)?
+            }
+            FaultTarget::Replicas(replicas) => self.group.end_fault(world, replicas, fault.kind),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,352 @@
+//! One host machine: its process, clock, socket and frame reader.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use rand::RngExt;
+use trackmesh_checker::{Event, HostIndex};
+use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent};
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::keys::PrivateKey;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
+
+use super::SAMPLE_INTERVAL_US;
+use super::crew::derive_invitation;
+use super::director_link::{ConnectionId, DirectorLink, LinkInput};
+use super::replica::ReplicaInput;
+use super::world::{Input, World, compute_timer_delay_us};
+use crate::fault::FaultKind;
+use crate::network::{Downlink, NetworkConfig, Uplink};
+use crate::random::{Random, derive_random};
+use crate::workload::CapturedFrame;
+
+/// Host 0's address. No real socket ever uses these addresses.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+/// A paused host keeps datagrams and frames until it has this many inputs.
+const MAX_BACKLOG_LENGTH: usize = 2048;
+const MAX_CONSECUTIVE_TIMEOUTS: usize = 16;
+const RECENT_SAMPLE_COUNT: usize = (2_000_000 / SAMPLE_INTERVAL_US) as usize;
+
+pub(super) enum HostInput {
+    /// A datagram that has yet to pass the downlink.
+    Arrival(Datagram),
+    Datagram(Datagram),
+    /// `delayed` is true once the input has passed `DirectorLink::delay_input`.
+    Link {
+        connection: ConnectionId,
+        input: Box<LinkInput>,
+        delayed: bool,
+    },
+    Frame(CapturedFrame, SessionTimestamp),
+    Timer,
+}
+
+pub(super) struct Datagram {
+    source: SocketAddr,
+    destination_port: u16,
+    payload: Box<[u8]>,
+}
+
+pub(super) struct SimulatedHost {
+    pub uplink: Uplink,
+    downlink: Downlink,
+    index: HostIndex,
+    address: SocketAddr,
+    /// `None` while no process runs.
+    core: Option<Box<HostCore>>,
+    director: DirectorLink,
+    random: Random,
+    clock_offset_us: i64,
+    timer_us: i64,
+    pause_count: u32,
+    backlog: Vec<HostInput>,
+    reader_stall_count: u32,
+    unread_frames: VecDeque<DeliveredFrame>,
+    transmit_buffer: Vec<u8>,
+    /// The uplink's byte count at each recent sample, oldest first.
+    sent_byte_samples: VecDeque<u64>,
+}
+
+impl SimulatedHost {
+    pub fn new(world: &mut World, index: HostIndex, network: &Arc<NetworkConfig>) -> Self {
+        let mut host = Self {
+            uplink: Uplink::new(network.clone(), index, world.workload.seed),
+            downlink: Downlink::new(network, index),
+            index,
+            address: (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + index), 1024).into(),
+            core: None,
+            director: DirectorLink::new(world, index),
+            random: derive_random(world.workload.seed, "host process", index),
+            clock_offset_us: 0,
+            timer_us: i64::MIN,
+            pause_count: 0,
+            backlog: Vec::new(),
+            reader_stall_count: 0,
+            unread_frames: VecDeque::new(),
+            transmit_buffer: Vec::new(),
+            sent_byte_samples: vec![0; RECENT_SAMPLE_COUNT].into(),
+        };
+        host.start_process(world);
+        host
+    }
+
+    fn start_process(&mut self, world: &mut World) {
+        let workload = world.workload;
+        let settings = &workload.hosts[self.index as usize];
+        // The random part gives each process its own timer phase.
+        self.clock_offset_us = i64::from(settings.clock.offset_ms) * 1000
+            + self.random.random_range(0..1000)
+            - world.now_us;
+        let config = HostConfig {
+            session: workload.get_host_session(self.index).name.clone(),
+            invitation: derive_invitation(self.index),
+            private_key: PrivateKey(derive_random(workload.seed, "host key", self.index).random()),
+            addresses: vec![self.address],
+            uplink_limit_bps: settings.uplink_limit_bps,
+            seed: self.random.random(),
+            trace: true,
+        };
+        self.core = Some(Box::new(HostCore::new(config, self.read_clock(world))));
+        self.backlog.clear();
+        self.unread_frames.clear();
+        self.director.reconnect(world);
+    }
+
+    fn read_clock(&self, world: &World) -> MonotonicTime {
+        let drift_ppm = i64::from(world.workload.hosts[self.index as usize].clock.drift_ppm);
+        MonotonicTime(world.now_us + world.now_us * drift_ppm / 1_000_000 + self.clock_offset_us)
+    }
+
+    pub fn get_session_timestamp(&self, world: &World) -> Option<SessionTimestamp> {
+        self.core.as_ref()?.get_session_timestamp(self.read_clock(world))
+    }
+
+    pub fn publish_frame(&mut self, world: &mut World, frame: CapturedFrame) -> Result<()> {
+        let timestamp = self.get_session_timestamp(world);
+        world.record_event(frame.to_event(timestamp));
+        timestamp.map_or(Ok(()), |timestamp| {
+            self.handle_input(world, HostInput::Frame(frame, timestamp))
+        })
+    }
+
+    pub fn handle_input(&mut self, world: &mut World, input: HostInput) -> Result<()> {
+        match input {
+            HostInput::Arrival(datagram) => {
+                let time_us = self.downlink.receive_datagram(world.now_us, datagram.payload.len());
+                let time_us = time_us.filter(|_| datagram.destination_port == self.address.port());
+                let input = HostInput::Datagram(datagram);
+                match time_us {
+                    Some(time_us) if time_us == world.now_us => self.handle_input(world, input)?,
+                    Some(time_us) => world.schedule_at(time_us, Input::Host(self.index, input)),
+                    None => {}
+                }
+            }
+            HostInput::Link { connection, input, delayed: false } => {
+                self.director.delay_input(world, connection, input);
+            }
+            HostInput::Timer if world.now_us != self.timer_us => {}
+            _ if self.pause_count > 0 => {
+                if self.backlog.len() < MAX_BACKLOG_LENGTH
+                    || matches!(input, HostInput::Link { .. })
+                {
+                    self.backlog.push(input);
+                }
+            }
+            _ => {
+                self.pass_to_core(world, input);
+                self.run_core(world)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The core's refusals of datagrams and frames show in the recording as missed frames.
+    fn pass_to_core(&mut self, world: &mut World, input: HostInput) {
+        let now = self.read_clock(world);
+        let Some(core) = &mut self.core else { return };
+        match input {
+            HostInput::Datagram(datagram) => {
+                _ = core.handle_datagram(now, datagram.source, &datagram.payload)
+            }
+            HostInput::Link { connection, input, .. } if connection == self.director.connection => {
+                self.director.handle_input(world, core, now, *input);
+            }
+            HostInput::Frame(frame, timestamp) => {
+                let track = &world.workload.tracks[frame.track as usize];
+                let metadata =
+                    PublishMetadata { keyframe: frame.keyframe, timestamp_us: Some(timestamp) };
+                for (rendition, payload) in frame.encode_payloads(track) {
+                    _ = core.publish_frame(now, &track.local_name, rendition, metadata, &payload);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Handles expired timeouts, drains all outputs and sets the timer.
+    fn run_core(&mut self, world: &mut World) -> Result<()> {
+        let now = self.read_clock(world);
+        for _ in 0..MAX_CONSECUTIVE_TIMEOUTS {
+            if let Some(core) = self.core.as_mut().filter(|core| core.poll_timeout() <= now) {
+                core.handle_timeout(now);
+            }
+            self.send_outputs(world, now);
+            while let Some(event) = self.core.as_mut().and_then(|core| core.poll_event()) {
+                self.handle_event(world, event)?;
+            }
+            let Some(timeout) = self.core.as_ref().map(|core| core.poll_timeout()) else {
+                return Ok(());
+            };
+            if timeout > now {
+                let timer_us = world.now_us + compute_timer_delay_us(now.0, timeout.0);
+                if self.timer_us <= world.now_us || timer_us < self.timer_us {
+                    self.timer_us = timer_us;
+                    world.schedule_at(timer_us, Input::Host(self.index, HostInput::Timer));
+                }
+                return Ok(());
+            }
+        }
+        bail!("poll_timeout of host={} does not advance past now={}", self.index, now.0)
+    }
+
+    fn send_outputs(&mut self, world: &mut World, now: MonotonicTime) {
+        let Some(core) = &mut self.core else { return };
+        while let Some(transmit) = core.poll_transmit(now, &mut self.transmit_buffer) {
+            let IpAddr::V4(ip) = transmit.destination.ip() else {
+                unreachable!("simulated hosts have only IPv4 addresses");
+            };
+            let destination = ip.to_bits() - FIRST_ADDRESS.to_bits();
+            let destination_port = transmit.destination.port();
+            for payload in self.transmit_buffer[transmit.range].chunks(transmit.segment_size) {
+                for time_us in self.uplink.send_datagram(world.now_us, destination, payload.len()) {
+                    let datagram = Datagram {
+                        source: self.address,
+                        destination_port,
+                        payload: payload.into(),
+                    };
+                    world.schedule_at(
+                        time_us,
+                        Input::Host(destination, HostInput::Arrival(datagram)),
+                    );
+                }
+            }
+            self.transmit_buffer.clear();
+        }
+        while let Some(message) = core.poll_director_message() {
+            if self.director.is_connected {
+                self.director.connection.send_to_replica(world, ReplicaInput::Message(message));
+            }
+        }
+    }
+
+    fn handle_event(&mut self, world: &mut World, event: HostEvent) -> Result<()> {
+        let host = self.index;
+        let name = &world.workload.hosts[host as usize].name;
+        match event {
+            HostEvent::Joined { .. } => {}
+            HostEvent::ManifestApplied(manifest) => {
+                world.record_event(Event::ManifestApplied { host, version: manifest.version });
+            }
+            HostEvent::Frame(frame) => {
+                self.unread_frames.push_back(frame);
+                self.read_frames(world);
+            }
+            HostEvent::KeyframeRequested { track, .. } => {
+                let tracks = &world.workload.get_host_session(host).tracks;
+                world.keyframe_requests.extend(tracks.get(&format!("{name}/{track}")));
+            }
+            HostEvent::DirectorUnresponsive => {
+                let (connection, input) = (self.director.connection, Box::new(LinkInput::Closed));
+                self.pass_to_core(world, HostInput::Link { connection, input, delayed: true });
+            }
+            HostEvent::Rejected(rejection) => {
+                let message = format!("host={name:?} was rejected: {rejection}");
+                world.record_event(Event::HarnessError { message });
+                self.exit_process(world);
+            }
+            HostEvent::Left => self.exit_process(world),
+            HostEvent::Trace(event) => world.record_trace(host, event)?,
+        }
+        Ok(())
+    }
+
+    fn read_frames(&mut self, world: &mut World) {
+        let now = self.read_clock(world);
+        let is_reading = self.reader_stall_count == 0;
+        while let Some(frame) =
+            self.unread_frames.pop_front_if(|frame| is_reading || frame.expires_at < now)
+        {
+            if frame.expires_at >= now {
+                world.record_event(world.workload.describe_delivery(
+                    self.index,
+                    &frame.metadata,
+                    &frame.payload,
+                ));
+            }
+        }
+    }
+
+    fn exit_process(&mut self, world: &mut World) {
+        self.core = None;
+        self.director.connection.send_to_replica(world, ReplicaInput::Close);
+    }
+
+    pub fn start_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
+        let now = self.read_clock(world);
+        match kind {
+            FaultKind::Crash => self.exit_process(world),
+            FaultKind::Hang => self.core = None,
+            FaultKind::Pause => self.pause_count += 1,
+            FaultKind::Leave => self.core.iter_mut().for_each(|core| core.begin_leave(now)),
+            FaultKind::StalledReader => self.reader_stall_count += 1,
+            FaultKind::DirectorDelay(delay) => self.director.delay_us += to_microseconds(delay.0),
+            FaultKind::ClockStepMs(step_ms) => self.clock_offset_us += i64::from(step_ms) * 1000,
+            FaultKind::AddressChange => self.address.set_port(self.address.port().wrapping_add(1)),
+            _ => {}
+        }
+        self.resume_unless_paused(world)
+    }
+
+    pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
+        match kind {
+            FaultKind::Crash | FaultKind::Hang | FaultKind::Leave => self.start_process(world),
+            FaultKind::Pause => self.pause_count -= 1,
+            FaultKind::StalledReader => {
+                self.reader_stall_count -= 1;
+                self.read_frames(world);
+            }
+            FaultKind::DirectorDelay(delay) => self.director.delay_us -= to_microseconds(delay.0),
+            _ => {}
+        }
+        self.resume_unless_paused(world)
+    }
+
+    /// Like the real driver, drains the socket before it handles anything else.
+    fn resume_unless_paused(&mut self, world: &mut World) -> Result<()> {
+        if self.pause_count > 0 {
+            return Ok(());
+        }
+        let (datagrams, others): (Vec<_>, Vec<_>) =
+            self.backlog.drain(..).partition(|input| matches!(input, HostInput::Datagram(_)));
+        datagrams.into_iter().for_each(|input| self.pass_to_core(world, input));
+        self.run_core(world)?;
+        others.into_iter().try_for_each(|input| self.handle_input(world, input))
+    }
+
+    pub fn record_sent_bytes(&mut self, world: &mut World) {
+        let total_bytes = self.uplink.counters().sent_ip_bytes;
+        let ip_bytes = total_bytes - self.sent_byte_samples[RECENT_SAMPLE_COUNT - 1];
+        self.sent_byte_samples.pop_front();
+        self.sent_byte_samples.push_back(total_bytes);
+        if ip_bytes > 0 {
+            let interval_us = SAMPLE_INTERVAL_US as u32;
+            world.record_event(Event::WireSent { host: self.index, interval_us, ip_bytes });
+        }
+    }
+
+    pub fn count_recent_bytes(&self) -> u64 {
+        self.uplink.counters().sent_ip_bytes - self.sent_byte_samples[0]
+    }
+}

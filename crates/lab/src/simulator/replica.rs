@@ -1,0 +1,230 @@
+//! One director replica: its faults, its copy of the state and its host connections.
+
+use std::collections::BTreeMap;
+
+use trackmesh_checker::HostIndex;
+use trackmesh_director_core::{
+    CommandError, CommandResult, DirectorState, HostConnection, Notice, SessionClock, SessionId,
+    prepare_hello,
+};
+use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, Rejection};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use super::director_link::{ConnectionId, LinkInput};
+use super::group::{GroupInput, Proposal, Proposer, read_unix_time};
+use super::world::World;
+use crate::fault::FaultKind;
+
+pub(super) enum ReplicaInput {
+    Open,
+    Message(HostMessage),
+    Close,
+}
+
+struct Connection {
+    id: ConnectionId,
+    /// `None` until the `Hello` is accepted.
+    gateway: Option<HostConnection>,
+}
+
+impl Connection {
+    fn send_messages(&mut self, world: &mut World, state: &DirectorState) {
+        while let Some(gateway) = &mut self.gateway
+            && let Some(message) =
+                gateway.poll_message(state.get_session(gateway.session).map(|session| &**session))
+        {
+            match message {
+                DirectorMessage::Rejected(rejection) => self.reject_host(world, rejection),
+                message => self.id.send_to_host(world, LinkInput::Message(message)),
+            }
+        }
+    }
+
+    fn reject_host(&mut self, world: &mut World, rejection: Rejection) {
+        self.gateway = None;
+        self.id.send_to_host(world, LinkInput::Message(DirectorMessage::Rejected(rejection)));
+        self.id.send_to_host(world, LinkInput::Closed);
+    }
+}
+
+pub(super) struct Replica {
+    /// The committed state as of the replica's last contact with a leader.
+    pub state: DirectorState,
+    /// False from a process exit until the replica has caught up.
+    pub is_ready: bool,
+    pub leader_contact_us: i64,
+    faults: Vec<FaultKind>,
+    connections: BTreeMap<HostIndex, Connection>,
+    /// What arrived during a pause. Hosts stop sending on an unresponsive connection.
+    backlog: Vec<GroupInput>,
+    clock: SessionClock,
+    wall_clock_offset_us: i64,
+}
+
+fn refuses_connections(kind: FaultKind) -> bool {
+    use FaultKind::*;
+    matches!(kind, DirectorCrash | DirectorDiskLoss | DirectorDiskRollback | DirectorDiskFull)
+}
+
+impl Replica {
+    pub fn new(world: &World) -> Self {
+        Self {
+            state: DirectorState::default(),
+            is_ready: true,
+            leader_contact_us: world.now_us,
+            faults: Vec::new(),
+            connections: BTreeMap::new(),
+            backlog: Vec::new(),
+            clock: SessionClock::new(MonotonicTime(world.now_us), read_unix_time(world.now_us)),
+            wall_clock_offset_us: 0,
+        }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.faults.is_empty()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.faults.iter().all(|kind| *kind == FaultKind::DirectorPartition)
+    }
+
+    pub fn get_timestamp(&mut self, world: &World) -> SessionTimestamp {
+        let now = MonotonicTime(world.now_us);
+        let wall_time = read_unix_time(world.now_us + self.wall_clock_offset_us);
+        self.clock.observe_lower_bound(now, wall_time.max(self.state.get_clock_floor()));
+        self.clock.get_timestamp(now)
+    }
+
+    pub fn handle_input(
+        &mut self,
+        world: &mut World,
+        id: ConnectionId,
+        input: ReplicaInput,
+        is_current: bool,
+    ) {
+        if self.faults.contains(&FaultKind::DirectorPowerLoss) {
+            return;
+        } else if self.faults.iter().copied().any(refuses_connections) {
+            return id.send_to_host(world, LinkInput::Closed);
+        } else if !self.is_running() {
+            return self.backlog.push(GroupInput::Connection(id, input));
+        }
+        let timestamp = self.get_timestamp(world);
+        let connection = self.connections.get_mut(&id.host).filter(|open| open.id == id);
+        match (input, connection) {
+            (ReplicaInput::Open, _) => {
+                self.connections.insert(id.host, Connection { id, gateway: None });
+                id.send_to_host(world, LinkInput::Accepted);
+            }
+            (_, None) => id.send_to_host(world, LinkInput::Closed),
+            (ReplicaInput::Close, Some(_)) => _ = self.connections.remove(&id.host),
+            (ReplicaInput::Message(HostMessage::Hello(hello)), Some(connection)) => {
+                match prepare_hello(&self.state, &hello, timestamp) {
+                    Ok(Some(join)) if self.is_ready => {
+                        Proposal::submit(world, join, Proposer::Join(id, hello))
+                    }
+                    Ok(None) if self.is_ready => self.open_gateway(world, id, &hello, Ok(())),
+                    Err(rejection) if is_current => connection.reject_host(world, rejection),
+                    _ => connection.reject_host(world, create_unavailable_rejection()),
+                }
+            }
+            (ReplicaInput::Message(message), Some(connection)) => {
+                let gateway = connection.gateway.as_mut();
+                let report = gateway.and_then(|gateway| gateway.handle_message(message, timestamp));
+                if let Some(report) = report.filter(|_| is_current) {
+                    world.schedule_after(0, GroupInput::Report(report));
+                }
+                connection.send_messages(world, &self.state);
+            }
+        }
+    }
+
+    /// `result` is `None` if the join's outcome is unknown.
+    pub fn finish_join(
+        &mut self,
+        world: &mut World,
+        id: ConnectionId,
+        hello: &Hello,
+        result: Option<CommandResult>,
+    ) {
+        let admission = match result {
+            Some(Ok(_)) if self.is_reachable() => Ok(()),
+            Some(Err(CommandError::JoinRejected(rejection))) => Err(rejection),
+            _ => Err(create_unavailable_rejection()),
+        };
+        if self.is_running() {
+            self.open_gateway(world, id, hello, admission);
+        }
+    }
+
+    fn open_gateway(
+        &mut self,
+        world: &mut World,
+        id: ConnectionId,
+        hello: &Hello,
+        admission: Result<(), Rejection>,
+    ) {
+        let timestamp = self.get_timestamp(world);
+        let Some(connection) = self.connections.get_mut(&id.host).filter(|open| open.id == id)
+        else {
+            return;
+        };
+        match admission.and_then(|()| HostConnection::open(&self.state, hello, timestamp)) {
+            Ok(gateway) => connection.gateway = Some(gateway),
+            Err(rejection) => connection.reject_host(world, rejection),
+        }
+        connection.send_messages(world, &self.state);
+    }
+
+    /// Sends updates and `notice` to the hosts of `session`, or of all sessions if it is `None`.
+    pub fn update_hosts(
+        &mut self,
+        world: &mut World,
+        session: Option<SessionId>,
+        notice: Option<&Notice>,
+    ) {
+        for connection in self.connections.values_mut() {
+            if let Some(gateway) = &mut connection.gateway
+                && session.is_none_or(|session| session == gateway.session)
+            {
+                notice.inspect(|notice| gateway.handle_notice(notice));
+                connection.send_messages(world, &self.state);
+            }
+        }
+    }
+
+    pub fn reject_all_hosts(&mut self, world: &mut World) {
+        for mut connection in std::mem::take(&mut self.connections).into_values() {
+            connection.reject_host(world, create_unavailable_rejection());
+        }
+    }
+
+    pub fn start_fault(&mut self, world: &mut World, kind: FaultKind) {
+        if let FaultKind::DirectorClockStepMs(step_ms) = kind {
+            self.wall_clock_offset_us += i64::from(step_ms) * 1000;
+            return;
+        }
+        self.faults.push(kind);
+        if refuses_connections(kind) {
+            self.connections
+                .values()
+                .for_each(|open| open.id.send_to_host(world, LinkInput::Closed));
+        }
+        if refuses_connections(kind) || kind == FaultKind::DirectorPowerLoss {
+            self.is_ready = false;
+            self.connections.clear();
+        }
+    }
+
+    pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) {
+        if let Some(index) = self.faults.iter().position(|active| *active == kind) {
+            self.faults.remove(index);
+        }
+        self.leader_contact_us = world.now_us;
+        self.backlog.drain(..).for_each(|input| world.schedule_after(0, input));
+    }
+}
+
+fn create_unavailable_rejection() -> Rejection {
+    Rejection::Unavailable("it has no contact with a leader".to_owned())
+}

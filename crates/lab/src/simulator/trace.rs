@@ -1,0 +1,66 @@
+//! Writes the hosts' traces, and records what only they show: duplicates and received media.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use trackmesh_checker::{Event, HostIndex, SessionIndex, TrackIndex};
+use trackmesh_host::TraceRecord;
+use trackmesh_host_core::TraceEvent;
+use trackmesh_protocol::ids::TrackId;
+
+use super::world::World;
+use crate::workload::Workload;
+
+/// One in this many received frames is recorded.
+const MEDIA_SAMPLE_INTERVAL: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct TraceCollector {
+    files: BTreeMap<HostIndex, BufWriter<File>>,
+    pub track_indices: BTreeMap<(SessionIndex, TrackId), TrackIndex>,
+}
+
+impl TraceCollector {
+    /// Creates `host-INDEX.trace` in `directory`, if given, for each host that carries media.
+    pub fn new(workload: &Workload, directory: Option<&Path>) -> Result<Self> {
+        let mut collector = Self::default();
+        let Some(directory) = directory else { return Ok(collector) };
+        for (_, index) in workload.hosts.iter().zip(0..).filter(|(host, _)| host.carries_media) {
+            let path = directory.join(format!("host-{index:02}.trace"));
+            let file = (fs::create_dir_all(directory).and_then(|()| File::create(&path)))
+                .with_context(|| format!("cannot create trace_file={path:?}"))?;
+            collector.files.insert(index, BufWriter::new(file));
+        }
+        Ok(collector)
+    }
+
+    pub fn flush_files(&mut self) -> Result<()> {
+        self.files.values_mut().try_for_each(Write::flush).context("cannot write a trace file")
+    }
+}
+
+impl World<'_> {
+    pub fn record_trace(&mut self, host: HostIndex, event: TraceEvent) -> Result<()> {
+        match event {
+            TraceEvent::Duplicate { repair, .. } => {
+                self.record_event(Event::DuplicatesReceived { host, count: 1, repair });
+            }
+            TraceEvent::FrameCompleted { stream, frame, .. }
+                if frame % MEDIA_SAMPLE_INTERVAL == 0 =>
+            {
+                let session = self.workload.hosts[host as usize].session;
+                let track = self.traces.track_indices[&(session, stream.track)];
+                self.record_event(Event::MediaReceived { host, track });
+            }
+            _ => {}
+        }
+        if let Some(file) = self.traces.files.get_mut(&host) {
+            let line = serde_json::to_string(&TraceRecord { unix_time_us: self.now_us, event })?;
+            writeln!(file, "{line}").context("cannot write a trace file")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! The virtual clock, its event queue, and the outputs that all simulated nodes share.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::path::Path;
+
+use anyhow::Result;
+use slab::Slab;
+use trackmesh_checker::{Event, HostIndex, Recording, TrackIndex};
+
+use super::crew::CrewInput;
+use super::group::GroupInput;
+use super::host::HostInput;
+use super::trace::TraceCollector;
+use crate::workload::Workload;
+
+/// The resolution of the real drivers' timers.
+const TIMER_RESOLUTION_US: i64 = 1000;
+
+#[derive(derive_more::From)]
+pub(super) enum Input {
+    Host(HostIndex, HostInput),
+    #[from(GroupInput)]
+    Group(Box<GroupInput>),
+    #[from(CrewInput)]
+    Crew(Box<CrewInput>),
+    Capture(TrackIndex),
+    /// An index in `Workload::timeline`.
+    Action(usize),
+    Sample,
+}
+
+pub(super) struct World<'a> {
+    pub workload: &'a Workload,
+    pub now_us: i64,
+    pub recording: Recording,
+    pub traces: TraceCollector,
+    pub keyframe_requests: BTreeSet<TrackIndex>,
+    /// The time, the scheduling order, and the key in `inputs`.
+    queue: BinaryHeap<Reverse<(i64, u64, usize)>>,
+    inputs: Slab<Input>,
+    scheduled_count: u64,
+}
+
+impl<'a> World<'a> {
+    pub fn new(
+        workload: &'a Workload,
+        now_us: i64,
+        trace_directory: Option<&Path>,
+    ) -> Result<Self> {
+        Ok(Self {
+            workload,
+            now_us,
+            recording: Recording { records: workload.list_declarations() },
+            traces: TraceCollector::new(workload, trace_directory)?,
+            keyframe_requests: BTreeSet::new(),
+            queue: BinaryHeap::new(),
+            inputs: Slab::new(),
+            scheduled_count: 0,
+        })
+    }
+
+    /// Inputs with equal times are handled in the order in which they were scheduled.
+    pub fn schedule_at(&mut self, time_us: i64, input: impl Into<Input>) {
+        let key = self.inputs.insert(input.into());
+        self.queue.push(Reverse((time_us.max(self.now_us), self.scheduled_count, key)));
+        self.scheduled_count += 1;
+    }
+
+    pub fn schedule_after(&mut self, delay_us: i64, input: impl Into<Input>) {
+        self.schedule_at(self.now_us + delay_us, input);
+    }
+
+    /// Moves the clock to the next input and returns it, unless it is due after `end_us`.
+    pub fn advance_time(&mut self, end_us: i64) -> Option<Input> {
+        let Reverse((time_us, _, key)) = self.queue.pop().filter(|entry| entry.0.0 <= end_us)?;
+        self.now_us = time_us;
+        Some(self.inputs.remove(key))
+    }
+
+    pub fn record_event(&mut self, event: Event) {
+        self.recording.push(self.now_us, event);
+    }
+}
+
+/// Returns the delay until the first timer tick at or after `timeout_us`, on one node's clock.
+pub(super) fn compute_timer_delay_us(now_us: i64, timeout_us: i64) -> i64 {
+    const MAX_DELAY_US: i64 = 1_000_000;
+    let timeout_us = timeout_us.min(now_us + MAX_DELAY_US);
+    timeout_us + (-timeout_us).rem_euclid(TIMER_RESOLUTION_US) - now_us
+}
