@@ -1,16 +1,19 @@
 //! Extractors and middleware with which an axum server reports every error as a [`Problem`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 use utoipa::openapi::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
@@ -23,6 +26,11 @@ pub const OPENMETRICS_CONTENT_TYPE: &str =
 const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// Bytes of an axum rejection's text that are kept as `Problem::detail`.
 const MAX_REJECTION_BYTES: usize = 4096;
+/// The longest pause within a request body.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the rest of an oversized body is discarded. Many clients read the response only after
+/// sending the whole body, and would otherwise see a connection reset in place of the problem.
+const BODY_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
@@ -47,19 +55,34 @@ pub struct ApiJson<T>(pub T);
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for ApiJson<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        let body = Bytes::from_request(request, state).await.map_err(|rejection| {
-            if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
-                let detail = format!("request body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
-                Problem::new(413, "request_too_large", detail)
-            } else {
-                Problem::new(400, "invalid_body", rejection.body_text())
-            }
-        })?;
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let body = read_body(request.into_body()).await?;
         let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
         Json::from_bytes(text).map(|Json(value)| Self(value)).map_err(|rejection| {
             Problem::new(rejection.status().as_u16(), "invalid_body", rejection.body_text())
         })
+    }
+}
+
+/// Reads at most [`MAX_REQUEST_BYTES`].
+async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
+    let mut chunks = body.into_data_stream();
+    let mut bytes = Vec::new();
+    loop {
+        let Ok(chunk) = timeout(BODY_IDLE_TIMEOUT, chunks.try_next()).await else {
+            let detail = format!("request body paused for more than {BODY_IDLE_TIMEOUT:?}");
+            return Err(Problem::new(408, "request_timeout", detail));
+        };
+        let Some(chunk) = chunk.map_err(|error| Problem::new(400, "invalid_body", error))? else {
+            return Ok(bytes);
+        };
+        if bytes.len() + chunk.len() > MAX_REQUEST_BYTES {
+            let drain = async { while let Some(Ok(_)) = chunks.next().await {} };
+            timeout(BODY_DRAIN_TIMEOUT, drain).await.ok();
+            let detail = format!("request body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
+            return Err(Problem::new(413, "request_too_large", detail));
+        }
+        bytes.extend_from_slice(&chunk);
     }
 }
 
@@ -107,12 +130,11 @@ pub fn add_openapi_route<S: Clone + Send + Sync + 'static>(
     router.route("/openapi.json", get(Json(Arc::new(description))))
 }
 
-/// Limits request bodies to [`MAX_REQUEST_BYTES`], and converts the error responses that axum
-/// generates (404, 405, a failed WebSocket upgrade) to problems. Call it after adding all routes.
+/// Converts the error responses that axum generates (404, 405, a failed WebSocket upgrade) to
+/// problems. Call it after adding all routes.
 pub fn add_problem_responses<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Router<S> {
-    router
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .layer(middleware::from_fn(convert_error_response))
+    // A later `Router::merge` would replace the default fallback, but keeps an explicit one.
+    router.fallback(StatusCode::NOT_FOUND).layer(middleware::from_fn(convert_error_response))
 }
 
 async fn convert_error_response(request: Request, next: Next) -> Response {

@@ -1,6 +1,6 @@
 //! The operations of which a manifest change consists.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
 use crate::layout::Layout;
@@ -24,6 +24,7 @@ pub enum Operation {
     AddTrack {
         track: String,
         kind: TrackKind,
+        #[serde(deserialize_with = "deserialize_bitrate")]
         bitrate_bps: u64,
         #[serde(default)]
         renditions: Vec<Rendition>,
@@ -31,6 +32,7 @@ pub enum Operation {
     /// Replaces the declared bitrates of an existing track.
     UpdateTrack {
         track: String,
+        #[serde(deserialize_with = "deserialize_bitrate")]
         bitrate_bps: u64,
         #[serde(default)]
         renditions: Vec<Rendition>,
@@ -67,4 +69,10 @@ pub enum Operation {
     TakeScene {
         name: String,
     },
+}
+
+/// Names the field in its error, which serde does not do inside an internally tagged enum.
+fn deserialize_bitrate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    u64::deserialize(deserializer)
+        .map_err(|error| de::Error::custom(format!("bitrate_bps: {error}")))
 }
