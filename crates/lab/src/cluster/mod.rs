@@ -17,6 +17,7 @@ pub use director::{DirectorGroup, DirectorNode};
 pub use host::{HostNode, HostSettings};
 pub use idle::{IdleCluster, IdleClusterOptions};
 pub use node::Node;
+pub use operating_system::Signal;
 pub use port::{ReservedPort, reserve_tcp_port, reserve_udp_port};
 
 /// The binary that the nodes run, and the directory for their data, secrets and logs.

@@ -1,0 +1,88 @@
+//! `trackmesh session`, `manifest`, `edit` and `status`.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use trackmesh_protocol::invitation::Invitation;
+
+use crate::fixture::{Cluster, EXAMPLE_SHOW, WAIT_TIMEOUT, assert_contains, wait_until};
+
+#[tokio::test]
+async fn a_show_file_saved_on_windows_is_applied_once_and_listed_in_the_history() {
+    let cluster = Cluster::start().await;
+    let example = std::fs::read_to_string(EXAMPLE_SHOW).unwrap();
+    let text =
+        format!("\u{feff}{example}\n[hosts.\"さくら\"]\nsubscriptions = [\"host-00/voice\"]\n");
+    std::fs::write(cluster.directory.path().join("show.toml"), text.replace('\n', "\r\n")).unwrap();
+    cluster.run_text(&["session", "tokens", "create", "mika", "--output-file", "mika.token"]);
+
+    let diff = cluster.run_text(&["manifest", "diff", "show.toml"]);
+    assert_eq!(diff, "add performer さくら\nsubscribe さくら to host-00/voice\n");
+    for _ in 0..2 {
+        let result =
+            cluster.run_json(&["manifest", "apply", "show.toml", "--token-file", "mika.token"]);
+        assert_eq!(result["version"], 3);
+    }
+    assert_eq!(cluster.post_body("scenes/finale/take", "").await, (200, json!({"version": 4})));
+    assert_eq!(cluster.run_json(&["manifest", "show"])["current_scene"], "finale");
+    let history = &cluster.run_json(&["manifest", "history", "--limit", "2"])["changes"];
+    assert_eq!([&history[0]["author"], &history[1]["author"]], ["mika", "administrator"]);
+    cluster.assert_command_fails(
+        &["manifest", "take", "finale", "--expected-version", "3"],
+        "version=4",
+    );
+
+    let invitation: Invitation =
+        cluster.run_text(&["session", "invite", "さくら"]).parse().unwrap();
+    assert_eq!((&*invitation.session, &*invitation.host), ("show", "さくら"));
+    assert_eq!(invitation.director_urls, [&*cluster.description.directors[0].api_url]);
+}
+
+#[tokio::test]
+async fn a_dry_run_predicts_shedding_and_saves_nothing() {
+    let cluster = Cluster::start().await;
+    wait_until(async || cluster.run_text(&["status"]).matches("2/2").count() == 3).await;
+    let track = json!({"op": "add_track", "track": "host-00/raw", "kind": "video", "bitrate_bps": 40_000_000});
+    assert_eq!(cluster.post_body("changes", json!({"operations": [track]})).await.0, 200);
+    let initial_state = cluster.read_saved_state().await;
+
+    assert_eq!(cluster.run_json(&["manifest", "take", "finale", "--dry-run"])["fits"], true);
+    let preview =
+        cluster.run_json(&["manifest", "subscribe", "host-01", "host-00/raw", "--dry-run"]);
+    assert_eq!(preview["fits"], false);
+    assert_eq!(preview["plan"]["shed"][0]["track"], "host-00/raw");
+    assert_eq!(cluster.read_saved_state().await, initial_state);
+
+    cluster.run_text(&["manifest", "subscribe", "host-01", "host-00/raw"]);
+    wait_until(async || cluster.get_json("plan").await["shed"] == preview["plan"]["shed"]).await;
+    assert_contains(&cluster.run_text(&["status"]), "host-00/raw");
+}
+
+#[tokio::test]
+async fn the_event_feed_reports_changes_hosts_and_edits_until_the_session_ends() {
+    let cluster = Cluster::start().await;
+    let mut command =
+        tokio::process::Command::from(cluster.build_command(&["status", "--follow", "--json"]));
+    let mut follower = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut wait_for_event = async |field: &str, expected: &str| loop {
+        let line = tokio::time::timeout(WAIT_TIMEOUT, lines.next_line()).await.unwrap().unwrap();
+        let event: Value = serde_json::from_str(&line.unwrap()).unwrap();
+        if event[field] == expected {
+            break event;
+        }
+    };
+    assert_eq!(wait_for_event("type", "synchronized").await["manifest_version"], 2);
+    cluster.run_text(&["manifest", "unsubscribe", "host-00", "host-01/camera"]);
+    assert_eq!(wait_for_event("type", "manifest_changed").await["version"], 3);
+    cluster.run_text(&["session", "uninvite", "host-02"]);
+    assert_eq!(wait_for_event("state", "revoked").await["host"], "host-02");
+
+    let output = cluster.build_command(&["edit", "mute", "host-02/voice"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(wait_for_event("type", "edit_changed").await["reason"], "publisher_unavailable");
+    cluster.run_text(&["session", "end", "show"]);
+    wait_for_event("type", "session_ended").await;
+    assert!(follower.wait().await.unwrap().success());
+}

@@ -1,0 +1,103 @@
+//! Frames and edits through the host API.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use trackmesh_client::{FrameReader, FrameWriter, PublisherFeedback};
+use trackmesh_protocol::frame::{FrameMetadata, PublishMetadata};
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+
+use crate::fixture::{Cluster, assert_contains, wait_until};
+
+const KEYFRAME: PublishMetadata = PublishMetadata { keyframe: true, timestamp_us: None };
+
+/// The track `host-00/camera`, from its encoder to a reader on `host-01`.
+struct MediaPath {
+    writer: FrameWriter,
+    feedback: PublisherFeedback,
+    reader: FrameReader,
+}
+
+impl MediaPath {
+    async fn open(cluster: &Cluster) -> Self {
+        let (writer, feedback) =
+            cluster.connect_to_host(0).open_publisher("camera", None).await.unwrap();
+        let reader = cluster.connect_to_host(1).open_frame_reader().await.unwrap();
+        Self { writer, feedback, reader }
+    }
+
+    /// Publishes `payload` repeatedly until a frame with it is delivered.
+    async fn transfer_frame(&mut self, payload: &[u8]) -> FrameMetadata {
+        let mut delivered = None;
+        wait_until(async || {
+            self.writer.write_frame(KEYFRAME, payload).await.unwrap();
+            let read_timeout = Duration::from_millis(50);
+            while let Ok(frame) = tokio::time::timeout(read_timeout, self.reader.read_frame()).await
+            {
+                let (metadata, actual_payload) = frame.unwrap().unwrap();
+                assert!(actual_payload.len() <= MAX_FRAME_BYTES);
+                delivered = (actual_payload == payload).then_some(metadata);
+            }
+            delivered.is_some()
+        })
+        .await;
+        delivered.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn an_edit_is_named_on_its_frames_until_cleared_and_a_late_one_is_refused() {
+    let cluster = Cluster::start().await;
+    let mut path = MediaPath::open(&cluster).await;
+    let first_frame = path.transfer_frame(b"first").await;
+    let late_edit = json!({
+        "track": "host-00/camera",
+        "target_timestamp_us": first_frame.timestamp_us,
+        "operation": {"type": "mask", "x": 0, "y": 0, "width": 1, "height": 1},
+    });
+    let (status, refusal) = cluster.post_body("edits", late_edit).await;
+    assert_eq!(status, 409);
+    assert_eq!([&refusal["verdict"], &refusal["reason"]], ["refused", "too_late"]);
+
+    let mask =
+        cluster.run_json(&["edit", "mask", "host-00/camera", "--width", "0.5", "--height", "1"]);
+    assert_eq!(mask["verdict"], "accepted");
+    let expected_edits = json!([{
+        "id": mask["id"],
+        "target_timestamp_us": mask["target_timestamp_us"],
+        "operation": {"type": "mask", "x": 0.0, "y": 0.0, "width": 0.5, "height": 1.0},
+    }]);
+    assert_eq!(json!(path.transfer_frame(b"masked").await.edits), expected_edits);
+
+    let id = mask["id"].to_string();
+    assert_eq!(cluster.run_json(&["edit", "show", &id]), mask);
+    cluster.run_text(&["edit", "blank", "host-00/camera", "--in", "1h"]);
+    cluster.run_text(&["edit", "clear", &id]);
+    assert_eq!(path.transfer_frame(b"cleared").await.edits, []);
+    assert_contains(&cluster.run_text(&["edit", "list"]), "refused (too_late by");
+}
+
+#[tokio::test]
+async fn an_oversized_frame_and_malformed_datagrams_do_not_interrupt_a_track() {
+    let cluster = Cluster::start().await;
+    let mut path = MediaPath::open(&cluster).await;
+    let first_frame = path.transfer_frame(b"first").await;
+
+    path.writer.write_frame(KEYFRAME, &vec![0; MAX_FRAME_BYTES + 1]).await.unwrap();
+    wait_until(async || {
+        let message: Value = path.feedback.read_message().await.unwrap().unwrap();
+        message["code"] == "frame_too_large"
+    })
+    .await;
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for host in &cluster.description.hosts {
+        let address = host.argv.iter().skip_while(|word| *word != "--listen").nth(1).unwrap();
+        for (value, length) in (0..=u8::MAX).zip([0, 1, 17, 200, 1400].into_iter().cycle()) {
+            socket.send_to(&vec![value; length], address).unwrap();
+        }
+    }
+
+    let last_frame = path.transfer_frame(b"last").await;
+    assert_eq!(last_frame.incarnation, first_frame.incarnation);
+    assert!(last_frame.sequence > first_frame.sequence);
+}

@@ -1,0 +1,116 @@
+//! Any replica accepts any request, and a repeated write takes effect once.
+
+use futures_util::future::try_join_all;
+use tempfile::TempDir;
+use trackmesh_client::{ClientError, DirectorClient};
+use trackmesh_lab::cluster::{DirectorGroup, Launcher};
+use trackmesh_protocol::api::{ChangeRequest, InvitationRequest, TokenDescription, TokenRole};
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::operation::Operation;
+
+use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT};
+
+/// Returns three replicas with the session `show`, and a client of each.
+async fn start_group() -> (TempDir, DirectorGroup, Vec<DirectorClient>) {
+    let directory = tempfile::tempdir().unwrap();
+    let launcher = Launcher::create(EXECUTABLE.as_ref(), directory.path()).unwrap();
+    let group = DirectorGroup::start(&launcher, 3, |_, address| Ok(address)).await.unwrap();
+    group.client.create_session("show").await.unwrap();
+    let create_client = |url| DirectorClient::new([url], group.token.clone()).unwrap();
+    let clients = group.list_urls().into_iter().map(create_client).collect();
+    (directory, group, clients)
+}
+
+fn build_change(host: impl ToString) -> ChangeRequest {
+    vec![Operation::AddHost { host: host.to_string(), role: HostRole::Performer, private: false }]
+        .into()
+}
+
+/// Sends one write to all replicas at once with the same `key`, and returns their common result.
+async fn write_everywhere<T: PartialEq + std::fmt::Debug>(
+    clients: &[DirectorClient],
+    key: &str,
+    write: impl AsyncFn(DirectorClient) -> Result<T, ClientError>,
+) -> T {
+    let writes = clients.iter().map(|client| write(client.clone().with_idempotency_key(key)));
+    let mut results = try_join_all(writes).await.unwrap();
+    results.dedup();
+    assert_eq!(results.len(), 1, "key={key} results={results:?}");
+    results.remove(0)
+}
+
+#[tokio::test]
+async fn a_read_on_any_replica_includes_the_latest_write() {
+    let (_directory, _group, clients) = start_group().await;
+    for index in 0..30 {
+        let saved = clients[index % 3].submit_change("show", &build_change(index)).await.unwrap();
+        let manifest = clients[(index + 1) % 3].get_manifest("show").await.unwrap();
+        assert_eq!([saved.version, manifest.version], [index as u64 + 1; 2]);
+    }
+}
+
+#[tokio::test]
+async fn each_kind_of_write_takes_effect_once_per_key() {
+    let (_directory, group, clients) = start_group().await;
+    write_everywhere(&clients, "session", async |client| client.create_session("配信 1").await)
+        .await;
+    write_everywhere(&clients, "end", async |client| client.end_session("配信 1").await).await;
+    let change = build_change("aoi");
+    write_everywhere(&clients, "change", async |client| {
+        client.submit_change("show", &change).await
+    })
+    .await;
+    let request = InvitationRequest { host: "aoi".into(), expires_in_seconds: None };
+    write_everywhere(&clients, "invite", async |client| {
+        client.create_invitation("show", &request).await
+    })
+    .await;
+    let description =
+        TokenDescription { name: "mika".into(), role: TokenRole::Administrator, session: None };
+    let issued =
+        write_everywhere(&clients, "token", async |client| client.create_token(&description).await)
+            .await;
+
+    let client = DirectorClient::new(group.list_urls(), issued.token).unwrap();
+    assert_eq!(client.get_manifest("show").await.unwrap().version, 1);
+    let other_caller = client.with_idempotency_key("token").create_token(&description).await;
+    let other_body =
+        clients[0].clone().with_idempotency_key("session").create_session("other").await;
+    for error in [other_caller.unwrap_err(), other_body.unwrap_err()] {
+        assert!(
+            matches!(error, ClientError::Problem(problem) if problem.code == "idempotency_key_reused")
+        );
+    }
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn the_client_passes_a_hung_replica_which_serves_no_stale_read_afterwards() {
+    use trackmesh_lab::cluster::Signal;
+
+    let (_directory, group, clients) = start_group().await;
+    for (index, replica) in group.replicas.iter().enumerate() {
+        let mut urls = group.list_urls();
+        urls.rotate_left(index);
+        let client =
+            DirectorClient::new(urls, group.token.clone()).unwrap().with_timeout(WAIT_TIMEOUT);
+        replica.node.send_signal(Signal::Stop).unwrap();
+        let saved = client.submit_change("show", &build_change(index)).await.unwrap();
+        replica.node.send_signal(Signal::Continue).unwrap();
+        let manifest = clients[index].get_manifest("show").await.unwrap();
+        assert_eq!([saved.version, manifest.version], [index as u64 + 1; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_minority_neither_saves_nor_reads() {
+    let (_directory, mut group, clients) = start_group().await;
+    group.replicas[1..].iter_mut().for_each(|replica| replica.node.kill_process());
+    let client = clients[0].clone().with_timeout(std::time::Duration::from_secs(4));
+    let change = build_change("aoi");
+    let results = tokio::join!(client.submit_change("show", &change), client.get_manifest("show"));
+    assert!(
+        matches!(results, (Err(ClientError::Timeout { .. }), Err(ClientError::Timeout { .. }))),
+        "results={results:?}"
+    );
+}
