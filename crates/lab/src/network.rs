@@ -256,3 +256,6 @@ impl Downlink {
         self.bottleneck.enqueue_packet(arrival_us, ip_bytes, rate_bps as f64, self.link.queue_us)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -83,3 +83,6 @@ impl Scenario {
         Ok(Self { name: name.to_owned(), ..scenario })
     }
 }
+
+#[cfg(test)]
+mod tests;

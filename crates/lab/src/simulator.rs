@@ -153,3 +153,6 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -53,7 +53,9 @@ impl World<'_> {
             {
                 let session = self.workload.hosts[host as usize].session;
                 let track = self.traces.track_indices[&(session, stream.track)];
-                self.record_event(Event::MediaReceived { host, track });
+                if self.workload.tracks[track as usize].publisher != host {
+                    self.record_event(Event::MediaReceived { host, track });
+                }
             }
             _ => {}
         }

@@ -1,0 +1,55 @@
+use super::*;
+use crate::workload::{Action, FrameSource, Workload};
+
+fn expand_text(text: &str) -> Result<Workload> {
+    Scenario::parse_toml("test", text)?.expand(1, &Overrides::default())
+}
+
+#[test]
+fn built_in_scenarios_expand_deterministically() {
+    let overrides = Overrides { host_count: Some(6), duration: Some(Duration::from_secs(5)) };
+    for (name, _) in BUILT_IN_SCENARIOS {
+        let expand_seed = |seed| Scenario::load(name).unwrap().expand(seed, &overrides).unwrap();
+        let workload = expand_seed(1);
+        assert!(workload == expand_seed(1) && workload.hosts != expand_seed(2).hosts, "{name}");
+    }
+}
+
+#[test]
+fn defaults_are_the_reference_load() {
+    let workload = expand_text("").unwrap();
+    assert_eq!((workload.hosts.len(), workload.tracks.len()), (40, 160));
+    assert_eq!(workload.sessions[0].setup.effect.subscribed.len(), 800);
+    let changes =
+        workload.timeline.iter().filter(|entry| matches!(entry.action, Action::Change(_)));
+    assert_eq!(changes.count(), 10);
+
+    let mut source = FrameSource::new(&workload, workload.sessions[0].tracks["host-00/video-0"]);
+    let frames: Vec<_> = (0..6000).map(|_| source.capture_frame()).collect();
+    assert_eq!(frames.iter().filter(|frame| frame.keyframe).count(), 100);
+    let bitrate_bps = frames.iter().map(|frame| frame.payload_bytes).sum::<u32>() * 8 / 200;
+    assert!(bitrate_bps.abs_diff(1_500_000) < 15_000, "bitrate_bps={bitrate_bps}");
+}
+
+#[test]
+fn documented_examples_expand() {
+    let manual = include_str!("../../../../docs/scenarios.md");
+    let examples = manual.split("```toml").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let host_counts: Vec<_> = examples.map(|text| expand_text(text).unwrap().hosts.len()).collect();
+    assert_eq!(host_counts, [20, 3]);
+}
+
+#[test]
+fn errors_name_the_parameter() {
+    for (text, expected) in [
+        ("host_defaults.loss = 1.5", "loss=1.5"),
+        ("site_delays_ms = [[1, 2]]", "site_delays_ms[0]"),
+        ("hostcount = 3", "hostcount"),
+        ("faults = [{ at = '1s', kind = 'hang', victim.host = 'absent' }]", "host=\"absent\""),
+        ("faults = [{ at = '1s', kind = 'hang', victim = 'leader' }]", "victim=Leader"),
+        ("faults = [{ at = '40s', kind = 'hang' }]", "at=40s"),
+    ] {
+        let message = format!("{:#}", expand_text(text).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}

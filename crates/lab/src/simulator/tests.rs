@@ -1,0 +1,30 @@
+use std::time::Duration;
+
+use super::*;
+use crate::scenario::{Overrides, Scenario};
+
+fn create_workload(seed: u64) -> Workload {
+    let overrides = Overrides { host_count: Some(6), duration: Some(Duration::from_secs(5)) };
+    Scenario::load("relay-failure").unwrap().expand(seed, &overrides).unwrap()
+}
+
+#[test]
+fn one_seed_gives_one_recording_and_trace() {
+    let run_seed = |seed| {
+        let directory = tempfile::tempdir().unwrap();
+        let recording = simulate(&create_workload(seed), Some(directory.path())).unwrap();
+        (recording, std::fs::read(directory.path().join("host-00.trace")).unwrap())
+    };
+    let first = run_seed(1);
+    assert!(first == run_seed(1), "two runs of seed=1 differ");
+    assert!(first.1 != run_seed(2).1, "seed=1 and seed=2 give the same trace");
+}
+
+#[test]
+fn promises_hold_when_a_host_hangs() {
+    let workload = create_workload(3);
+    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    assert!(report.passed, "{report}");
+    assert_eq!(report.faults.len(), 1);
+    assert!(report.metrics.expected_frames > 10_000, "{report}");
+}
