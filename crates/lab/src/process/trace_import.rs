@@ -59,7 +59,9 @@ pub(super) fn import_traces(
         }
     }
     for (time_us, host, key) in receipts {
-        if let Some(&track) = track_indices.get(&key) {
+        if let Some(&track) = track_indices.get(&key)
+            && workload.tracks[track as usize].publisher != host
+        {
             recorder.record_event_at(time_us, Event::MediaReceived { host, track });
         }
     }
