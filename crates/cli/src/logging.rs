@@ -6,6 +6,11 @@ use clap::{Args, ValueEnum};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+/// Omits openraft's warnings for each retry to an unreachable replica, which its heartbeat log
+/// summarizes, and its errors for requests that a shutdown interrupts.
+const DEFAULT_FILTER: &str = "warn,trackmesh=info,openraft::replication=error,\
+    openraft::engine::handler::replication_handler=error,openraft::raft::raft_inner=off";
+
 #[derive(Args)]
 #[command(next_help_heading = "Logging")]
 pub struct LoggingArguments {
@@ -13,7 +18,8 @@ pub struct LoggingArguments {
     #[arg(long, global = true, env = "TRACKMESH_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
     /// Log level, or levels per module such as `warn,trackmesh_host=debug`
-    #[arg(long, global = true, env = "TRACKMESH_LOG", default_value = "warn,trackmesh=info")]
+    #[arg(long, global = true, env = "TRACKMESH_LOG", default_value = DEFAULT_FILTER)]
+    #[arg(hide_default_value = true)]
     log_filter: Targets,
 }
 

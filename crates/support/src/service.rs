@@ -15,7 +15,8 @@ pub fn bind_tcp_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // On Windows, SO_REUSEADDR would allow binding a port that is in use.
         socket.set_reuseaddr(cfg!(unix))?;
-        // Accepted connections inherit TCP_NODELAY.
+        // Accepted connections inherit SO_KEEPALIVE and TCP_NODELAY.
+        socket.set_keepalive(true)?;
         socket.set_nodelay(true)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)

@@ -3,7 +3,7 @@
 mod connection;
 mod edit;
 mod manifest;
-mod output;
+pub mod output;
 mod session;
 mod show_file;
 mod status;

@@ -6,6 +6,8 @@ use serde_json::json;
 use trackmesh_director::consensus::ReplicaRole;
 use trackmesh_director::operator::ReplicaStatuses;
 
+use crate::crew::output::format_table;
+
 /// Prints `statuses` and returns failure if none of them is the leader's.
 pub fn print_members(statuses: &ReplicaStatuses, as_json: bool) -> anyhow::Result<ExitCode> {
     if as_json {
@@ -26,16 +28,7 @@ fn print_status_table(statuses: &ReplicaStatuses) {
         .values()
         .flatten()
         .max_by_key(|status| (status.last_log_term, status.last_log_index));
-    let width = statuses.keys().map(String::len).max().unwrap_or_default();
-    let print_row = |[address, membership, role, last_entry, note]: [&str; 5]| {
-        println!(
-            "{}",
-            format!("{address:width$}  {membership:10}  {role:11}  {last_entry:14}  {note}")
-                .trim_end()
-        );
-    };
-    print_row(["ADDRESS", "MEMBERSHIP", "ROLE", "LOG TERM:INDEX", "NOTE"]);
-    for (address, status) in statuses {
+    let rows = statuses.iter().map(|(address, status)| {
         let membership = latest.map_or("unknown", |latest| {
             let member = latest.members.iter().find(|member| match status {
                 Ok(status) => member.replica_id == status.replica_id,
@@ -43,7 +36,7 @@ fn print_status_table(statuses: &ReplicaStatuses) {
             });
             member.map_or("none", |member| if member.is_voter { "voter" } else { "learner" })
         });
-        match status {
+        let (role, last_entry, note) = match status {
             Ok(status) => {
                 let last_entry = (status.last_log_term.zip(status.last_log_index))
                     .map_or("empty".to_owned(), |(term, index)| format!("{term}:{index}"));
@@ -51,9 +44,11 @@ fn print_status_table(statuses: &ReplicaStatuses) {
                     [] => String::new(),
                     missing => format!("waits for {}", missing.join(", ")),
                 };
-                print_row([address, membership, &status.role.to_string(), &last_entry, &note]);
+                (status.role.to_string(), last_entry, note)
             }
-            Err(error) => print_row([address, membership, "unreachable", "", &error.to_string()]),
-        }
-    }
+            Err(error) => ("unreachable".to_owned(), String::new(), error.to_string()),
+        };
+        [address.clone(), membership.to_owned(), role, last_entry, note]
+    });
+    print!("{}", format_table(["ADDRESS", "MEMBERSHIP", "ROLE", "LOG TERM:INDEX", "NOTE"], rows));
 }

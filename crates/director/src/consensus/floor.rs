@@ -65,6 +65,16 @@ impl Floor {
     }
 }
 
+/// Removes part of the protocol, to show that the simulation detects the resulting data loss.
+#[cfg(test)]
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum FloorMutation {
+    /// Unmodified Raft.
+    SkipFloor,
+    /// Waits for the floor and stores its vote, but then votes for any candidate.
+    IgnoreLogId,
+}
+
 #[derive(Default)]
 pub(super) struct FloorState {
     /// `None` before the floor is known and after the log has reached it.
@@ -121,7 +131,7 @@ impl<S: ReplicatedState> Consensus<S> {
     /// committing its own floor.
     pub(super) async fn acquire_floor(&self) -> Floor {
         #[cfg(test)]
-        if self.inner.config.skip_floor {
+        if self.inner.config.floor_mutation == Some(FloorMutation::SkipFloor) {
             return Floor::default();
         }
         loop {
@@ -130,6 +140,12 @@ impl<S: ReplicatedState> Consensus<S> {
                 PollResult::NoLeader(reports) => self.compute_floor(&reports),
             };
             match floor {
+                #[cfg(test)]
+                Some(floor)
+                    if self.inner.config.floor_mutation == Some(FloorMutation::IgnoreLogId) =>
+                {
+                    return Floor { log_id: None, ..floor };
+                }
                 Some(floor) => return floor,
                 None => tokio::time::sleep(POLL_INTERVAL).await,
             }

@@ -28,9 +28,8 @@ pub(crate) struct ReplicaConfig {
     pub new_replica_id: ReplicaId,
     /// Log entries between two snapshots.
     pub snapshot_interval_entries: u64,
-    /// Runs unmodified Raft, to show that the simulation detects the resulting data loss.
     #[cfg(test)]
-    pub skip_floor: bool,
+    pub floor_mutation: Option<super::floor::FloorMutation>,
 }
 
 impl ReplicaConfig {
@@ -42,7 +41,7 @@ impl ReplicaConfig {
             new_replica_id: ReplicaId::generate_random(),
             snapshot_interval_entries: 5000,
             #[cfg(test)]
-            skip_floor: false,
+            floor_mutation: None,
         }
     }
 }

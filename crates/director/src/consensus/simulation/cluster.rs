@@ -14,6 +14,7 @@ use super::disk::{DiskImage, SimulatedDisk};
 use super::history::{SharedHistory, Violation, monitor_replica, run_client};
 use super::network::{Network, Process, SimulatedTransport};
 use super::value_list::ValueList;
+use crate::consensus::floor::FloorMutation;
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ReplicaConfig, ReplicaId};
 
@@ -36,7 +37,7 @@ pub struct Cluster {
     pub history: SharedHistory,
     pub rng: SharedRng,
     /// Applies to replicas started from now on.
-    pub skip_floor: bool,
+    pub floor_mutation: Option<FloorMutation>,
     pub stop_clients: CancellationToken,
 }
 
@@ -51,7 +52,7 @@ impl Cluster {
             network: Network { state: Arc::default(), rng: rng.clone() },
             history: SharedHistory::default(),
             rng,
-            skip_floor: false,
+            floor_mutation: None,
             stop_clients: CancellationToken::new(),
         };
         cluster.machines[0].disk = SimulatedDisk::from_image(cluster.create_initial_image());
@@ -88,7 +89,7 @@ impl Cluster {
         let config = ReplicaConfig {
             new_replica_id: ReplicaId(self.rng.sample_index(1 << 30) as u64),
             snapshot_interval_entries: SNAPSHOT_INTERVAL_ENTRIES,
-            skip_floor: self.skip_floor,
+            floor_mutation: self.floor_mutation,
             ..ReplicaConfig::new(GROUP_ID.to_owned(), address.clone(), seed_addresses)
         };
         let exit = CancellationToken::new();

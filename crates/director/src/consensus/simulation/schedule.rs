@@ -11,6 +11,7 @@ use super::disk::{DiskFault, DiskImage};
 use super::history::{History, Violation, write_value};
 use super::network::SimulatedTransport;
 use super::run_with_virtual_time;
+use crate::consensus::floor::FloorMutation;
 use crate::consensus::rpc::{LeaderRequest, Request, call_replica};
 use crate::consensus::types::TypeConfig;
 
@@ -74,10 +75,14 @@ struct Schedule {
     max_recovery_time: Duration,
 }
 
-pub fn run_schedule(replica_count: usize, seed: u64, skip_floor: bool) -> Outcome {
+pub fn run_schedule(
+    replica_count: usize,
+    seed: u64,
+    floor_mutation: Option<FloorMutation>,
+) -> Outcome {
     run_with_virtual_time(seed, async {
         let mut cluster = Cluster::start_group(replica_count, seed).await;
-        cluster.skip_floor = skip_floor;
+        cluster.floor_mutation = floor_mutation;
         let mut saved_images: Vec<_> = cluster
             .machines
             .iter()

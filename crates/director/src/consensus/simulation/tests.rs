@@ -8,6 +8,7 @@ use super::disk::{DiskFault, DiskImage, SimulatedDisk};
 use super::history::{Violation, write_value};
 use super::run_with_virtual_time;
 use super::schedule::run_schedule;
+use crate::consensus::floor::FloorMutation;
 use crate::consensus::{ConsensusError, ReplicaRole};
 
 /// Returns the seeds in `TRACKMESH_SEEDS=START..END`, by default `0..12`.
@@ -28,7 +29,7 @@ fn read_seed_range() -> std::ops::Range<u64> {
 fn check_schedules(replica_count: usize, seeds: impl Iterator<Item = u64>) {
     let mut failures = BTreeMap::new();
     for seed in seeds {
-        let outcome = run_schedule(replica_count, seed, false);
+        let outcome = run_schedule(replica_count, seed, None);
         println!(
             "replica_count={replica_count} seed={seed} acknowledged_writes={} max_recovery_ms={} violations={:?}",
             outcome.history.acknowledged.len(),
@@ -62,7 +63,8 @@ async fn write_through(cluster: &Cluster, index: usize) -> Result<usize, Consens
 
 #[test]
 fn random_faults_lose_no_write_with_three_replicas() {
-    check_schedules(3, read_seed_range());
+    // Seed 106 leaves the only copy of the last entry on a learner.
+    check_schedules(3, read_seed_range().chain([106]));
 }
 
 #[test]
@@ -73,15 +75,16 @@ fn random_faults_lose_no_write_with_five_replicas() {
 #[test]
 fn random_faults_lose_a_write_without_the_floor() {
     for replica_count in [3, 5] {
-        let loses_write = |seed: &u64| {
-            run_schedule(replica_count, *seed, true)
-                .history
-                .violations
-                .contains_key(&Violation::LostWrite)
-        };
-        let failure_count = read_seed_range().filter(loses_write).count();
-        println!("replica_count={replica_count} schedules_with_lost_write={failure_count}");
-        assert!(failure_count > 0, "replica_count={replica_count}");
+        for mutation in [FloorMutation::SkipFloor, FloorMutation::IgnoreLogId] {
+            let first_failing_seed = (0..500).find(|seed| {
+                let outcome = run_schedule(replica_count, *seed, Some(mutation));
+                outcome.history.violations.contains_key(&Violation::LostWrite)
+            });
+            println!(
+                "replica_count={replica_count} {mutation:?} first_failing_seed={first_failing_seed:?}"
+            );
+            assert!(first_failing_seed.is_some());
+        }
     }
 }
 
@@ -89,7 +92,7 @@ fn random_faults_lose_a_write_without_the_floor() {
 #[cfg_attr(not(tokio_unstable), ignore = "requires RUSTFLAGS=\"--cfg tokio_unstable\"")]
 fn one_seed_gives_one_history() {
     for seed in read_seed_range() {
-        assert!(run_schedule(3, seed, false) == run_schedule(3, seed, false), "seed={seed}");
+        assert!(run_schedule(3, seed, None) == run_schedule(3, seed, None), "seed={seed}");
     }
 }
 
