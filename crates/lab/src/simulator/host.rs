@@ -1,6 +1,6 @@
 //! One host machine: its process, clock, socket and frame reader.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -64,6 +64,8 @@ pub(super) struct SimulatedHost {
     backlog: Vec<HostInput>,
     reader_stall_count: u32,
     unread_frames: VecDeque<DeliveredFrame>,
+    /// Tracks whose latest frame expired unread. The next one is flagged as following a gap.
+    skipped_tracks: BTreeSet<Arc<str>>,
     transmit_buffer: Vec<u8>,
     /// The uplink's byte count at each recent sample, oldest first.
     sent_byte_samples: VecDeque<u64>,
@@ -85,6 +87,7 @@ impl SimulatedHost {
             backlog: Vec::new(),
             reader_stall_count: 0,
             unread_frames: VecDeque::new(),
+            skipped_tracks: BTreeSet::new(),
             transmit_buffer: Vec::new(),
             sent_byte_samples: vec![0; RECENT_SAMPLE_COUNT].into(),
         };
@@ -275,10 +278,13 @@ impl SimulatedHost {
     fn read_frames(&mut self, world: &mut World) {
         let now = self.read_clock(world);
         let is_reading = self.reader_stall_count == 0;
-        while let Some(frame) =
+        while let Some(mut frame) =
             self.unread_frames.pop_front_if(|frame| is_reading || frame.expires_at < now)
         {
-            if frame.expires_at >= now {
+            if frame.expires_at < now {
+                self.skipped_tracks.insert(frame.metadata.track);
+            } else {
+                frame.metadata.gap |= self.skipped_tracks.remove(&frame.metadata.track);
                 world.record_event(world.workload.describe_delivery(
                     self.index,
                     &frame.metadata,
