@@ -20,6 +20,8 @@ use crate::segment::{Segment, select_edits};
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// A new rendition replaces, without a keyframe, one that has fallen this far behind it.
 const RENDITION_IDLE_TIME: Duration = Duration::from_millis(200);
+/// The director may still ask what this host saw of a removed track's pending edits.
+const REMOVED_TRACK_RETENTION: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy)]
 struct DeliveredPosition {
@@ -41,6 +43,7 @@ struct TrackDelivery {
     rendition_ended: bool,
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
+    removed_at: Option<MonotonicTime>,
 }
 
 impl TrackDelivery {
@@ -85,6 +88,7 @@ impl Delivery {
             rendition_ended: false,
             needs_keyframe: false,
             next_keyframe_request_at: MonotonicTime::MIN,
+            removed_at: None,
         });
         track.witness.record_segment(segment);
         if starts_subscription {
@@ -178,9 +182,12 @@ impl Delivery {
             .unwrap_or(Verdict::Pending)
     }
 
-    /// Forgets removed tracks. Tracks that are newer than `manifest` stay.
-    pub fn remove_ended_tracks(&mut self, manifest: &Manifest) {
-        self.tracks
-            .retain(|id, _| *id >= manifest.next_track_id || manifest.tracks.contains_key(id));
+    /// Forgets tracks that were removed some time ago. Tracks newer than `manifest` stay.
+    pub fn remove_ended_tracks(&mut self, now: MonotonicTime, manifest: &Manifest) {
+        self.tracks.retain(|id, track| {
+            *id >= manifest.next_track_id
+                || manifest.tracks.contains_key(id)
+                || now - *track.removed_at.get_or_insert(now) < REMOVED_TRACK_RETENTION
+        });
     }
 }

@@ -44,12 +44,14 @@ impl EditWitness {
 
     /// Returns the publisher's decision if the received media shows it.
     pub fn infer_verdict(&self, edit: &Edit) -> Option<Verdict> {
-        let observations = self.incarnations.get(&edit.incarnation)?;
-        if let Some(&target) = observations.accepted.get(&edit.id) {
+        let observations = self.incarnations.get(&edit.incarnation);
+        if let Some(&target) = observations.and_then(|seen| seen.accepted.get(&edit.id)) {
             return Some(Verdict::Accepted { target });
         }
-        // Had the publisher accepted, that frame's segment would have listed the edit.
-        refuse_if_late(edit.target?, observations.newest_timestamp)
+        // Had the publisher accepted, that frame's segment would have listed the edit. Frames of
+        // earlier incarnations predate the command.
+        let earlier = self.incarnations.range(..=edit.incarnation);
+        refuse_if_late(edit.target?, earlier.filter_map(|(_, seen)| seen.newest_timestamp).max())
     }
 }
 

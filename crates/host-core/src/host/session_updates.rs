@@ -119,7 +119,7 @@ impl Member {
             self.manifest.version
         );
         self.publisher.apply_manifest(&manifest);
-        self.relay.delivery.remove_ended_tracks(&manifest);
+        self.relay.delivery.remove_ended_tracks(now, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
         self.manifest = manifest.clone();
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));

@@ -2,6 +2,7 @@ use trackmesh_host_core::PublishError;
 use trackmesh_protocol::control::{DirectorMessage, HostReport, SessionUpdate};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::network::Network;
@@ -130,4 +131,14 @@ fn a_restarted_publisher_withholds_frames_until_its_pending_edit_is_settled() {
         })
         .collect();
     assert_eq!(actual, [(2, 0, false), (2, 2, true)]);
+}
+
+#[test]
+fn a_subscriber_keeps_its_evidence_across_a_restart_and_a_track_removal() {
+    let mut network = start_chain();
+    let edit = build_edit(&network, 1, Some(-100_000), EditOperation::Blank);
+    let operations = [Operation::RemoveTrack { track: "h0/camera".into() }].into();
+    network.send_update(1, SessionUpdate::ManifestChanged { version: 2, operations });
+    let verdict = query_edit(&mut network, Edit { incarnation: Incarnation(2), ..edit });
+    assert!(matches!(verdict, Verdict::Refused(Refusal::TooLate { .. })), "verdict={verdict:?}");
 }
