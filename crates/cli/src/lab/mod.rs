@@ -1,6 +1,7 @@
 //! `trackmesh lab` and `trackmesh demo`.
 
 mod demo;
+mod distributed;
 mod recording;
 mod run;
 
@@ -22,6 +23,8 @@ pub enum LabCommand {
     Check(recording::CheckArguments),
     /// Print a recording as JSON Lines
     Export(recording::ExportArguments),
+    #[command(flatten)]
+    Distributed(distributed::DistributedCommand),
 }
 
 impl LabCommand {
@@ -29,6 +32,7 @@ impl LabCommand {
         match self {
             Self::Run(arguments) => run::run_scenario(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
+            Self::Distributed(command) => distributed::run_command(command),
             Self::Export(arguments) => recording::export_recording(arguments),
         }
     }

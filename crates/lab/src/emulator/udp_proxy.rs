@@ -27,9 +27,9 @@ use smallvec::SmallVec;
 use crate::cluster::operating_system::count_socket_drops;
 use crate::recorder::HarnessClock;
 
-const TICK: Duration = Duration::from_micros(250);
+const TICK: Duration = Duration::from_micros(500);
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-const RECEIVE_BATCH_SIZE: usize = 16;
+const RECEIVE_BATCH_SIZE: usize = quinn_udp::BATCH_SIZE;
 /// One receive buffer holds the datagrams that the kernel coalesced.
 const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 /// Datagrams that one worker holds until they are due.
@@ -276,6 +276,10 @@ impl<M: DatagramModel> Worker<M> {
                     self.enqueue_datagram(datagram, payload);
                 }
             }
+            // A partial batch emptied the socket, and the next datagram raises a new event.
+            if count < RECEIVE_BATCH_SIZE {
+                return Ok(());
+            }
         }
     }
 
@@ -301,8 +305,9 @@ impl<M: DatagramModel> Worker<M> {
 
     fn send_due_datagrams(&mut self) {
         let SharedState { clock, endpoints, hosts, .. } = &*self.shared;
-        let mut now_us = clock.now_us();
-        while self.queue.peek().is_some_and(|next| next.0.due_at_us <= now_us) {
+        // A fixed cutoff keeps a backlog from starving the receive path.
+        let cutoff_us = clock.now_us();
+        while self.queue.peek().is_some_and(|next| next.0.due_at_us <= cutoff_us) {
             let Reverse(datagram) = self.queue.pop().expect("the queue is not empty");
             let QueuedDatagram { due_at_us, destination, ref payload, .. } = datagram;
             if !datagram.passed_downlink {
@@ -319,9 +324,8 @@ impl<M: DatagramModel> Worker<M> {
             }
             let socket = &endpoints[datagram.source_endpoint].socket;
             let result = socket.send_to(payload, hosts[destination].address);
-            now_us = clock.now_us();
             match result {
-                Ok(_) => self.statistics.lateness_us += (now_us - due_at_us) as u64,
+                Ok(_) => self.statistics.lateness_us += (clock.now_us() - due_at_us) as u64,
                 Err(_) => self.statistics.drop_count += 1,
             }
         }

@@ -18,6 +18,7 @@ use trackmesh_client::DirectorClient;
 use trackmesh_protocol::api::PlanView;
 
 pub(crate) use changes::create_sessions;
+pub(crate) use clock_filter::ClockSample;
 pub(crate) use host::spawn_host_clients;
 pub(crate) use observation::{describe_plan, list_backups, observe_plan};
 

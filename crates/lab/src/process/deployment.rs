@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
-use super::{count_worker_threads, list_fault_kinds};
+use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads, list_fault_kinds};
 use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_udp_port};
 use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
 use crate::fault::FaultKind;
@@ -59,7 +59,7 @@ impl Deployment {
             &host_addresses,
             count_faults(FaultKind::AddressChange),
             media_network.clone(),
-            count_worker_threads(workload),
+            count_worker_threads(workload, HOSTS_PER_EMULATOR_THREAD),
         )?;
         let mut deployment = Self {
             hosts: Vec::new(),

@@ -27,8 +27,9 @@ use crate::workload::{Action, Workload};
 
 /// Time for the clients to connect before the first frame.
 const START_DELAY_US: i64 = 500_000;
-const MEDIA_HOSTS_PER_THREAD: usize = 10;
-const CORES_PER_THREAD: usize = 3;
+const HOSTS_PER_CLIENT_THREAD: usize = 10;
+/// Keeps a thread's CPU demand near a host's, so that a fair scheduler does not starve it.
+const HOSTS_PER_EMULATOR_THREAD: usize = 4;
 
 pub struct ProcessOptions {
     /// The `trackmesh` binary.
@@ -46,7 +47,7 @@ pub fn run_workload(
     options: &ProcessOptions,
 ) -> anyhow::Result<(Recording, HarnessReport)> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(count_worker_threads(workload))
+        .worker_threads(count_worker_threads(workload, HOSTS_PER_CLIENT_THREAD))
         .enable_all()
         .build()?;
     runtime.block_on(async {
@@ -103,11 +104,10 @@ async fn play_workload(
     ))
 }
 
-/// Returns the number of emulator threads, which is also the number of client threads.
-fn count_worker_threads(workload: &Workload) -> usize {
+fn count_worker_threads(workload: &Workload, hosts_per_thread: usize) -> usize {
     let media_host_count = workload.hosts.iter().filter(|host| host.carries_media).count();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    media_host_count.div_ceil(MEDIA_HOSTS_PER_THREAD).min(core_count / CORES_PER_THREAD).max(1)
+    media_host_count.div_ceil(hosts_per_thread).min(core_count).max(1)
 }
 
 fn list_fault_kinds(workload: &Workload) -> impl Iterator<Item = FaultKind> {
