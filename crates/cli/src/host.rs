@@ -8,7 +8,7 @@ use anyhow::Context;
 use clap::{ArgGroup, Args};
 use hex::FromHex;
 use trackmesh_host::api::{AccessPolicy, serve_api};
-use trackmesh_host::{Host, HostOptions};
+use trackmesh_host::{Host, HostOptions, IngestAddress, IngestListener};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::units::parse_bitrate;
@@ -53,6 +53,10 @@ pub struct HostArguments {
     /// Origin of a web page that may use the API with its token; repeatable
     #[arg(long, value_name = "URL")]
     api_allow_origin: Vec<Url>,
+    /// Take MPEG-TS without a token from udp://:PORT or tcp://:PORT on loopback, or from standard
+    /// input with pipe:; append ?video=TRACK&audio=TRACK to choose the tracks; repeatable
+    #[arg(long, value_name = "URL")]
+    ingest: Vec<IngestAddress>,
     /// Append a JSON line to this file for each frame arrival, duplicate and repair step
     #[arg(long, value_name = "FILE")]
     trace_file: Option<PathBuf>,
@@ -86,7 +90,11 @@ async fn serve_host(arguments: HostArguments) -> anyhow::Result<()> {
         uplink_limit_bps: arguments.uplink_limit,
         trace_file: arguments.trace_file,
     };
+    let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
     let host = Host::start(options).await?;
+    for ingest_listener in ingest_listeners {
+        tokio::spawn(ingest_listener.serve(host.handle().clone()));
+    }
     let api_url = format!("http://{}", listener.local_addr()?);
     tracing::info!(api_url, token_file = ?arguments.api_token_file, "host started");
     let server = serve_api(listener, host.handle().clone(), policy);
@@ -94,6 +102,18 @@ async fn serve_host(arguments: HostArguments) -> anyhow::Result<()> {
         result = server => result.context("the local API failed"),
         result = host.run_until(shutdown) => result,
     }
+}
+
+async fn bind_ingest_listeners(
+    addresses: Vec<IngestAddress>,
+) -> anyhow::Result<Vec<IngestListener>> {
+    let pipe_count = addresses.iter().filter(|address| address.is_pipe()).count();
+    anyhow::ensure!(pipe_count <= 1, "--ingest pipe: is given {pipe_count} times, expected once");
+    let mut listeners = Vec::new();
+    for address in addresses {
+        listeners.push(IngestListener::bind(address).await?);
+    }
+    Ok(listeners)
 }
 
 fn read_invitation(arguments: &HostArguments) -> anyhow::Result<Invitation> {

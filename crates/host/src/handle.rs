@@ -12,6 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::clock::Clock;
 use crate::driver::{Call, HostState};
+use crate::media_status::MediaRegistry;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HostError {
@@ -33,11 +34,12 @@ pub struct HostHandle {
     pub(crate) clock: Clock,
     /// Frames that local readers lost by reading too slowly.
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
+    pub(crate) media: Arc<MediaRegistry>,
 }
 
 impl HostHandle {
     pub(crate) fn new(calls: mpsc::Sender<Call>, clock: Clock) -> Self {
-        Self { calls, clock, reader_dropped_frames: Arc::default() }
+        Self { calls, clock, reader_dropped_frames: Arc::default(), media: Arc::default() }
     }
 
     /// Runs `function` on the driver's task.

@@ -9,6 +9,8 @@ mod director_link;
 mod driver;
 mod frame_reader;
 mod handle;
+mod ingest;
+pub mod media_status;
 mod publisher;
 mod socket;
 mod trace;
@@ -27,6 +29,7 @@ use trackmesh_protocol::validation::validate_range;
 
 pub use frame_reader::FrameReader;
 pub use handle::{HostError, HostHandle};
+pub use ingest::{IngestAddress, IngestListener};
 pub use publisher::Publisher;
 pub use trace::TraceRecord;
 

@@ -94,6 +94,11 @@ impl Publisher {
         self.keyframe_requests.changed().await.map_err(|_| self.get_close_reason())
     }
 
+    /// Returns whether a subscriber has needed a keyframe since the previous call.
+    pub(crate) fn take_keyframe_request(&mut self) -> bool {
+        self.keyframe_requests.borrow_and_update().has_changed()
+    }
+
     fn get_close_reason(&self) -> HostError {
         if self.host.calls.is_closed() {
             HostError::Stopped

@@ -1,3 +1,9 @@
-//! Media formats and synthetic frames.
+//! Media formats and synthetic frames. Nothing here decodes, encodes or performs I/O.
+//!
+//! A frame's payload describes itself. Video is one H.264 access unit in Annex B format, with an
+//! SPS and a PPS on every keyframe. Audio is one ADTS frame of AAC, or else one Opus packet.
 
+pub mod codec;
+pub mod ingest;
+pub mod mpegts;
 pub mod synthetic;

@@ -2,6 +2,7 @@
 
 mod access;
 mod frames;
+mod media;
 mod metrics;
 mod publish;
 mod state;
@@ -46,6 +47,8 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(publish::publish_track))
         .routes(routes!(frames::read_frames))
+        .routes(routes!(media::ingest_mpegts))
+        .routes(routes!(media::list_connections))
         .routes(routes!(state::get_clock))
         .routes(routes!(state::get_status))
         .routes(routes!(state::get_manifest))

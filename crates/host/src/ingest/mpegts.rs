@@ -1,0 +1,55 @@
+//! One encoder connection that sends MPEG-TS.
+
+use std::fmt::Display;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt};
+use trackmesh_media::ingest::TrackMapping;
+use trackmesh_media::mpegts::{Demuxer, Framing};
+use trackmesh_protocol::api::Problem;
+
+use super::session::{IngestSession, convert_ingest_error};
+use crate::handle::HostHandle;
+
+pub struct MpegTsIngest {
+    demuxer: Demuxer,
+    pub session: IngestSession,
+}
+
+impl MpegTsIngest {
+    pub fn new(session: IngestSession, framing: Framing) -> Self {
+        Self { demuxer: Demuxer::new(framing), session }
+    }
+
+    /// An error ends the connection, and is recorded in its status.
+    pub async fn handle_input(&mut self, bytes: &[u8]) -> Result<(), Problem> {
+        let publish_frames = async {
+            for event in self.demuxer.handle_input(bytes).map_err(convert_ingest_error)? {
+                self.session.handle_event(event).await?;
+            }
+            Ok(())
+        };
+        publish_frames.await.inspect_err(|problem| self.session.record.record_error(problem))
+    }
+}
+
+/// Publishes the transport stream in `chunks` until it ends.
+pub async fn receive_byte_stream(
+    host: &HostHandle,
+    transport: String,
+    mapping: TrackMapping,
+    mut chunks: impl Stream<Item = Result<Bytes, impl Display>> + Unpin,
+) -> Result<(), Problem> {
+    let session = IngestSession::open(host, transport, mapping)?;
+    let mut ingest = MpegTsIngest::new(session, Framing::ByteStream);
+    // An encoder on a pipe starts together with the host and cannot reconnect.
+    pin!(host.watch_manifests().await?).next().await;
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk
+            .map_err(|error| Problem::new(400, "invalid_body", error))
+            .inspect_err(|problem| ingest.session.record.record_error(problem))?;
+        ingest.handle_input(&chunk).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! Publishes the frames of one encoder connection, whatever its transport.
+
+use trackmesh_media::ingest::{
+    IngestError, IngestPipeline, SourceEvent, SourceFrame, StreamDescription, TrackFrame,
+    TrackMapping, TrackTarget,
+};
+use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::handle::{HostError, HostHandle};
+use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
+use crate::publisher::Publisher;
+
+pub fn convert_ingest_error(error: IngestError) -> Problem {
+    let (status, code) = match error {
+        IngestError::UnsupportedVideoCodec(_) | IngestError::UnsupportedAudioCodec(_) => {
+            (422, "unsupported_codec")
+        }
+        IngestError::InvalidMapping(_) | IngestError::NoTrack { .. } => (422, "invalid_mapping"),
+        _ => (400, "invalid_media"),
+    };
+    Problem::new(status, code, error)
+}
+
+pub struct IngestSession {
+    host: HostHandle,
+    mapping: TrackMapping,
+    pipeline: IngestPipeline,
+    /// By stream index; `None` if the stream has no track or a newer encoder has replaced it.
+    publishers: Vec<Option<Publisher>>,
+    pub record: ConnectionRecord,
+}
+
+impl IngestSession {
+    /// The session replaces earlier encoders only once its streams are known and valid.
+    pub fn open(
+        host: &HostHandle,
+        transport: String,
+        mapping: TrackMapping,
+    ) -> Result<Self, Problem> {
+        let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
+        let pipeline = IngestPipeline::default();
+        Ok(Self { host: host.clone(), mapping, pipeline, publishers: Vec::new(), record })
+    }
+
+    /// An error ends the connection.
+    pub async fn handle_event(&mut self, event: SourceEvent) -> Result<(), Problem> {
+        match event {
+            SourceEvent::Streams(streams) => self.open_publishers(&streams).await?,
+            SourceEvent::Discontinuity => self.pipeline.handle_discontinuity(),
+            SourceEvent::DataLoss { stream_index } => {
+                self.pipeline.handle_data_loss(stream_index);
+                self.report_warning(stream_index);
+            }
+            SourceEvent::Frame(frame) => {
+                let stream_index = frame.stream_index;
+                if let Err(error) = self.publish_frame(frame).await.map_err(convert_ingest_error)? {
+                    self.handle_publish_error(stream_index, error)?;
+                }
+                self.report_warning(stream_index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether newer encoders have taken over all tracks of this one.
+    pub fn is_replaced(&self) -> bool {
+        !self.publishers.is_empty() && self.publishers.iter().all(Option::is_none)
+    }
+
+    pub async fn assign_tracks(
+        &self,
+        streams: &[StreamDescription],
+    ) -> Result<Vec<Option<TrackTarget>>, Problem> {
+        let name = self.host.get_status().await?.name.ok_or(HostError::NotJoined)?;
+        let manifest = self.host.get_manifest().await?;
+        let host_id = manifest.find_host(&name);
+        let tracks: Vec<_> =
+            manifest.tracks.values().filter(|track| Some(track.publisher) == host_id).collect();
+        self.mapping.assign_tracks(streams, &tracks).map_err(convert_ingest_error)
+    }
+
+    async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
+        let targets = self.assign_tracks(streams).await?;
+        let mut statuses = Vec::new();
+        self.publishers.clear();
+        for (StreamDescription { kind, codec }, target) in streams.iter().zip(targets) {
+            let codec = codec.as_ref().map_or_else(String::clone, ToString::to_string);
+            let name = target.as_ref().map(ToString::to_string);
+            let mut status = StreamStatus::new(*kind, Some(codec), name);
+            let mut publisher = None;
+            match target {
+                Some(TrackTarget { track, rendition }) => {
+                    publisher = Some(Publisher::open(&self.host, track, rendition).await?);
+                }
+                None => status.record_warning("the stream maps to no track and is not published"),
+            }
+            self.publishers.push(publisher);
+            statuses.push(status);
+        }
+        self.pipeline.set_streams(streams, self.find_newest_timestamp(&statuses));
+        self.record.set_streams(statuses);
+        Ok(())
+    }
+
+    /// Returns the greatest timestamp that recent encoders published to the tracks of `streams`.
+    fn find_newest_timestamp(&self, streams: &[StreamStatus]) -> SessionTimestamp {
+        let connections = self.host.media.list_connections();
+        let earlier_streams = connections.iter().flat_map(|connection| &connection.streams);
+        earlier_streams
+            .filter(|earlier| streams.iter().any(|stream| stream.track == earlier.track))
+            .filter_map(|earlier| earlier.newest_timestamp_us)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// The outer error concerns the connection, the inner one this frame.
+    async fn publish_frame(
+        &mut self,
+        frame: SourceFrame,
+    ) -> Result<Result<(), HostError>, IngestError> {
+        let stream_index = frame.stream_index;
+        let Some(publisher) = &mut self.publishers[stream_index] else { return Ok(Ok(())) };
+        let now = match self.host.get_session_timestamp().await {
+            Ok(now) => now,
+            Err(error) => return Ok(Err(error)),
+        };
+        if publisher.take_keyframe_request() {
+            self.pipeline.handle_keyframe_request(now, stream_index);
+        }
+        let Some(TrackFrame { timestamp, keyframe, payload }) =
+            self.pipeline.handle_frame(now, frame)?
+        else {
+            self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
+            return Ok(Ok(()));
+        };
+        let metadata = PublishMetadata { keyframe, timestamp_us: Some(timestamp) };
+        Ok(publisher.publish_frame(metadata, payload).await.map(|_| {
+            self.record.update_stream(stream_index, |stream| stream.record_passed_frame(timestamp))
+        }))
+    }
+
+    fn handle_publish_error(
+        &mut self,
+        stream_index: usize,
+        error: HostError,
+    ) -> Result<(), HostError> {
+        self.record.update_stream(stream_index, |stream| {
+            stream.withheld_frames += 1;
+            stream.record_warning(&error);
+        });
+        if matches!(error, HostError::PublisherReplaced { .. }) {
+            self.publishers[stream_index] = None;
+        }
+        if error == HostError::Stopped || self.is_replaced() { Err(error) } else { Ok(()) }
+    }
+
+    fn report_warning(&mut self, stream_index: usize) {
+        if let Some(warning) = self.pipeline.take_warning() {
+            self.record.update_stream(stream_index, |stream| stream.record_warning(warning));
+        }
+    }
+}

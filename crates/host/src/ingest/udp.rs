@@ -1,0 +1,89 @@
+//! MPEG-TS over UDP, where each source address stands for one encoder connection.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::UdpSocket;
+use tokio::time::{MissedTickBehavior, interval};
+use trackmesh_media::ingest::TrackMapping;
+use trackmesh_media::mpegts::Framing;
+
+use super::mpegts::MpegTsIngest;
+use super::session::IngestSession;
+use crate::handle::HostHandle;
+
+pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
+/// An encoder sends a keyframe in one burst, which the default buffer may not hold.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// A source that is silent for this many intervals has disconnected, and a refused one is retried.
+/// A pause of this process counts as one interval, so the backlog keeps its clock mapping.
+const MAX_IDLE_INTERVALS: u32 = 3;
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SOURCES: usize = 16;
+
+pub async fn bind_udp_socket(address: SocketAddr) -> std::io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).await?;
+    socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+enum SourceState {
+    Connected(Box<MpegTsIngest>),
+    Refused,
+    /// The source is ignored for as long as it sends, so that two encoders do not alternate.
+    Replaced,
+}
+
+struct Source {
+    state: SourceState,
+    idle_intervals: u32,
+}
+
+pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: TrackMapping) {
+    let mut sources = HashMap::<SocketAddr, Source>::new();
+    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    let mut expiry_timer = interval(EXPIRY_INTERVAL);
+    expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            result = socket.recv_from(&mut buffer) => {
+                if let Ok((length, address)) = result
+                    && (sources.len() < MAX_SOURCES || sources.contains_key(&address))
+                {
+                    let open_source = || Source::open(&host, address, &mapping);
+                    let source = sources.entry(address).or_insert_with(open_source);
+                    source.handle_datagram(&buffer[..length]).await;
+                } else {
+                    tracing::debug!(?result, source_count = sources.len(), "datagram discarded");
+                }
+            }
+            _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|_, source| {
+                source.idle_intervals += 1;
+                source.idle_intervals < MAX_IDLE_INTERVALS
+            }),
+        }
+    }
+}
+
+impl Source {
+    fn open(host: &HostHandle, address: SocketAddr, mapping: &TrackMapping) -> Self {
+        let session = IngestSession::open(host, format!("udp {address}"), mapping.clone());
+        let state = session.map_or(SourceState::Refused, |session| {
+            SourceState::Connected(Box::new(MpegTsIngest::new(session, Framing::Datagrams)))
+        });
+        Self { state, idle_intervals: 0 }
+    }
+
+    async fn handle_datagram(&mut self, datagram: &[u8]) {
+        if !matches!(self.state, SourceState::Refused) {
+            self.idle_intervals = 0;
+        }
+        if let SourceState::Connected(ingest) = &mut self.state
+            && ingest.handle_input(datagram).await.is_err()
+        {
+            let is_replaced = ingest.session.is_replaced();
+            self.state = if is_replaced { SourceState::Replaced } else { SourceState::Refused };
+        }
+    }
+}

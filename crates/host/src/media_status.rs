@@ -1,0 +1,145 @@
+//! The state and the problems of encoders and outputs, for the log and the local API.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::time::SessionTimestamp;
+use utoipa::ToSchema;
+
+/// Enough for one output per host of the largest session.
+const MAX_OPEN_CONNECTIONS: usize = 512;
+const MAX_CLOSED_CONNECTIONS: usize = 16;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ConnectionRole {
+    Encoder,
+    Output,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConnectionStatus {
+    pub id: String,
+    pub role: ConnectionRole,
+    /// `http`, `whip`, `pipe`, or `udp` or `tcp` with the encoder's address.
+    pub transport: String,
+    pub open: bool,
+    /// Why the host closed the connection.
+    pub error: Option<String>,
+    pub streams: Vec<StreamStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StreamStatus {
+    pub kind: TrackKind,
+    pub codec: Option<String>,
+    /// `None` if the stream is not published.
+    pub track: Option<String>,
+    pub passed_frames: u64,
+    pub withheld_frames: u64,
+    pub newest_timestamp_us: Option<SessionTimestamp>,
+    /// The latest problem, such as why frames were withheld.
+    pub warning: Option<String>,
+    #[serde(skip)]
+    logged_at: Option<Instant>,
+}
+
+impl StreamStatus {
+    pub(crate) fn new(kind: TrackKind, codec: Option<String>, track: Option<String>) -> Self {
+        Self {
+            kind,
+            codec,
+            track,
+            passed_frames: 0,
+            withheld_frames: 0,
+            newest_timestamp_us: None,
+            warning: None,
+            logged_at: None,
+        }
+    }
+
+    pub(crate) fn record_passed_frame(&mut self, timestamp: SessionTimestamp) {
+        self.passed_frames += 1;
+        self.newest_timestamp_us = self.newest_timestamp_us.max(Some(timestamp));
+    }
+
+    pub(crate) fn record_warning(&mut self, warning: impl Display) {
+        let reason = self.warning.insert(warning.to_string());
+        if self.logged_at.is_none_or(|logged_at| logged_at.elapsed() >= WARNING_INTERVAL) {
+            self.logged_at = Some(Instant::now());
+            tracing::warn!(kind = ?self.kind, track = self.track, reason, "media stream degraded");
+        }
+    }
+}
+
+/// The open connections and the latest closed ones, in the order in which they were opened.
+#[derive(Default)]
+pub(crate) struct MediaRegistry(Mutex<Vec<Arc<Mutex<ConnectionStatus>>>>);
+
+impl MediaRegistry {
+    pub fn register_connection(
+        &self,
+        role: ConnectionRole,
+        transport: String,
+    ) -> Result<ConnectionRecord, Problem> {
+        let mut connections = self.0.lock();
+        let mut closed_count = connections.iter().filter(|status| !status.lock().open).count();
+        if connections.len() - closed_count >= MAX_OPEN_CONNECTIONS {
+            let detail = format!("encoders and outputs are limited to {MAX_OPEN_CONNECTIONS}");
+            tracing::error!(?role, transport, reason = detail, "media connection refused");
+            return Err(Problem::new(429, "too_many_connections", detail));
+        }
+        connections.retain(|status| {
+            let is_removed = !status.lock().open && closed_count > MAX_CLOSED_CONNECTIONS;
+            closed_count -= usize::from(is_removed);
+            !is_removed
+        });
+        let id = format!("{:016x}", rand::random::<u64>());
+        let status =
+            ConnectionStatus { id, role, transport, open: true, error: None, streams: Vec::new() };
+        let status = Arc::new(Mutex::new(status));
+        connections.push(status.clone());
+        Ok(ConnectionRecord(status))
+    }
+
+    pub fn list_connections(&self) -> Vec<ConnectionStatus> {
+        self.0.lock().iter().map(|status| status.lock().clone()).collect()
+    }
+}
+
+/// Updates the status of one connection, and marks it closed when dropped.
+pub(crate) struct ConnectionRecord(Arc<Mutex<ConnectionStatus>>);
+
+impl ConnectionRecord {
+    pub fn set_streams(&self, streams: Vec<StreamStatus>) {
+        let mut status = self.0.lock();
+        for StreamStatus { kind, codec, track, .. } in &streams {
+            let ConnectionStatus { role, transport, .. } = &*status;
+            tracing::info!(?role, transport, ?kind, codec, track, "media stream opened");
+        }
+        status.streams = streams;
+    }
+
+    pub fn update_stream(&self, stream_index: usize, update: impl FnOnce(&mut StreamStatus)) {
+        update(&mut self.0.lock().streams[stream_index]);
+    }
+
+    pub fn record_error(&self, problem: &Problem) {
+        let ConnectionStatus { role, transport, error, .. } = &mut *self.0.lock();
+        tracing::error!(?role, transport, reason = problem.detail, "media connection closed");
+        *error = Some(problem.detail.clone());
+    }
+}
+
+impl Drop for ConnectionRecord {
+    fn drop(&mut self) {
+        self.0.lock().open = false;
+    }
+}

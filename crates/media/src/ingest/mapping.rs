@@ -1,0 +1,130 @@
+//! Which track each stream of an encoder is published to.
+
+use std::fmt;
+
+use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::validation::{InvalidValue, validate_name};
+
+use super::{IngestError, StreamDescription};
+
+/// A track without its host prefix, and optionally one of its lower renditions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrackTarget {
+    pub track: String,
+    pub rendition: Option<String>,
+}
+
+impl fmt::Display for TrackTarget {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.track)?;
+        self.rendition.iter().try_for_each(|rendition| write!(formatter, "/{rendition}"))
+    }
+}
+
+impl TrackTarget {
+    fn new(track: &str, rendition: Option<&str>) -> Self {
+        Self { track: track.to_owned(), rendition: rendition.map(str::to_owned) }
+    }
+
+    fn parse(parameter: &str, value: &str) -> Result<Self, InvalidValue> {
+        value.splitn(2, '/').try_for_each(|name| validate_name(parameter, name))?;
+        Ok(match value.split_once('/') {
+            Some((track, rendition)) => Self::new(track, Some(rendition)),
+            None => Self::new(value, None),
+        })
+    }
+}
+
+/// The target of each stream, by kind and in the encoder's order. `None` skips a stream. An empty
+/// list stands for the host's tracks of that kind, in the order in which they were added.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TrackMapping {
+    video: Vec<Option<TrackTarget>>,
+    audio: Vec<Option<TrackTarget>>,
+}
+
+impl TrackMapping {
+    /// Reads repeated `video` and `audio` parameters: `TRACK`, `TRACK/RENDITION`, or empty to skip.
+    pub fn from_parameters(
+        parameters: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Self, InvalidValue> {
+        let mut mapping = Self::default();
+        for (name, value) in parameters {
+            let targets = match name.as_str() {
+                "video" => &mut mapping.video,
+                "audio" => &mut mapping.audio,
+                _ => return Err(InvalidValue::new("parameter", name, "must be video or audio")),
+            };
+            let target =
+                (!value.is_empty()).then(|| TrackTarget::parse(&name, &value)).transpose()?;
+            if target.is_some() && targets.contains(&target) {
+                return Err(InvalidValue::new(&name, value, "must not be given twice"));
+            }
+            targets.push(target);
+        }
+        Ok(mapping)
+    }
+
+    /// Returns the target of each of `streams`, given the host's `tracks` in manifest order.
+    pub fn assign_tracks(
+        &self,
+        streams: &[StreamDescription],
+        tracks: &[&Track],
+    ) -> Result<Vec<Option<TrackTarget>>, IngestError> {
+        let mut video = self.list_targets(TrackKind::Video, streams, tracks)?.into_iter();
+        let mut audio = self.list_targets(TrackKind::Audio, streams, tracks)?.into_iter();
+        let mut assigned = Vec::new();
+        for StreamDescription { kind, codec } in streams {
+            let (targets, build_error): (_, fn(_) -> _) = match kind {
+                TrackKind::Video => (&mut video, IngestError::UnsupportedVideoCodec),
+                TrackKind::Audio => (&mut audio, IngestError::UnsupportedAudioCodec),
+            };
+            let target = targets.next().flatten();
+            if let (Some(_), Err(name)) = (&target, codec) {
+                return Err(build_error(name.clone()));
+            }
+            assigned.push(target);
+        }
+        if assigned.iter().all(Option::is_none) {
+            let tracks = tracks.iter().map(|track| track.local_name().to_owned()).collect();
+            return Err(IngestError::NoTrack { stream_count: streams.len(), tracks });
+        }
+        Ok(assigned)
+    }
+
+    fn list_targets(
+        &self,
+        kind: TrackKind,
+        streams: &[StreamDescription],
+        tracks: &[&Track],
+    ) -> Result<Vec<Option<TrackTarget>>, InvalidValue> {
+        let (parameter, targets) = match kind {
+            TrackKind::Video => ("video", &self.video),
+            TrackKind::Audio => ("audio", &self.audio),
+        };
+        let mut declared = Vec::new();
+        for track in tracks.iter().filter(|track| track.kind == kind) {
+            let renditions = track.renditions.iter().map(|lower| Some(lower.name.as_str()));
+            let renditions = [None].into_iter().chain(renditions);
+            declared.extend(renditions.map(|name| TrackTarget::new(track.local_name(), name)));
+        }
+        if targets.is_empty() {
+            declared.retain(|target| target.rendition.is_none());
+            return Ok(declared.into_iter().map(Some).collect());
+        }
+        let stream_count = streams.iter().filter(|stream| stream.kind == kind).count();
+        for (index, target) in targets.iter().enumerate() {
+            let Some(target) = target else { continue };
+            let reason = if !declared.contains(target) {
+                let names: Vec<_> = declared.iter().map(TrackTarget::to_string).collect();
+                format!("is not among this host's {parameter} tracks in the manifest, {names:?}")
+            } else if index >= stream_count {
+                format!("has no stream: the encoder sends {parameter}_stream_count={stream_count}")
+            } else {
+                continue;
+            };
+            return Err(InvalidValue::new(parameter, target.to_string(), reason));
+        }
+        Ok(targets.clone())
+    }
+}

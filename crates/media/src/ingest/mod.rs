@@ -1,0 +1,96 @@
+//! Turns the streams of an encoder, in any container, into frames of a host's tracks.
+
+mod clock;
+mod mapping;
+mod pipeline;
+
+use bytes::Bytes;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::validation::InvalidValue;
+
+pub use mapping::{TrackMapping, TrackTarget};
+pub use pipeline::{IngestPipeline, TrackFrame};
+
+use crate::codec::Codec;
+
+/// What a demuxer found in its input.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SourceEvent {
+    /// Replaces all earlier streams. A `stream_index` refers to the latest list.
+    Streams(Vec<StreamDescription>),
+    Frame(SourceFrame),
+    /// A frame of the stream was incomplete or malformed.
+    DataLoss {
+        stream_index: usize,
+    },
+    /// Later times are unrelated to earlier ones.
+    Discontinuity,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamDescription {
+    pub kind: TrackKind,
+    /// The error is the name of an unsupported codec.
+    pub codec: Result<Codec, String>,
+}
+
+impl From<Codec> for StreamDescription {
+    fn from(codec: Codec) -> Self {
+        Self { kind: codec.kind(), codec: Ok(codec) }
+    }
+}
+
+/// One access unit or audio frame. All streams of a source share the origin of their times.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SourceFrame {
+    pub stream_index: usize,
+    pub presentation_time_us: i64,
+    pub decode_time_us: i64,
+    pub payload: Bytes,
+}
+
+/// Why an encoder's connection cannot continue.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IngestError {
+    #[error(
+        "video codec={0:?} is not supported; set the encoder to H.264 (ffmpeg: -c:v libx264; OBS: Video Encoder)"
+    )]
+    UnsupportedVideoCodec(String),
+    #[error(
+        "audio codec={0:?} is not supported; set the encoder to AAC or to Opus with 1 or 2 channels (ffmpeg: -c:a aac or -c:a libopus; OBS: Audio Encoder)"
+    )]
+    UnsupportedAudioCodec(String),
+    #[error(transparent)]
+    InvalidMapping(#[from] InvalidValue),
+    #[error(
+        "none of the encoder's {stream_count} streams maps to a track; this host's tracks in the manifest are {tracks:?}"
+    )]
+    NoTrack { stream_count: usize, tracks: Vec<String> },
+    #[error(
+        "the input is not MPEG-TS: byte={byte:#04x} at offset={offset}, expected the sync byte 0x47 (ffmpeg: -f mpegts; OBS: Container Format)"
+    )]
+    NotMpegTs { byte: u8, offset: u64 },
+    #[error("the input has program_count={0}, expected 1 (ffmpeg: remove -program)")]
+    ProgramCount(usize),
+    #[error("the input is lead_ms={lead_ms} ahead of real time (ffmpeg: put -re before each -i)")]
+    FasterThanRealTime { lead_ms: i64 },
+}
+
+/// A condition that degrades a stream without ending it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IngestWarning {
+    #[error("input was lost or malformed; video resumes at the next keyframe")]
+    DataLoss,
+    #[error("a keyframe has no valid SPS and PPS (ffmpeg: -bsf:v dump_extra)")]
+    MissingParameterSets,
+    #[error("video is not 8-bit 4:2:0, which hardware decoders need (ffmpeg: -pix_fmt yuv420p)")]
+    PixelFormat,
+    #[error(
+        "no IDR frame for wait_ms={wait_ms} while one is needed; set a keyframe interval of 1 or 2 s without intra refresh or open GOP (ffmpeg: -g; OBS: Keyframe Interval)"
+    )]
+    MissingKeyframe { wait_ms: u64 },
+    #[error(
+        "the encoder buffers one stream, which adds delay_ms={delay_ms} to the others (ffmpeg: -pes_payload_size 0 -flush_packets 1)"
+    )]
+    StreamSkew { delay_ms: i64 },
+}

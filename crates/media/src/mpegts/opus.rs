@@ -1,0 +1,33 @@
+//! The encapsulation of Opus in MPEG-TS, as ffmpeg reads and writes it.
+
+use crate::codec::audio::parse_opus_duration_us;
+
+pub(super) const REGISTRATION_DESCRIPTOR_TAG: u8 = 0x05;
+pub(super) const FORMAT_IDENTIFIER: &[u8] = b"Opus";
+pub(super) const EXTENSION_DESCRIPTOR_TAG: u8 = 0x7f;
+/// The first byte of the extension descriptor. The second is 1 for mono or 2 for stereo.
+pub(super) const CHANNEL_CONFIGURATION_TAG: u8 = 0x80;
+
+const CONTROL_HEADER_PREFIX: u16 = 0x7fe0;
+const CONTROL_HEADER_PREFIX_MASK: u16 = 0xffe0;
+/// Each of these two flags announces a 2-byte field.
+const TRIM_FLAGS: u16 = 0x18;
+const EXTENSION_FLAG: u16 = 0x04;
+
+/// Removes one access unit from `input`. Returns its Opus packet and duration in microseconds.
+pub(super) fn read_access_unit<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], i64)> {
+    let header = u16::from_be_bytes(input.split_off(..2)?.try_into().ok()?);
+    if header & CONTROL_HEADER_PREFIX_MASK != CONTROL_HEADER_PREFIX {
+        return None;
+    }
+    let last_length_index = input.iter().position(|&byte| byte != u8::MAX)?;
+    let length_bytes = input.split_off(..=last_length_index)?;
+    let packet_length: usize = length_bytes.iter().copied().map(usize::from).sum();
+    input.split_off(..2 * (header & TRIM_FLAGS).count_ones() as usize)?;
+    if header & EXTENSION_FLAG != 0 {
+        let extension_length = *input.split_off_first()?;
+        input.split_off(..usize::from(extension_length))?;
+    }
+    let packet = input.split_off(..packet_length)?;
+    Some((packet, parse_opus_duration_us(packet)?))
+}

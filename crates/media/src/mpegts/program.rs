@@ -1,0 +1,140 @@
+//! Reads the program's audio and video streams from the PAT and PMT.
+
+use mpeg2ts_reader::descriptor::UnknownDescriptor;
+use mpeg2ts_reader::descriptor_enum;
+use mpeg2ts_reader::packet::{Packet, Pid};
+use mpeg2ts_reader::psi::pat::{PatSection, ProgramDescriptor};
+use mpeg2ts_reader::psi::pmt::{PmtSection, StreamInfo};
+use mpeg2ts_reader::psi::{
+    BufferSectionSyntaxParser, CrcCheckWholeSectionSyntaxPayloadParser as CrcCheck, CurrentNext,
+    SectionCommonHeader, SectionPacketConsumer, SectionSyntaxSectionProcessor, TableSyntaxHeader,
+    WholeSectionSyntaxPayloadParser,
+};
+use trackmesh_protocol::manifest::TrackKind::{Audio, Video};
+
+use super::opus;
+use crate::codec::Codec;
+use crate::ingest::{IngestError, StreamDescription};
+
+const PAT_TABLE_ID: u8 = 0;
+const PMT_TABLE_ID: u8 = 2;
+const CRC_BYTES: usize = 4;
+
+descriptor_enum! {
+    RawDescriptor {
+        Any 0..=255 => UnknownDescriptor,
+    }
+}
+
+/// Stores the table ID and the body of a complete section in the context.
+struct SectionCollector;
+
+impl WholeSectionSyntaxPayloadParser for SectionCollector {
+    type Context = Option<(u8, Vec<u8>)>;
+
+    fn section(
+        &mut self,
+        section: &mut Self::Context,
+        header: &SectionCommonHeader,
+        table_header: &TableSyntaxHeader,
+        data: &[u8],
+    ) {
+        if matches!(table_header.current_next_indicator(), CurrentNext::Current) {
+            let body_offset = SectionCommonHeader::SIZE + TableSyntaxHeader::SIZE;
+            *section = Some((header.table_id, data[body_offset..data.len() - CRC_BYTES].to_vec()));
+        }
+    }
+}
+
+type SectionReader = SectionPacketConsumer<
+    SectionSyntaxSectionProcessor<BufferSectionSyntaxParser<CrcCheck<SectionCollector>>>,
+>;
+
+fn create_section_reader() -> SectionReader {
+    let parser = BufferSectionSyntaxParser::new(CrcCheck::new(SectionCollector));
+    SectionPacketConsumer::new(SectionSyntaxSectionProcessor::new(parser))
+}
+
+pub(super) type Program = Vec<(Pid, StreamDescription)>;
+
+/// Ignores table versions, because a restarted encoder sends different tables as version 0 again.
+pub(super) struct ProgramReader {
+    association_reader: SectionReader,
+    map_reader: SectionReader,
+    map_pid: Option<Pid>,
+}
+
+impl ProgramReader {
+    pub fn new() -> Self {
+        Self {
+            association_reader: create_section_reader(),
+            map_reader: create_section_reader(),
+            map_pid: None,
+        }
+    }
+
+    /// Returns the program if `packet` completes a valid PMT.
+    pub fn handle_packet(&mut self, packet: &Packet) -> Result<Option<Program>, IngestError> {
+        let mut section = None;
+        if u16::from(packet.pid()) == 0 {
+            self.association_reader.consume(&mut section, packet);
+        } else if Some(packet.pid()) == self.map_pid {
+            self.map_reader.consume(&mut section, packet);
+        }
+        match section {
+            Some((PAT_TABLE_ID, body)) => self.map_pid = Some(find_map_pid(&body)?),
+            Some((PMT_TABLE_ID, body)) => return Ok(parse_program(&body)),
+            _ => {}
+        }
+        Ok(None)
+    }
+}
+
+fn find_map_pid(body: &[u8]) -> Result<Pid, IngestError> {
+    let entries = PatSection::new(body).programs();
+    let programs: Vec<_> =
+        entries.filter(|entry| matches!(entry, ProgramDescriptor::Program { .. })).collect();
+    match &programs[..] {
+        [program] => Ok(program.pid()),
+        _ => Err(IngestError::ProgramCount(programs.len())),
+    }
+}
+
+fn parse_program(body: &[u8]) -> Option<Program> {
+    let section = PmtSection::from_bytes(body).ok()?;
+    let describe = |stream: StreamInfo| Some((stream.elementary_pid(), describe_stream(&stream)?));
+    Some(section.streams().filter_map(describe).collect())
+}
+
+/// Returns `None` for subtitles, metadata and other streams that are neither audio nor video.
+fn describe_stream(stream: &StreamInfo) -> Option<StreamDescription> {
+    let find_descriptor = |tag| {
+        let mut descriptors = stream.descriptors().flatten();
+        descriptors.find_map(|RawDescriptor::Any(raw)| (raw.tag == tag).then_some(raw.payload))
+    };
+    let format_identifier = find_descriptor(opus::REGISTRATION_DESCRIPTOR_TAG);
+    let (kind, name) = match (stream.stream_type().0, format_identifier) {
+        (0x1b, _) => return Some(Codec::H264.into()),
+        (0x0f, _) => return Some(Codec::Aac.into()),
+        (0x06, Some(opus::FORMAT_IDENTIFIER)) => {
+            match find_descriptor(opus::EXTENSION_DESCRIPTOR_TAG) {
+                None | Some([opus::CHANNEL_CONFIGURATION_TAG, 1 | 2]) => {
+                    return Some(Codec::Opus.into());
+                }
+                Some(_) => (Audio, "multistream Opus"),
+            }
+        }
+        (0x01 | 0x02, _) => (Video, "MPEG-2"),
+        (0x10, _) => (Video, "MPEG-4 Part 2"),
+        (0x24, _) => (Video, "HEVC"),
+        (0x33, _) => (Video, "VVC"),
+        (0x06, Some(b"AV01")) => (Video, "AV1"),
+        (0x03 | 0x04, _) => (Audio, "MP2 or MP3"),
+        (0x11, _) => (Audio, "AAC in LATM"),
+        (0x81 | 0x87, _) | (0x06, Some(b"AC-3" | b"EAC3")) => (Audio, "AC-3"),
+        (0x82, _) => (Audio, "DTS"),
+        (0x06, Some(b"BSSD")) => (Audio, "PCM"),
+        _ => return None,
+    };
+    Some(StreamDescription { kind, codec: Err(name.to_owned()) })
+}
