@@ -105,6 +105,16 @@ pub enum Event {
     HarnessError {
         message: String,
     },
+    /// A control host received its first route that was planned from `manifest_version`.
+    RoutesReceived {
+        host: HostIndex,
+        manifest_version: u64,
+    },
+    /// At a reply to `GET /v1/status` in which `replica` is the leader.
+    LeaderObserved {
+        replica: u32,
+        term: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

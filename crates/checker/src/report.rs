@@ -110,6 +110,11 @@ pub struct Metrics {
     pub commit_latency_p50_ms: Option<f64>,
     pub commit_latency_p99_ms: Option<f64>,
     pub director_fault_commit_latency_max_ms: Option<f64>,
+    /// From submitting a change until a control host has a route that was planned from it.
+    pub plan_latency_p50_ms: Option<f64>,
+    pub plan_latency_p99_ms: Option<f64>,
+    /// The increase of the leader's term during the run.
+    pub election_count: Option<u64>,
     pub changes_per_second: f64,
     pub rejected_changes: u64,
     /// From the start of a director fault to the next saved change.

@@ -170,7 +170,9 @@ impl<'a> Run<'a> {
                 FaultScope::Host(host) | FaultScope::Reader(host) => has_host(host),
                 FaultScope::Director | FaultScope::Network => true,
             },
-            Event::ManifestApplied { host, .. } | Event::WireSent { host, .. } => has_host(host),
+            Event::ManifestApplied { host, .. }
+            | Event::RoutesReceived { host, .. }
+            | Event::WireSent { host, .. } => has_host(host),
             _ => true,
         }
     }

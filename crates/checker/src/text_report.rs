@@ -156,6 +156,8 @@ fn write_scalar_metrics(output: &mut Formatter<'_>, metrics: &Metrics) -> fmt::R
         ("protection restored after (ms)", metrics.protection_restore_ms),
         ("subscribe latency p99 (ms)", metrics.subscribe_latency_p99_ms),
         ("commit latency p99 (ms)", metrics.commit_latency_p99_ms),
+        ("plan latency p99 (ms)", metrics.plan_latency_p99_ms),
+        ("elections", metrics.election_count.and_then(count)),
         ("changes per second", Some(metrics.changes_per_second)),
         ("rejected changes", count(metrics.rejected_changes).filter(|count| *count > 0.0)),
         ("shed subscriptions", count(metrics.shed_subscriptions)),

@@ -5,7 +5,7 @@
 
 pub mod api;
 mod clock;
-mod director_link;
+pub mod director_link;
 mod driver;
 mod frame_reader;
 mod handle;

@@ -1,6 +1,7 @@
 //! Scenarios, process launcher, network emulator and simulator.
 
 pub mod cluster;
+pub mod control_hosts;
 pub mod distributed;
 pub mod emulator;
 pub mod fault;

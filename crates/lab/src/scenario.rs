@@ -39,6 +39,8 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "large-session",
     "fleet",
     "fleet-headroom",
+    "fleet-surges",
+    "fleet-replica-loss",
     "mixed-faults",
 ];
 

@@ -40,6 +40,21 @@ pub struct Workload {
     pub criteria: Criteria,
 }
 
+impl Workload {
+    /// Counts the sessions up to the last that carries media. In real time, their hosts are
+    /// daemons, and those of later sessions are [`crate::control_hosts`].
+    pub fn count_daemon_sessions(&self) -> usize {
+        let last_media_host = self.hosts.iter().rfind(|host| host.carries_media);
+        last_media_host.map_or(0, |host| host.session as usize + 1)
+    }
+
+    /// Returns the index of the first control host.
+    pub fn count_daemon_hosts(&self) -> usize {
+        let session_count = self.count_daemon_sessions();
+        self.hosts.partition_point(|host| (host.session as usize) < session_count)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Session {
     pub name: String,
@@ -49,6 +64,8 @@ pub struct Session {
     pub tracks: std::collections::BTreeMap<String, trackmesh_checker::TrackIndex>,
     /// Adds the hosts, tracks and first subscriptions.
     pub setup: ManifestChange,
+    /// When the control hosts of the session join, if not before time 0.
+    pub start_us: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

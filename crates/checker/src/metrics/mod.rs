@@ -3,6 +3,7 @@
 mod capacity;
 mod control;
 mod delivery;
+mod director;
 mod failure;
 mod resources;
 
@@ -36,6 +37,8 @@ pub fn compute_metrics(analysis: &Analysis) -> Metrics {
     failure::measure_host_failures(analysis, &mut metrics);
     control::measure_subscribe_latency(analysis, &mut metrics);
     control::measure_changes(analysis, &mut metrics);
+    director::measure_plan_latency(analysis, &mut metrics);
+    metrics.election_count = director::count_elections(run);
     control::measure_edits(analysis, &mut metrics);
     capacity::measure_demand(analysis, &mut metrics);
     capacity::measure_shedding(analysis, &mut metrics);

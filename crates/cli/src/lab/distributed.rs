@@ -48,6 +48,8 @@ pub enum DistributedCommand {
         #[arg(long, required = true, num_args = 3, value_names = ["NAME", "API_URL", "TOKEN_FILE"])]
         host: Vec<String>,
     },
+    /// Separate machines: run and record many hosts without media in this process
+    PlayControlHosts(super::control_hosts::ControlHostArguments),
     /// Separate machines: add a fault that you applied to the recording
     RecordFault(FaultArguments),
 }
@@ -107,7 +109,7 @@ pub struct FaultArguments {
     end_at_us: Option<i64>,
 }
 
-fn parse_unix_time_us(text: &str) -> anyhow::Result<i64> {
+pub(super) fn parse_unix_time_us(text: &str) -> anyhow::Result<i64> {
     let seconds = text.trim().parse().ok().filter(|seconds: &f64| (0.0..1e10).contains(seconds));
     Ok((seconds.context("expected seconds since 1970, as `date +%s` prints")? * 1e6) as i64)
 }
@@ -155,6 +157,7 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
             let player = play.player.connect_player(&workload).await?;
             player.play_hosts(&hosts, play.start_at_us).await?;
         }
+        DistributedCommand::PlayControlHosts(arguments) => arguments.play_hosts().await?,
         DistributedCommand::RecordFault(arguments) => record_fault(arguments)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -1,5 +1,6 @@
 //! `trackmesh lab` and `trackmesh demo`.
 
+mod control_hosts;
 mod demo;
 mod distributed;
 mod recording;

@@ -108,6 +108,13 @@ impl HostCore {
         }
     }
 
+    /// Makes the next `handle_timeout` send a measurement.
+    pub fn request_report(&mut self, now: MonotonicTime) {
+        if let Some(member) = &mut self.member {
+            member.reporter.request_report(now);
+        }
+    }
+
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
         self.outputs.director.poll_message()
     }

@@ -52,7 +52,12 @@ impl Launcher {
     }
 
     /// `options` are the names and values of command-line options.
-    fn create_node(&self, name: &str, command: &[&str], options: &[(&str, String)]) -> Node {
+    pub(crate) fn create_node(
+        &self,
+        name: &str,
+        command: &[&str],
+        options: &[(&str, String)],
+    ) -> Node {
         let mut argv = vec![self.executable.clone()];
         argv.extend(command.iter().map(ToString::to_string));
         argv.extend(options.iter().flat_map(|(name, value)| [format!("--{name}"), value.clone()]));

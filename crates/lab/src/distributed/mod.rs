@@ -2,24 +2,22 @@
 //!
 //! Every machine expands the same scenario and seed, so the machines exchange only clock readings.
 
+mod machine_recorder;
 mod reference_clock;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::task::JoinSet;
-use trackmesh_checker::{Event, HostIndex, RecordingWriter};
+use trackmesh_checker::{HostIndex, RecordingWriter};
 use trackmesh_client::{DirectorClient, HostClient};
 
-use self::reference_clock::ReferenceClient;
+use self::machine_recorder::MachineRecorder;
 pub use self::reference_clock::serve_reference_clock;
+use crate::control_hosts::{ControlHosts, ROSTER_FILE_NAME, Roster, Shard};
 use crate::playback::{self, Playback, ProgressCallback, format_node_name};
-use crate::recorder::{HarnessClock, Recorder};
 use crate::workload::{DRAIN_US, Workload};
-
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Finds a host by `HOST`, or by `SESSION.HOST` if `workload` has several sessions.
 pub fn find_host(workload: &Workload, name: &str) -> anyhow::Result<HostIndex> {
@@ -37,8 +35,7 @@ pub struct Player<'a> {
     workload: &'a Workload,
     output_directory: &'a Path,
     on_progress: ProgressCallback,
-    recorder: Recorder,
-    reference: ReferenceClient,
+    machine: MachineRecorder,
 }
 
 impl<'a> Player<'a> {
@@ -49,30 +46,36 @@ impl<'a> Player<'a> {
         output_directory: &'a Path,
         on_progress: ProgressCallback,
     ) -> anyhow::Result<Self> {
-        let recorder = Recorder::new(HarnessClock::start());
-        let reference = ReferenceClient::connect(reference, recorder.clock).await?;
-        Ok(Self { workload, output_directory, on_progress, recorder, reference })
+        let machine = MachineRecorder::connect(reference).await?;
+        Ok(Self { workload, output_directory, on_progress, machine })
     }
 
-    /// Creates the sessions, and writes `HOST.invitation` for each host.
+    /// Creates the sessions, and writes `HOST.invitation` for each daemon host and the roster of
+    /// the control hosts.
     pub async fn prepare_sessions(
         self,
         client: &DirectorClient,
         invitation_directory: &Path,
     ) -> anyhow::Result<()> {
-        self.record_clock_offset().await?;
+        self.machine.record_clock_offset().await?;
         std::fs::create_dir_all(invitation_directory).with_context(|| {
             format!("cannot create invitation_directory={invitation_directory:?}")
         })?;
-        let invitations = playback::create_sessions(self.workload, &self.recorder, client).await?;
-        for (host, invitation) in invitations.iter().enumerate() {
+        let invitations =
+            playback::create_sessions(self.workload, &self.machine.recorder, client).await?;
+        let daemon_host_count = self.workload.count_daemon_hosts();
+        if daemon_host_count < invitations.len() {
+            let roster = Roster::new(self.workload, &invitations)?;
+            roster.write_file(&invitation_directory.join(ROSTER_FILE_NAME))?;
+        }
+        for (host, invitation) in invitations[..daemon_host_count].iter().enumerate() {
             let file_name = format!("{}.invitation", format_node_name(self.workload, host));
             trackmesh_support::write_secret_file(
                 &invitation_directory.join(file_name),
                 &invitation.0,
             )?;
         }
-        Ok(self.recorder.take_recording().write(self.output_directory, "setup")?)
+        Ok(self.machine.recorder.take_recording().write(self.output_directory, "setup")?)
     }
 
     /// `start_at_us` is the time of the first frame on the reference clock.
@@ -111,9 +114,9 @@ impl<'a> Player<'a> {
         start_at_us: i64,
         spawn_clients: impl FnOnce(&mut JoinSet<()>, &Arc<Playback>),
     ) -> anyhow::Result<()> {
-        let start_us = start_at_us - self.record_clock_offset().await?;
+        let start_us = start_at_us - self.machine.record_clock_offset().await?;
         let playback =
-            Playback::new(self.workload, self.recorder.clone(), start_us, self.on_progress);
+            Playback::new(self.workload, self.machine.recorder.clone(), start_us, self.on_progress);
         let elapsed_s = playback.get_workload_time_us() as f64 / 1e6;
         ensure!(
             elapsed_s < 0.0,
@@ -122,41 +125,37 @@ impl<'a> Player<'a> {
         );
         playback.report_progress("waiting for the start time".to_owned());
 
-        let mut writer = RecordingWriter::create(self.output_directory, file_stem)?;
-        let mut tasks = JoinSet::new();
-        spawn_clients(&mut tasks, &playback);
-        tokio::select! {
-            () = playback.sleep_until(self.workload.end_us + DRAIN_US) => {}
-            result = self.write_periodically(&mut writer) => result?,
-        }
-        tasks.shutdown().await;
-        self.write_records(&mut writer)?;
-        writer.finish()?;
+        let writer = RecordingWriter::create(self.output_directory, file_stem)?;
+        let run_clients = async {
+            let mut tasks = JoinSet::new();
+            spawn_clients(&mut tasks, &playback);
+            playback.sleep_until(self.workload.end_us + DRAIN_US).await;
+            tasks.shutdown().await;
+            Ok(())
+        };
+        self.machine.write_records_during(writer, run_clients).await?;
         playback.report_progress(format!("recording saved in {}", self.output_directory.display()));
         Ok(())
     }
+}
 
-    async fn write_periodically(&self, writer: &mut RecordingWriter) -> anyhow::Result<()> {
-        loop {
-            tokio::time::sleep(MEASUREMENT_INTERVAL).await;
-            // A network fault may make the reference unreachable; the checker interpolates.
-            if let Err(error) = self.record_clock_offset().await {
-                tracing::warn!(%error, "clock offset not measured");
-            }
-            self.write_records(writer)?;
-        }
-    }
-
-    fn write_records(&self, writer: &mut RecordingWriter) -> anyhow::Result<()> {
-        let records = self.recorder.take_recording().records;
-        Ok(records.iter().try_for_each(|record| writer.write_record(record))?)
-    }
-
-    /// Returns the reference time minus the local harness time.
-    async fn record_clock_offset(&self) -> anyhow::Result<i64> {
-        let sample = self.reference.measure_offset().await?;
-        let (offset_us, error_us) = (sample.offset_us, sample.error_us as u32);
-        self.recorder.record_event(Event::ClockMeasured { offset_us, error_us });
-        Ok(offset_us)
-    }
+/// Runs the control hosts of `shard` until the roster's timeline ends, and writes one recording
+/// file. `start_at_us` yields the workload's time 0 on the reference clock; hosts join before that.
+pub async fn play_control_hosts(
+    roster: Roster,
+    shard: Shard,
+    reference: &str,
+    output_directory: &Path,
+    start_at_us: impl Future<Output = anyhow::Result<i64>>,
+) -> anyhow::Result<()> {
+    crate::cluster::operating_system::raise_open_file_limit();
+    let machine = MachineRecorder::connect(reference).await?;
+    let offset_us = machine.record_clock_offset().await?;
+    let writer = RecordingWriter::create(output_directory, &format!("control-{}", shard.index))?;
+    let run_hosts = async {
+        let hosts = ControlHosts::start(roster, shard, machine.recorder.clone());
+        hosts.play_timeline(start_at_us.await? - offset_us).await;
+        Ok(())
+    };
+    machine.write_records_during(writer, run_hosts).await
 }

@@ -1,16 +1,21 @@
 //! Sets the sessions up and submits the workload's manifest changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use trackmesh_checker::{ChangeOutcome, Event, SessionIndex};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use trackmesh_checker::{ChangeOutcome, Event, HostIndex, SessionIndex};
 use trackmesh_client::{ClientError, DirectorClient};
 use trackmesh_protocol::api::InvitationRequest;
 use trackmesh_protocol::keys::Secret;
 
 use super::{Playback, RECONNECT_INTERVAL};
 use crate::recorder::Recorder;
-use crate::workload::{Action, ManifestChange, Workload};
+use crate::workload::{Action, ManifestChange, Session, Workload};
+
+/// The number of sessions that are set up at the same time.
+const SETUP_CONCURRENCY: usize = 64;
 
 /// Creates each session with its first manifest. Returns the invitations by host index.
 pub(crate) async fn create_sessions(
@@ -18,25 +23,30 @@ pub(crate) async fn create_sessions(
     recorder: &Recorder,
     client: &DirectorClient,
 ) -> anyhow::Result<Vec<Secret>> {
-    for session in &workload.sessions {
-        let name = &session.name;
-        client
-            .create_session(name)
-            .await
-            .with_context(|| format!("cannot create session={name:?}"))?;
-        match attempt_change(recorder, client, name, &session.setup).await {
-            ChangeOutcome::Saved { .. } => {}
-            outcome => bail!("cannot set up session={name:?}: outcome={outcome:?}"),
-        }
+    let sessions = stream::iter(&workload.sessions)
+        .map(|session| create_session(session, recorder, client))
+        .buffered(SETUP_CONCURRENCY);
+    let invitations: Vec<_> = sessions.try_concat().await?;
+    Ok(BTreeMap::from_iter(invitations).into_values().collect())
+}
+
+async fn create_session(
+    session: &Session,
+    recorder: &Recorder,
+    client: &DirectorClient,
+) -> anyhow::Result<Vec<(HostIndex, Secret)>> {
+    let name = &session.name;
+    client.create_session(name).await.with_context(|| format!("cannot create session={name:?}"))?;
+    match attempt_change(recorder, client, name, &session.setup).await {
+        ChangeOutcome::Saved { .. } => {}
+        outcome => bail!("cannot set up session={name:?}: outcome={outcome:?}"),
     }
     let mut invitations = Vec::new();
-    for host in &workload.hosts {
-        let request = InvitationRequest { host: host.name.clone(), expires_in_seconds: None };
-        let session = &workload.sessions[host.session as usize].name;
-        let response = client.create_invitation(session, &request).await;
-        invitations.push(
-            response.with_context(|| format!("cannot invite host={:?}", host.name))?.invitation,
-        );
+    for (host, index) in &session.hosts {
+        let request = InvitationRequest { host: host.clone(), expires_in_seconds: None };
+        let response = client.create_invitation(name, &request).await;
+        let response = response.with_context(|| format!("cannot invite host={host:?}"))?;
+        invitations.push((*index, response.invitation));
     }
     Ok(invitations)
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
 
+use super::control_shards::ControlShards;
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
 use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads, list_fault_kinds};
@@ -22,7 +23,9 @@ const CONVERGENCE_INTERVAL: Duration = Duration::from_millis(500);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Deployment {
+    /// The daemon hosts.
     pub hosts: Vec<HostNode>,
+    pub control_shards: ControlShards,
     pub directors: DirectorGroup,
     pub media_network: Arc<MediaNetwork>,
     pub udp_proxy: UdpProxy,
@@ -49,8 +52,10 @@ impl Deployment {
         };
         let directors = DirectorGroup::start(launcher, workload.replica_count, advertise).await?;
         let invitations = create_sessions(workload, recorder, &directors.client).await?;
+        let mut control_shards = ControlShards::start(workload, launcher, &invitations).await?;
+        control_shards.wait_until_planned(workload, &directors.client).await?;
 
-        let media_ports = workload.hosts.iter().map(|_| reserve_udp_port());
+        let media_ports = (0..workload.count_daemon_hosts()).map(|_| reserve_udp_port());
         let media_ports = media_ports.collect::<anyhow::Result<Vec<_>>>()?;
         let host_addresses: Vec<_> = media_ports.iter().map(|port| port.address).collect();
         let media_network = Arc::new(MediaNetwork::new(workload));
@@ -63,6 +68,7 @@ impl Deployment {
         )?;
         let mut deployment = Self {
             hosts: Vec::new(),
+            control_shards,
             directors,
             media_network,
             udp_proxy,
@@ -120,7 +126,7 @@ impl Deployment {
         while Instant::now() < deadline {
             let mut versions = Vec::new();
             let mut all_active = true;
-            for session in &workload.sessions {
+            for session in &workload.sessions[..workload.count_daemon_sessions()] {
                 let plan = self.directors.client.get_plan(&session.name).await?;
                 all_active &=
                     plan.degradations.inactive.is_empty() && plan.degradations.staged.is_empty();

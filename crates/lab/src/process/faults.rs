@@ -67,6 +67,11 @@ impl Deployment {
         fault: &ActiveFault,
         phase: Phase,
     ) -> anyhow::Result<()> {
+        // A control host applies its own faults, from the roster.
+        if matches!(fault.target, FaultTarget::Host { host, .. } if host as usize >= self.hosts.len())
+        {
+            return Ok(());
+        }
         match phase {
             Phase::Start => self.media_network.start_fault(fault),
             Phase::End => self.media_network.end_fault(fault.index),

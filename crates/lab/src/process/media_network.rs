@@ -30,7 +30,7 @@ pub(super) struct MediaNetwork {
 impl MediaNetwork {
     pub fn new(workload: &Workload) -> Self {
         let config = Arc::new(workload.network.clone());
-        let hosts = 0..workload.hosts.len() as u32;
+        let hosts = 0..workload.count_daemon_hosts() as u32;
         let create_sender = |host| {
             let uplink = Uplink::new(config.clone(), host, workload.seed);
             Mutex::new(Sender { uplink, latest_sent_at_us: 0, sent_bytes: Vec::new() })

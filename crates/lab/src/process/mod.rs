@@ -1,5 +1,6 @@
 //! The process engine: plays a workload on real director and host processes.
 
+mod control_shards;
 mod deployment;
 mod faults;
 mod media_network;
@@ -69,8 +70,11 @@ async fn play_workload(
     let traced =
         options.trace || thresholds.any(|threshold| threshold.metric.ends_with("_duplicates"));
 
-    let (replica_count, host_count) = (workload.replica_count, workload.hosts.len());
+    let (replica_count, host_count) = (workload.replica_count, workload.count_daemon_hosts());
     report_setup(format!("starting {replica_count} director and {host_count} host processes"));
+    if host_count < workload.hosts.len() {
+        report_setup(format!("starting {} control hosts", workload.hosts.len() - host_count));
+    }
     let recorder = Recorder::new(HarnessClock::start());
     let launcher = Launcher::create(&options.executable, &options.directory)?;
     let mut deployment = Deployment::start(workload, &launcher, &recorder, traced).await?;
@@ -80,6 +84,7 @@ async fn play_workload(
     report_setup(format!("all hosts joined; playing {track_count} tracks for {duration_s} s"));
 
     let start_us = recorder.clock.now_us() + START_DELAY_US;
+    deployment.control_shards.announce_start_time(&recorder, start_us)?;
     let playback = Playback::new(workload, recorder.clone(), start_us, options.on_progress);
     let mut clients = JoinSet::new();
     spawn_crew_clients(&mut clients, &playback, &deployment.directors.client);
@@ -91,6 +96,7 @@ async fn play_workload(
 
     let emulator = deployment.udp_proxy.stop_forwarding()?;
     deployment.hosts.iter_mut().for_each(|host| host.node.kill_process());
+    deployment.control_shards.import_recordings(&recorder).await?;
     deployment.media_network.record_wire_bytes(&recorder);
     trace_import::import_traces(workload, &deployment.hosts, &recorder)?;
     let mut recording = recorder.take_recording();

@@ -41,6 +41,7 @@ impl<'a> Supervisor<'a> {
     }
 
     pub async fn run_timeline(mut self) -> anyhow::Result<()> {
+        self.observe_leader().await;
         for timed_action in &self.playback.workload.timeline {
             match &timed_action.action {
                 Action::StartFault(fault) if is_supported(fault.kind) => {
@@ -55,6 +56,7 @@ impl<'a> Supervisor<'a> {
             }
         }
         self.sample_until(self.playback.workload.end_us + DRAIN_US).await;
+        self.observe_leader().await;
         Ok(())
     }
 
@@ -92,8 +94,10 @@ impl<'a> Supervisor<'a> {
 
     async fn start_fault(&mut self, fault: &Fault) -> anyhow::Result<()> {
         let view = if fault.kind.targets_director() {
-            self.last_known_leader = self.find_leader().await.or(self.last_known_leader);
+            self.observe_leader().await;
             ClusterView { leader: self.last_known_leader, ..ClusterView::default() }
+        } else if fault.session as usize >= self.playback.workload.count_daemon_sessions() {
+            ClusterView::default()
         } else {
             self.observe_routes(fault).await
         };
@@ -129,7 +133,7 @@ impl<'a> Supervisor<'a> {
         view
     }
 
-    async fn find_leader(&self) -> Option<usize> {
+    async fn observe_leader(&mut self) {
         let directors = &self.deployment.directors;
         let requests = directors.replicas.iter().enumerate().map(async |(index, replica)| {
             let client = DirectorClient::new([&replica.api_url], directors.token.clone()).ok()?;
@@ -137,6 +141,10 @@ impl<'a> Supervisor<'a> {
                 client.with_timeout(OBSERVATION_TIMEOUT).get_replica_status().await.ok()?;
             (status.role == "leader").then_some((status.term, index))
         });
-        join_all(requests).await.into_iter().flatten().max().map(|(_, index)| index)
+        if let Some((term, index)) = join_all(requests).await.into_iter().flatten().max() {
+            self.last_known_leader = Some(index);
+            let event = Event::LeaderObserved { replica: index as u32, term };
+            self.playback.recorder.record_event(event);
+        }
     }
 }

@@ -87,10 +87,15 @@ impl Scenario {
                     .with_context(|| format!("session {name:?}"))?;
             }
         }
-        for (fault, index) in self.faults.iter().zip(0..) {
-            timeline
-                .add_fault(&workload, index, fault)
-                .with_context(|| format!("faults[{index}]"))?;
+        for Session { name, start_us, .. } in &workload.sessions[..workload.count_daemon_sessions()]
+        {
+            ensure!(
+                start_us.is_none(),
+                "session={name:?} has start_at, so it must follow all sessions that carry media"
+            );
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            timeline.add_faults(&workload, fault).with_context(|| format!("faults[{index}]"))?;
         }
         workload.timeline = timeline.into_actions();
         Ok(workload)
@@ -138,7 +143,9 @@ impl Scenario {
             .context("generator")?;
         }
 
-        let mut session = Session { name: name.to_owned(), ..Session::default() };
+        let start_us = settings.start_at.map(|at| timeline.scale.convert_time(at));
+        let start_us = start_us.transpose().context("start_at")?;
+        let mut session = Session { name: name.to_owned(), start_us, ..Session::default() };
         let mut setup = Vec::new();
         for (name, host) in &settings.hosts {
             session.hosts.insert(name.clone(), workload.hosts.len() as HostIndex);

@@ -89,6 +89,8 @@ pub struct SessionSettings {
     /// The number of sessions to create from these settings.
     pub count: Option<usize>,
     pub carries_media: Option<bool>,
+    /// When the hosts join, if not before the run. Only for control hosts.
+    pub start_at: Option<HumanDuration>,
     pub generator: Option<Generator>,
     /// Adds to the generated hosts, or replaces one with the same name. Likewise `tracks`.
     pub hosts: BTreeMap<String, HostSettings>,
@@ -140,6 +142,8 @@ pub struct Generator {
     /// Every change with a multiple of this number is a scene change; zero for none.
     pub scene_change_period: u32,
     pub scene_change_share: f64,
+    /// The times of further scene changes.
+    pub scene_changes_at: Vec<HumanDuration>,
     /// Zero disables generated edits.
     pub edit_interval: HumanDuration,
     pub min_edit_lead_ms: i32,
@@ -167,6 +171,7 @@ impl Default for Generator {
             change_interval: from_millis(3000),
             scene_change_period: 5,
             scene_change_share: 0.2,
+            scene_changes_at: Vec::new(),
             edit_interval: from_millis(1000),
             min_edit_lead_ms: 100,
             max_edit_lead_ms: 700,
@@ -221,4 +226,6 @@ pub struct TimedFault {
     pub peer: Option<Victim>,
     /// The first session, if absent.
     pub session: Option<String>,
+    /// Replaces `victim`: this share of the hosts of the sessions whose names start with `session`.
+    pub host_share: Option<f64>,
 }

@@ -212,6 +212,9 @@ impl Generator {
             triggers
                 .push((scale.convert_time(step.at)?, Trigger::Step(step.subscriptions_per_host)));
         }
+        for at in &self.scene_changes_at {
+            triggers.push((scale.convert_time(*at)?, Trigger::Scene));
+        }
         triggers.sort_by_key(|(time_us, _)| *time_us);
 
         let mut target = self.subscriptions_per_host;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use trackmesh_checker::{Change, SessionIndex, Subscription};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
@@ -69,11 +70,12 @@ pub(super) struct Timeline {
     actions: Vec<TimedAction>,
     change_count: u32,
     edit_count: u32,
+    fault_count: u32,
 }
 
 impl Timeline {
     pub fn new(scale: TimeScale) -> Self {
-        Self { scale, actions: Vec::new(), change_count: 0, edit_count: 0 }
+        Self { scale, actions: Vec::new(), change_count: 0, edit_count: 0, fault_count: 0 }
     }
 
     pub fn into_actions(mut self) -> Vec<TimedAction> {
@@ -182,12 +184,27 @@ impl Timeline {
         Ok(())
     }
 
-    pub fn add_fault(
-        &mut self,
-        workload: &Workload,
-        index: u32,
-        settings: &TimedFault,
-    ) -> Result<()> {
+    /// Adds one fault, or with `host_share` one for each victim.
+    pub fn add_faults(&mut self, workload: &Workload, settings: &TimedFault) -> Result<()> {
+        let Some(share) = settings.host_share else { return self.add_fault(workload, settings) };
+        ensure!(settings.victim.is_none(), "host_share={share} excludes victim");
+        let prefix = settings.session.as_deref().unwrap_or_default();
+        let hosts: Vec<_> = (workload.hosts.iter())
+            .filter(|host| workload.sessions[host.session as usize].name.starts_with(prefix))
+            .collect();
+        ensure!(!hosts.is_empty(), "no session's name starts with session={prefix:?}");
+        let count = (validate_share("host_share", share)? * hosts.len() as f64).ceil();
+        let random = &mut derive_random(workload.seed, "fault victims", self.fault_count);
+        hosts.sample(random, count as usize).try_for_each(|host| {
+            let victim = Some(Victim::Host(host.name.clone()));
+            let session = Some(workload.sessions[host.session as usize].name.clone());
+            self.add_fault(workload, &TimedFault { victim, session, ..settings.clone() })
+        })
+    }
+
+    fn add_fault(&mut self, workload: &Workload, settings: &TimedFault) -> Result<()> {
+        let index = self.fault_count;
+        self.fault_count += 1;
         let session = match &settings.session {
             Some(name) => (workload.sessions.iter().position(|session| session.name == *name))
                 .with_context(|| format!("session={name:?} is not declared"))?,

@@ -1,0 +1,53 @@
+//! Plan latency and elections.
+
+use std::collections::BTreeMap;
+
+use super::compute_percentile_ms;
+use crate::Analysis;
+use crate::event::{Event, SessionIndex};
+use crate::interval::INFINITY_US;
+use crate::report::Metrics;
+use crate::run::Run;
+
+/// By session: the time and manifest version of each `routes_received` record, in order.
+type RouteReceipts = BTreeMap<SessionIndex, Vec<(i64, u64)>>;
+
+/// Measures the time from submitting a change that adds subscriptions until a host of its session
+/// has a route that was planned from it. Sessions count from their first `routes_received` record.
+pub fn measure_plan_latency(analysis: &Analysis, metrics: &mut Metrics) {
+    let run = analysis.run;
+    let mut receipts = RouteReceipts::new();
+    for (time_us, event) in run.events() {
+        if let Event::RoutesReceived { host, manifest_version } = *event {
+            receipts.entry(run.hosts[&host].session).or_default().push((time_us, manifest_version));
+        }
+    }
+    let mut latencies = Vec::new();
+    for (session, receipts) in &receipts {
+        for result in analysis.changes.sessions.get(session).into_iter().flatten() {
+            let submitted_us = result.timing.submitted_us;
+            if let Some(version) = result.version()
+                && run.measurement.contains(submitted_us)
+                && receipts[0].0 < submitted_us
+                && !result.timing.met_director_fault
+                && !result.change.subscribed.is_empty()
+            {
+                let first =
+                    receipts.iter().find(|(_, planned_version)| *planned_version >= version);
+                latencies.push(first.map_or(INFINITY_US, |(time_us, _)| time_us - submitted_us));
+            }
+        }
+    }
+    metrics.plan_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
+    metrics.plan_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
+}
+
+pub fn count_elections(run: &Run) -> Option<u64> {
+    let list_terms = || {
+        run.events().filter_map(|(_, event)| match event {
+            Event::LeaderObserved { term, .. } => Some(*term),
+            _ => None,
+        })
+    };
+    Some(list_terms().max()? - list_terms().min()?)
+}
