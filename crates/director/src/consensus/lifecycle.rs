@@ -184,11 +184,15 @@ fn derive_leadership(metrics: &Metrics, was_ready: bool) -> Leadership {
     let has_applied_term =
         metrics.last_applied.is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
     let is_leader = has_leader_role && has_contact && has_applied_term;
+    // A joint configuration still counts the replaced ID, so it cannot tolerate another lost disk.
+    let is_membership_final = [&metrics.membership_config, &metrics.committed_membership_config]
+        .iter()
+        .all(|stored| stored.membership().get_joint_config().len() == 1);
     Leadership {
         leader: metrics.current_leader.filter(|_| has_contact),
         term: metrics.current_term,
         is_leader,
-        is_ready: was_ready || is_leader,
+        is_ready: was_ready || (is_leader && is_membership_final),
     }
 }
 

@@ -16,8 +16,8 @@ use super::floor::{POLL_INTERVAL, PollResult};
 use super::replica::Consensus;
 use super::rpc::{LeaderRequest, Request, call_replica};
 use super::types::{
-    ConsensusError, LogId, Membership, Metrics, ReplicaId, ReplicatedState, SnapshotMeta,
-    TypeConfig,
+    ConsensusError, Leadership, LogId, Membership, Metrics, ReplicaId, ReplicatedState,
+    SnapshotMeta, TypeConfig,
 };
 
 /// Limit for one step of a membership change. The requester repeats a change that timed out.
@@ -90,7 +90,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let request =
             Request::Leader(LeaderRequest::Join { replica_id: self.replica_id(), address });
         let mut last_error = None;
-        while !self.get_leadership().is_leader {
+        while !matches!(self.get_leadership(), Leadership { is_leader: true, is_ready: true, .. }) {
             if let PollResult::LeaderFound { address } = self.poll_replicas().await {
                 let transport = &*self.inner.transport;
                 match call_replica(transport, &address, request.clone(), STEP_TIMEOUT).await {
@@ -106,15 +106,22 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Makes `replica_id` the voter at `address`, which must already belong to a member.
+    /// Makes `replica_id` the voter at `address`, which must already belong to a voter.
     pub(super) async fn admit_returning_replica(
         &self,
         replica_id: ReplicaId,
         address: &str,
     ) -> Result<(), ConsensusError> {
         let (_guard, membership) = self.lock_membership().await?;
-        check_member_address(&membership, address)?;
-        self.promote_replica(replica_id, address, find_replica_ids(&membership, address)).await
+        let replaced_ids = find_replica_ids(&membership, address);
+        // A learner of an interrupted replacement must not become a voter beside the one that it
+        // was to replace.
+        if replaced_ids.is_disjoint(&get_final_voters(&membership)) {
+            return Err(ConsensusError::Unavailable(format!(
+                "replica={address} is not a voter of the group; see `trackmesh director add-replica`"
+            )));
+        }
+        self.promote_replica(replica_id, address, replaced_ids).await
     }
 
     /// Makes the replica that runs at `address` a voter, instead of the one at `replaced_address`.

@@ -63,8 +63,8 @@ async fn write_through(cluster: &Cluster, index: usize) -> Result<usize, Consens
 
 #[test]
 fn random_faults_lose_no_write_with_three_replicas() {
-    // Seed 106 leaves the only copy of the last entry on a learner.
-    check_schedules(3, read_seed_range().chain([106]));
+    // `journal/startup-floor.md` describes the deadlocks that the additional seeds found.
+    check_schedules(3, read_seed_range().chain([106, 2950, 2959]));
 }
 
 #[test]

@@ -1,0 +1,47 @@
+# The start-up floor
+
+**Problem.** Raft assumes that a disk never loses synced data. A replica with a rolled-back disk
+votes for a candidate that lacks an entry which the replica had acknowledged, and a saved change is
+lost. A new ID for each data directory handles an empty disk, but a rollback keeps the ID.
+
+**Protocol.** On every start, before Raft runs, the replica obtains a vote and a log ID:
+
+1. A leader commits a no-op without it. A majority that excludes the replica then holds every
+   earlier committed entry, and no candidate that it voted for earlier can still win.
+2. Without a leader, it takes the maximum over the storage of all other voters. A majority is not
+   enough, because an acknowledgement sent before the rollback can still complete a commit.
+
+It stores the vote. Until its log reaches the log ID, it does not campaign, accept a leadership
+transfer, or vote for a candidate below it. The log ID is not stored, since each start computes it
+again. The protocol assumes that at most a minority has lost data at one time.
+
+**Cost.** With 3 replicas and one down, a second one that restarts waits for the first or for
+`trust-disk`, where plain Raft would continue.
+
+**Test.** `crates/director/src/consensus/simulation` runs the real openraft and redb code on a virtual
+clock, network and disk, with a list of integers as the state. A schedule has 30 random steps under
+client load: crashes, power loss, partitions, rollbacks, empty, full and failing disks, and machine
+replacement. `docs/operations.md` has the command.
+
+| Variant | 3 replicas | 5 replicas |
+|---|---|---|
+| Without the floor: schedules that lost an acknowledged write | 40 of 100 | 23 of 100 |
+| Floor without its log ID: first seed that lost one | 8 | 0 |
+| Full protocol: schedules with any violation | 0 of 4,022 | 0 of 1,646 |
+| Writes acknowledged in those | 346,582 | 253,777 |
+| Longest time from the end of faults until all were ready voters | 7.3 s | 7.0 s |
+
+The full-protocol batch ran six seed ranges, starting at 0, 1000, ... 5000, for five minutes.
+
+**What failed.** No schedule lost a write with the floor. Three ended without a leader:
+
+| Seed, 3 replicas | Cause | Fix |
+|---|---|---|
+| 106 | A learner held the only copy of the last entry, so the floor exceeded every candidate's log | Only voters' logs count |
+| 2950 | A replacement became leader and reported ready while the joint configuration still counted the old ID; then another disk was emptied | A leader is ready only with a final membership |
+| 2959 | The learner of an interrupted replacement promoted itself beside the dead replica, giving four voters | Only a voter's address may rejoin by itself |
+
+The first schedules also expected recovery without an operator after a voter's machine was destroyed
+and the others restarted, which the protocol excludes. The simulated operator now runs `trust-disk`
+when a replica waits only for destroyed machines. That command first waived every missing voter; it
+now waives only those missing when it is run.
