@@ -4,8 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::interval::{MILLISECOND_US, RECOVERY_US};
+use crate::interval::{DEADLINE_US, Interval, MILLISECOND_US, RECOVERY_US};
 use crate::report::Metrics;
+use crate::run::Run;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -18,6 +19,7 @@ pub struct Criteria {
     /// A delivery this long after the 400 ms deadline is a late replay, which breaks P2. The
     /// default allows for a harness on a loaded machine.
     pub late_delivery_tolerance_ms: u32,
+    pub recovery: Option<Recovery>,
     /// A run that misses one of these fails.
     pub gates: Vec<Threshold>,
     /// Reported, without effect on the verdict.
@@ -30,9 +32,35 @@ impl Default for Criteria {
             subscription_grace_ms: 1000,
             exclude_shed: false,
             late_delivery_tolerance_ms: 600,
+            recovery: None,
             gates: vec![],
             goals: vec![],
         }
+    }
+}
+
+/// Requires full service from `time_ms` after the end of the last fault.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recovery {
+    pub time_ms: u32,
+    /// Expects no frame from the first fault until that time, for faults beyond P3 and P5.
+    #[serde(default)]
+    pub exclude_fault_period: bool,
+    /// Whether subscriptions may stay shed, for a demand that does not fit.
+    #[serde(default)]
+    pub allow_shedding: bool,
+}
+
+impl Recovery {
+    /// Returns the capture times from the first that a fault can affect to the end of recovery.
+    pub(crate) fn compute_fault_period(self, run: &Run) -> Interval {
+        let faults = || run.faults.iter().map(|period| period.interval);
+        let start_us = faults().map(|fault| fault.start_us).min();
+        let end_us = faults().map(|fault| fault.end_us).max();
+        let default_us = run.measurement.start_us;
+        Interval::new(start_us.unwrap_or(default_us), end_us.unwrap_or(default_us))
+            .extend(DEADLINE_US, i64::from(self.time_ms) * MILLISECOND_US)
     }
 }
 

@@ -305,6 +305,9 @@ pub enum FaultScope {
     Director,
     /// A degraded link, uplink or clock. Excludes nothing.
     Network,
+    /// The host's director connection is slow. Excludes no frame, and extends the time in which
+    /// the host must apply a change.
+    DirectorLink(HostIndex),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

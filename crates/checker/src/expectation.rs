@@ -46,6 +46,8 @@ pub fn compute_expectations(
     criteria: &Criteria,
 ) -> Vec<Expectation> {
     let mut all_shed_periods = collect_shed_periods(run);
+    let recovery = criteria.recovery.filter(|recovery| recovery.exclude_fault_period);
+    let fault_period = recovery.map(|recovery| recovery.compute_fault_period(run));
     let mut expectations = Vec::new();
     for (subscription, lifetimes) in changes.compute_lifetimes(UnresolvedEffects::All) {
         let subscriber = subscription.host;
@@ -62,6 +64,7 @@ pub fn compute_expectations(
         .into_iter()
         .flat_map(|scope| run.find_faults(scope))
         .map(|fault| fault.extend(DEADLINE_US, RECOVERY_US))
+        .chain(fault_period)
         .collect();
         if criteria.exclude_shed {
             let grace_us = criteria.subscription_grace_us();

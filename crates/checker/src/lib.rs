@@ -13,12 +13,13 @@ mod interval;
 mod metrics;
 mod outcome;
 mod promises;
+mod propagation;
 mod recording;
 mod report;
 mod run;
 mod text_report;
 
-pub use criteria::{Criteria, CriteriaError, Threshold};
+pub use criteria::{Criteria, CriteriaError, Recovery, Threshold};
 pub use event::*;
 pub use recording::{FORMAT_VERSION, Recording, RecordingError, RecordingWriter};
 pub use report::*;
@@ -27,6 +28,7 @@ use changes::ChangeHistory;
 use edits::EditHistory;
 use findings::Findings;
 use outcome::SubscriptionOutcome;
+use propagation::Propagation;
 use run::Run;
 
 /// Everything that the promise checks and the metrics derive from a recording.
@@ -36,6 +38,7 @@ struct Analysis<'a> {
     changes: &'a ChangeHistory<'a>,
     edits: &'a EditHistory<'a>,
     outcomes: &'a [SubscriptionOutcome],
+    propagation: Propagation<'a>,
 }
 
 /// Checks `recording` against every promise and `criteria`, and computes its metrics.
@@ -48,7 +51,8 @@ pub fn check(recording: &Recording, criteria: &Criteria) -> Report {
         .into_iter()
         .map(|expectation| SubscriptionOutcome::new(run, expectation))
         .collect();
-    let analysis = Analysis { run, criteria, changes, edits, outcomes: &outcomes };
+    let propagation = Propagation::new(run, changes, criteria);
+    let analysis = Analysis { run, criteria, changes, edits, outcomes: &outcomes, propagation };
 
     completeness::check_completeness(&analysis, &mut findings);
     let mut metrics = metrics::compute_metrics(&analysis);

@@ -38,6 +38,9 @@ pub enum Rule {
     Recording,
     #[serde(rename = "gate")]
     Gate,
+    /// The session did not recover as [`crate::Recovery`] requires.
+    #[serde(rename = "recovery")]
+    Recovery,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

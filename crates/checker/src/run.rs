@@ -106,17 +106,6 @@ impl<'a> Run<'a> {
         matching.map(|period| period.interval)
     }
 
-    pub fn overlaps_fault(&self, scope: FaultScope, interval: Interval) -> bool {
-        self.find_faults(scope).any(|fault| fault.overlaps(interval))
-    }
-
-    /// Returns whether a fault during `interval` may have kept director updates from `host`.
-    pub fn may_miss_updates(&self, host: HostIndex, interval: Interval) -> bool {
-        [FaultScope::Director, FaultScope::Network, FaultScope::Host(host)]
-            .into_iter()
-            .any(|scope| self.overlaps_fault(scope, interval))
-    }
-
     pub fn get_deliveries(&self, subscription: Subscription) -> &[Delivery<'a>] {
         self.deliveries.get(&subscription).map_or(&[], Vec::as_slice)
     }
@@ -167,7 +156,9 @@ impl<'a> Run<'a> {
                 has_all(&plan.shed) && plan.routes.iter().all(|route| has_track(&route.track))
             }
             Event::FaultStarted(fault) => match &fault.scope {
-                FaultScope::Host(host) | FaultScope::Reader(host) => has_host(host),
+                FaultScope::Host(host)
+                | FaultScope::Reader(host)
+                | FaultScope::DirectorLink(host) => has_host(host),
                 FaultScope::Director | FaultScope::Network => true,
             },
             Event::ManifestApplied { host, .. }

@@ -32,6 +32,7 @@ impl Rule {
             Self::P8 => "tracks reach only subscribers and relay nodes",
             Self::Recording => "the recording is complete",
             Self::Gate => "the scenario's gates hold",
+            Self::Recovery => "the session recovers after the last fault",
         }
     }
 }

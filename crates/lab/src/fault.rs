@@ -157,6 +157,7 @@ impl ActiveFault {
         match (self.kind, &self.target) {
             (DirectorClockStepMs(_), _) => FaultScope::Network,
             (_, FaultTarget::Replicas(_)) => FaultScope::Director,
+            (DirectorDelay(_), &FaultTarget::Host { host, .. }) => FaultScope::DirectorLink(host),
             (StalledReader, &FaultTarget::Host { host, .. }) => FaultScope::Reader(host),
             (
                 Crash | Hang | Pause | Leave | Cut | CutOutbound | CutInbound | DropMedia,

@@ -1,5 +1,6 @@
 //! Scenarios, process launcher, network emulator and simulator.
 
+pub mod campaign;
 pub mod cluster;
 pub mod control_hosts;
 pub mod distributed;

@@ -2,6 +2,7 @@
 
 mod crew;
 mod director_link;
+mod event_queue;
 mod group;
 mod host;
 mod replica;
@@ -31,17 +32,10 @@ pub const LATE_DELIVERY_TOLERANCE_MS: u32 = 20;
 ///
 /// Writes each host's trace to `trace_directory`, if given. Fails if a timeout does not advance.
 pub fn simulate(workload: &Workload, trace_directory: Option<&Path>) -> Result<Recording> {
-    let mut simulation = Simulation::new(workload, trace_directory)?;
-    while let Some(input) = simulation.world.advance_time(workload.end_us + DRAIN_US) {
-        let time_us = simulation.world.now_us;
-        (simulation.handle_input(input))
-            .with_context(|| format!("the simulation failed at time_us={time_us}"))?;
-    }
-    simulation.world.traces.flush_files()?;
-    Ok(simulation.world.recording)
+    Simulation::new(workload, trace_directory)?.run_until(workload.end_us + DRAIN_US)
 }
 
-struct Simulation<'a> {
+pub struct Simulation<'a> {
     world: World<'a>,
     hosts: Vec<SimulatedHost>,
     group: DirectorGroup,
@@ -51,7 +45,7 @@ struct Simulation<'a> {
 }
 
 impl<'a> Simulation<'a> {
-    fn new(workload: &'a Workload, trace_directory: Option<&Path>) -> Result<Self> {
+    pub fn new(workload: &'a Workload, trace_directory: Option<&Path>) -> Result<Self> {
         let max_delay_us = workload.hosts.iter().map(|host| host.director_delay_us).max();
         let start_us = -STARTUP_US - 2 * max_delay_us.unwrap_or(0);
         let mut world = World::new(workload, start_us, trace_directory)?;
@@ -74,6 +68,23 @@ impl<'a> Simulation<'a> {
         }
         world.schedule_after(SAMPLE_INTERVAL_US, Input::Sample);
         Ok(Self { world, hosts, group, crew, sources, selector: VictimSelector::default() })
+    }
+
+    /// Advances to `end_us`, and returns the records made since the previous call.
+    pub fn run_until(&mut self, end_us: i64) -> Result<Recording> {
+        while let Some(input) = self.world.advance_time(end_us) {
+            let time_us = self.world.now_us;
+            (self.handle_input(input))
+                .with_context(|| format!("the simulation failed at time_us={time_us}"))?;
+        }
+        self.world.traces.flush_files()?;
+        Ok(std::mem::take(&mut self.world.recording))
+    }
+
+    /// Returns a label for each cause for which a host has requested a repair.
+    pub(crate) fn list_repair_coverage(&self) -> impl Iterator<Item = String> {
+        let causes = self.world.traces.repair_causes.iter();
+        causes.map(|cause| format!("repair: {cause:?}").to_lowercase())
     }
 
     fn handle_input(&mut self, input: Input) -> Result<()> {

@@ -9,6 +9,7 @@ mod p5_director_failure;
 mod p6_uplink;
 mod p7_restart;
 mod p8_access;
+mod recovery;
 mod versions;
 
 use crate::Analysis;
@@ -26,5 +27,6 @@ pub fn check_promises(analysis: &Analysis, findings: &mut Findings, metrics: &mu
     p6_uplink::check_uplinks(analysis.run, findings);
     p7_restart::check_restarts(analysis.run, &observations, findings);
     p8_access::check_access(analysis, findings);
+    recovery::check_recovery(analysis, findings);
     freeze_limit::check_freezes(analysis, Rule::Gate, analysis.run.measurement, findings);
 }

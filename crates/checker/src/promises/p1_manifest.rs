@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::versions::{Observation, Observations, Source};
 use crate::Analysis;
 use crate::changes::ChangeResult;
+use crate::event::HostIndex;
 use crate::findings::Findings;
+use crate::propagation::Propagation;
 use crate::report::Rule;
 use crate::run::Run;
 
@@ -30,7 +32,7 @@ pub fn check_manifest(analysis: &Analysis, observations: &Observations, findings
         session.check_version_origins(findings);
         session.check_real_time_order(findings);
         session.check_read_contents(findings);
-        session.check_hosts(analysis.criteria.propagation_limit_us(), findings);
+        session.check_hosts(&analysis.propagation, findings);
     }
 }
 
@@ -139,29 +141,44 @@ impl Session<'_> {
         }
     }
 
-    /// A host that reports its versions never reverts, and applies every saved change unless a
-    /// fault or the end of the run comes within `propagation_limit_us`.
-    fn check_hosts(&self, propagation_limit_us: i64, findings: &mut Findings) {
-        let mut applied_versions = BTreeMap::new();
+    /// A host that reports its versions never reverts, and applies every saved change in time.
+    fn check_hosts(&self, propagation: &Propagation, findings: &mut Findings) {
+        let mut histories = BTreeMap::<_, Vec<&Observation>>::new();
         for observation in self.observations {
             let Some(host) = observation.host() else { continue };
-            let previous = applied_versions.insert(host, observation.version).unwrap_or(0);
+            let history = histories.entry(host).or_default();
+            let previous = history.last().map_or(0, |previous| previous.version);
             findings.require(
                 Rule::P1,
                 observation.may_follow(previous),
                 observation.completed_us,
                 || format!("{} after version={previous}", observation.describe(self.run)),
             );
+            history.push(observation);
         }
+        for (host, history) in histories {
+            self.check_catch_up(host, &history, propagation, findings);
+        }
+    }
 
-        let mut final_period = self.run.measurement;
-        final_period.start_us = final_period.end_us - propagation_limit_us;
-        let mut saved = self.saved.iter();
-        let due = saved.rfind(|(_, result)| result.timing.saved_us <= final_period.start_us);
-        let Some(&(due_version, _)) = due else { return };
-        applied_versions.retain(|host, _| !self.run.may_miss_updates(*host, final_period));
-        for (host, version) in applied_versions {
-            findings.require(Rule::P1, version >= due_version, final_period.end_us, || {
+    fn check_catch_up(
+        &self,
+        host: HostIndex,
+        history: &[&Observation],
+        propagation: &Propagation,
+        findings: &mut Findings,
+    ) {
+        let measurement = self.run.measurement;
+        for &(due_version, result) in &self.saved {
+            let deadline_us = propagation.compute_deadline_us(host, result.timing.saved_us);
+            if deadline_us > measurement.end_us {
+                continue;
+            }
+            // Sessions are set up before their hosts start.
+            let deadline_us = deadline_us.max(history[0].completed_us);
+            let count = history.partition_point(|applied| applied.completed_us <= deadline_us);
+            let version = history[count - 1].version;
+            findings.require(Rule::P1, version >= due_version, deadline_us, || {
                 let name = &self.run.hosts[&host].name;
                 format!("host={name:?} stopped at version={version}, expected {due_version}")
             });

@@ -4,7 +4,7 @@ use crate::Analysis;
 use crate::changes::{Lifetime, UnresolvedEffects};
 use crate::event::{Event, FaultScope, Subscription};
 use crate::findings::Findings;
-use crate::interval::Interval;
+use crate::interval::{INFINITY_US, Interval};
 use crate::report::Rule;
 
 pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
@@ -12,10 +12,12 @@ pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
     let all_lifetimes = analysis.changes.compute_lifetimes(UnresolvedEffects::AdditionsOnly);
     let mut check_arrivals = |subscription, times: &mut dyn Iterator<Item = i64>| {
         let lifetimes = all_lifetimes.get(&subscription).map_or(&[][..], Vec::as_slice);
+        let permitted: Vec<_> = lifetimes
+            .iter()
+            .map(|lifetime| compute_permitted_interval(analysis, subscription, lifetime))
+            .collect();
         for time_us in times {
-            let is_permitted = lifetimes
-                .iter()
-                .any(|lifetime| permits_arrival(analysis, subscription, lifetime, time_us));
+            let is_permitted = permitted.iter().any(|interval| interval.contains(time_us));
             findings.require(Rule::P8, is_permitted, time_us, || {
                 format!(
                     "{}: media arrived without a subscription",
@@ -39,21 +41,20 @@ pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
 
 /// A removal takes effect once the publisher has its new route, which a fault can delay. A paused
 /// subscriber reads earlier datagrams from its socket when it resumes.
-fn permits_arrival(
+fn compute_permitted_interval(
     analysis: &Analysis,
     subscription: Subscription,
     lifetime: &Lifetime,
-    time_us: i64,
-) -> bool {
+) -> Interval {
     let run = analysis.run;
-    let propagation = Interval::new(time_us - analysis.criteria.propagation_limit_us(), time_us);
-    time_us + run.clock_error_us >= lifetime.added.submitted_us
-        && lifetime.removed.is_none_or(|removed| {
-            removed.saved_us >= propagation.start_us
-                || run.overlaps_fault(FaultScope::Host(subscription.host), propagation)
-                || run.may_miss_updates(
-                    run.get_track_declaration(subscription.track).publisher,
-                    propagation,
-                )
-        })
+    let start_us = lifetime.added.submitted_us - run.clock_error_us;
+    let Some(removed) = lifetime.removed else { return Interval::new(start_us, INFINITY_US) };
+    let publisher = run.get_track_declaration(subscription.track).publisher;
+    let mut end_us = analysis.propagation.compute_deadline_us(publisher, removed.saved_us);
+    for fault in run.find_faults(FaultScope::Host(subscription.host)) {
+        if fault.start_us < end_us {
+            end_us = end_us.max(fault.end_us + analysis.criteria.propagation_limit_us());
+        }
+    }
+    Interval::new(start_us, end_us)
 }

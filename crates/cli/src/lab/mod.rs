@@ -1,5 +1,6 @@
 //! `trackmesh lab` and `trackmesh demo`.
 
+mod campaign;
 mod control_hosts;
 mod demo;
 mod distributed;
@@ -20,6 +21,8 @@ pub use demo::{DemoArguments, run_demo};
 pub enum LabCommand {
     /// Run a scenario and check every promise; exit status 1 if one broke or a gate was missed
     Run(run::RunArguments),
+    /// Simulate random fault schedules; exit status 1 if one broke a promise or did not recover
+    Campaign(campaign::CampaignArguments),
     /// Check and score a recording from one or many machines
     Check(recording::CheckArguments),
     /// Print a recording as JSON Lines
@@ -32,6 +35,7 @@ impl LabCommand {
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Run(arguments) => run::run_scenario(arguments),
+            Self::Campaign(arguments) => campaign::run_campaign(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
             Self::Distributed(command) => distributed::run_command(command),
             Self::Export(arguments) => recording::export_recording(arguments),

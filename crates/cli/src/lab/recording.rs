@@ -96,7 +96,7 @@ pub(super) fn export_recording(arguments: ExportArguments) -> anyhow::Result<Exi
     Ok(ExitCode::SUCCESS)
 }
 
-fn ignore_broken_pipe(result: io::Result<()>) -> io::Result<()> {
+pub(super) fn ignore_broken_pipe(result: io::Result<()>) -> io::Result<()> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result,

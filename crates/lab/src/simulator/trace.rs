@@ -1,6 +1,6 @@
 //! Writes the hosts' traces, and records what only they show: duplicates and received media.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use trackmesh_checker::{Event, HostIndex, SessionIndex, TrackIndex};
 use trackmesh_host::TraceRecord;
-use trackmesh_host_core::TraceEvent;
+use trackmesh_host_core::{RepairCause, TraceEvent};
 use trackmesh_protocol::ids::TrackId;
 
 use super::world::World;
@@ -21,6 +21,7 @@ const MEDIA_SAMPLE_INTERVAL: u64 = 16;
 pub(super) struct TraceCollector {
     files: BTreeMap<HostIndex, BufWriter<File>>,
     pub track_indices: BTreeMap<(SessionIndex, TrackId), TrackIndex>,
+    pub repair_causes: BTreeSet<RepairCause>,
 }
 
 impl TraceCollector {
@@ -56,6 +57,9 @@ impl World<'_> {
                 if self.workload.tracks[track as usize].publisher != host {
                     self.record_event(Event::MediaReceived { host, track });
                 }
+            }
+            TraceEvent::RepairRequested { cause, .. } => {
+                _ = self.traces.repair_causes.insert(cause)
             }
             _ => {}
         }

@@ -1,14 +1,13 @@
 //! The virtual clock, its event queue, and the outputs that all simulated nodes share.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
-use slab::Slab;
 use trackmesh_checker::{Event, HostIndex, Recording, TrackIndex};
 
 use super::crew::CrewInput;
+use super::event_queue::EventQueue;
 use super::group::GroupInput;
 use super::host::HostInput;
 use super::trace::TraceCollector;
@@ -32,14 +31,13 @@ pub(super) enum Input {
 
 pub(super) struct World<'a> {
     pub workload: &'a Workload,
+    /// The time of the node that is running.
     pub now_us: i64,
     pub recording: Recording,
     pub traces: TraceCollector,
     pub keyframe_requests: BTreeSet<TrackIndex>,
-    /// The time, the scheduling order, and the key in `inputs`.
-    queue: BinaryHeap<Reverse<(i64, u64, usize)>>,
-    inputs: Slab<Input>,
-    scheduled_count: u64,
+    /// Each host is a node, and the directors with their client are the last one.
+    queue: EventQueue<Input>,
 }
 
 impl<'a> World<'a> {
@@ -48,23 +46,27 @@ impl<'a> World<'a> {
         now_us: i64,
         trace_directory: Option<&Path>,
     ) -> Result<Self> {
+        let lookahead_us = workload.network.site_delays_us.iter().flatten().copied().min();
         Ok(Self {
             workload,
             now_us,
             recording: Recording { records: workload.list_declarations() },
             traces: TraceCollector::new(workload, trace_directory)?,
             keyframe_requests: BTreeSet::new(),
-            queue: BinaryHeap::new(),
-            inputs: Slab::new(),
-            scheduled_count: 0,
+            queue: EventQueue::new(workload.hosts.len() + 1, lookahead_us.unwrap_or(0)),
         })
     }
 
-    /// Inputs with equal times are handled in the order in which they were scheduled.
+    /// A node's inputs with equal times are handled in the order in which they were scheduled.
     pub fn schedule_at(&mut self, time_us: i64, input: impl Into<Input>) {
-        let key = self.inputs.insert(input.into());
-        self.queue.push(Reverse((time_us.max(self.now_us), self.scheduled_count, key)));
-        self.scheduled_count += 1;
+        let input = input.into();
+        let node = match input {
+            Input::Host(host, _) => Some(host as usize),
+            Input::Capture(track) => Some(self.workload.tracks[track as usize].publisher as usize),
+            Input::Group(_) | Input::Crew(_) => Some(self.workload.hosts.len()),
+            Input::Action(_) | Input::Sample => None,
+        };
+        self.queue.push_input(node, time_us.max(self.now_us), input);
     }
 
     pub fn schedule_after(&mut self, delay_us: i64, input: impl Into<Input>) {
@@ -73,9 +75,9 @@ impl<'a> World<'a> {
 
     /// Moves the clock to the next input and returns it, unless it is due after `end_us`.
     pub fn advance_time(&mut self, end_us: i64) -> Option<Input> {
-        let Reverse((time_us, _, key)) = self.queue.pop().filter(|entry| entry.0.0 <= end_us)?;
+        let (time_us, input) = self.queue.pop_input(end_us + 1)?;
         self.now_us = time_us;
-        Some(self.inputs.remove(key))
+        Some(input)
     }
 
     pub fn record_event(&mut self, event: Event) {
