@@ -24,6 +24,6 @@ mod status;
 pub use event::{DeliveredFrame, HostEvent, TraceEvent};
 pub use host::{HostConfig, HostCore};
 pub use message::RepairCause;
-pub use publish::{PublishError, PublishReceipt};
+pub use publish::{LocalFrame, PublishError, PublishReceipt};
 pub use status::{HostCounters, HostStatus, PeerStatus};
 pub use trackmesh_transport::{DatagramError, Transmit, TransportCounters};

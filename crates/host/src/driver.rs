@@ -39,6 +39,8 @@ pub struct HostState {
     pub manifests: Feed<Arc<Manifest>, 256>,
     /// Holds one delivery deadline of frames at 5,000 frames a second.
     pub frames: Feed<Arc<DeliveredFrame>, 2048>,
+    /// The full-quality frames that this host publishes.
+    pub published_frames: Feed<Arc<DeliveredFrame>, 256>,
     pub publishers: PublisherRegistry,
 }
 
@@ -51,7 +53,11 @@ impl<T: Clone, const CAPACITY: usize> Feed<T, CAPACITY> {
         self.0.get_or_insert_with(|| broadcast::Sender::new(CAPACITY)).subscribe()
     }
 
-    fn send(&mut self, value: T) {
+    pub fn has_receivers(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn send(&mut self, value: T) {
         self.0.take_if(|sender| sender.send(value).is_err());
     }
 }
@@ -87,6 +93,7 @@ impl Driver {
             manifest: None,
             manifests: Feed(None),
             frames: Feed(None),
+            published_frames: Feed(None),
             publishers: PublisherRegistry::default(),
         };
         let (sender, calls) = mpsc::channel(CALL_QUEUE_LENGTH);

@@ -13,10 +13,19 @@ use trackmesh_protocol::manifest::TrackKind;
 use crate::driver::Call;
 use crate::handle::{HostError, HostHandle};
 
+#[derive(Clone, Copy)]
+pub(crate) enum FrameOrigin {
+    /// The tracks to which the host is subscribed.
+    Subscribed,
+    /// The host's own tracks.
+    Published,
+}
+
 /// Yields frames that are still within their deadline. A reader that falls behind loses frames,
 /// sees `gap` on the next one of each track, and delays neither the host nor another reader.
 pub struct FrameReader {
     host: HostHandle,
+    origin: FrameOrigin,
     frames: broadcast::Receiver<Arc<DeliveredFrame>>,
     track_filter: BTreeSet<String>,
     /// The frame of each track that would follow without a gap.
@@ -29,8 +38,26 @@ impl FrameReader {
         host: &HostHandle,
         track_filter: BTreeSet<String>,
     ) -> Result<Self, HostError> {
-        let frames = host.call(|state, _| state.frames.subscribe()).await?;
-        Ok(Self { host: host.clone(), frames, track_filter, next_positions: HashMap::new() })
+        Self::open_with_origin(host, FrameOrigin::Subscribed, track_filter).await
+    }
+
+    pub(crate) async fn open_with_origin(
+        host: &HostHandle,
+        origin: FrameOrigin,
+        track_filter: BTreeSet<String>,
+    ) -> Result<Self, HostError> {
+        let subscription = host.call(move |state, _| match origin {
+            FrameOrigin::Subscribed => state.frames.subscribe(),
+            FrameOrigin::Published => state.published_frames.subscribe(),
+        });
+        let frames = subscription.await?;
+        Ok(Self {
+            host: host.clone(),
+            origin,
+            frames,
+            track_filter,
+            next_positions: HashMap::new(),
+        })
     }
 
     /// Returns `None` once the host has stopped. Cancel safe.
@@ -44,6 +71,20 @@ impl FrameReader {
                 Err(RecvError::Closed) => return None,
             };
             self.host.reader_dropped_frames.fetch_add(dropped_count, Ordering::Relaxed);
+        }
+    }
+
+    /// Asks the publisher of `track`, named `HOST/TRACK`, for a keyframe.
+    pub fn request_keyframe(&self, track: Arc<str>) {
+        let origin = self.origin;
+        let call: Call = Box::new(move |state, now| match (origin, track.split_once('/')) {
+            (FrameOrigin::Published, Some((_, name))) => {
+                state.publishers.request_keyframe(name.to_owned(), None)
+            }
+            _ => state.core.request_keyframe(now, &track),
+        });
+        if self.host.calls.try_send(call).is_err() {
+            tracing::debug!("keyframe request dropped, because the call queue is full");
         }
     }
 
@@ -63,11 +104,7 @@ impl FrameReader {
         let has_gap =
             metadata.sequence > 0 && expected != Some((metadata.incarnation, metadata.sequence));
         if has_gap && !metadata.gap && !metadata.keyframe && frame.kind == TrackKind::Video {
-            let track = metadata.track.clone();
-            let call: Call = Box::new(move |state, now| state.core.request_keyframe(now, &track));
-            if self.host.calls.try_send(call).is_err() {
-                tracing::debug!(track = ?metadata.track, "keyframe request dropped");
-            }
+            self.request_keyframe(metadata.track.clone());
         }
         metadata.gap |= has_gap;
         frame

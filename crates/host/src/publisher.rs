@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
-use trackmesh_host_core::PublishReceipt;
+use trackmesh_host_core::{LocalFrame, PublishReceipt};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -83,7 +83,16 @@ impl Publisher {
                 return Err(HostError::UnknownFrameAge);
             }
             let StreamName { track, rendition } = &*stream;
-            Ok(state.core.publish_frame(now, track, rendition.as_deref(), metadata, &payload)?)
+            let receipt =
+                state.core.publish_frame(now, track, rendition.as_deref(), metadata, &payload)?;
+            let frame = LocalFrame { track, receipt, keyframe: metadata.keyframe, payload };
+            if rendition.is_none()
+                && state.published_frames.has_receivers()
+                && let Some(frame) = state.core.describe_local_frame(now, frame)
+            {
+                state.published_frames.send(Arc::new(frame));
+            }
+            Ok(receipt)
         });
         result.await?
     }

@@ -1,4 +1,5 @@
 import { execFileSync } from "node:child_process";
+import path from "node:path";
 
 import { chromium } from "playwright-core";
 
@@ -17,9 +18,22 @@ export function launchBrowser(extraArguments = []) {
   });
 }
 
-/** Returns a new page and the list to which its uncaught exceptions are appended. */
+/**
+ * Returns a new page and the list to which its uncaught exceptions are appended.
+ *
+ * With `TRACKMESH_WEB_FROM_DISK=1`, scripts and styles come from this directory tree, so that a
+ * change can be tried without rebuilding the binary.
+ */
 export async function createPage(browser, viewport = { width: 1280, height: 720 }) {
   const page = await browser.newPage({ viewport });
+  if (process.env.TRACKMESH_WEB_FROM_DISK) {
+    // Chromium does not count a routed worker script as coming from loopback.
+    await page.context().grantPermissions(["local-network-access"]);
+    await page.context().route(/\.(js|css)$/, (route) => {
+      const { pathname } = new URL(route.request().url());
+      return route.fulfill({ path: path.join(import.meta.dirname, "../..", pathname) });
+    });
+  }
   const errors = [];
   page.on("pageerror", (error) => errors.push(error));
   return { page, errors };

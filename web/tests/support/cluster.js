@@ -45,6 +45,10 @@ export class Cluster {
     await rm(this.#directory, { recursive: true });
   }
 
+  async printHostLogs() {
+    for (const host of this.hosts) console.error(`${host.name}:\n${await readFile(host.log_file)}`);
+  }
+
   getHost(name) {
     return this.hosts.find((host) => host.name === name);
   }

@@ -13,8 +13,8 @@ use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
 use crate::control::DirectorConnection;
-use crate::event::{EventSink, HostEvent};
-use crate::publish::{PublishError, PublishReceipt, SubmittedFrame};
+use crate::event::{DeliveredFrame, EventSink, HostEvent};
+use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
 
 #[derive(Clone, Debug)]
@@ -173,6 +173,16 @@ impl HostCore {
         let session_time = member.clock.get_timestamp(now);
         let frame = SubmittedFrame { track, rendition, metadata, payload, session_time };
         member.publish_frame(&mut self.outputs, now, &frame)
+    }
+
+    /// Returns the frame that was published last with its edits, as its subscribers receive it.
+    pub fn describe_local_frame(
+        &self,
+        now: MonotonicTime,
+        frame: LocalFrame,
+    ) -> Option<DeliveredFrame> {
+        let member = self.member.as_ref()?;
+        member.publisher.describe_local_frame(now, member.clock.get_timestamp(now), frame)
     }
 
     /// Asks the publisher of the subscribed `track`, named `HOST/TRACK`, for a keyframe.

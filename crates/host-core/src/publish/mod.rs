@@ -3,6 +3,7 @@
 mod bitrate_meter;
 mod edit_ledger;
 mod error;
+mod local_frame;
 mod stream;
 mod track;
 
@@ -20,6 +21,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use self::edit_ledger::EditLedger;
 pub use self::error::PublishError;
+pub use self::local_frame::LocalFrame;
 use self::stream::OutgoingFrame;
 use self::track::PublishedTrack;
 use crate::event::HostEvent;
@@ -104,8 +106,7 @@ impl Publisher {
             incarnation: self.incarnation,
             sequence,
             timestamp,
-            captured_at: links.now
-                - Duration::from_micros(frame.session_time.0.saturating_sub(timestamp.0)),
+            captured_at: compute_capture_time(links.now, frame.session_time, timestamp),
             keyframe: frame.metadata.keyframe,
             excess: stream.meter.record_frame(links.now, payload.len(), bitrate_bps),
             edits_in_force,
@@ -222,6 +223,15 @@ impl Publisher {
         };
         self.tracks.iter().filter(|(_, track)| is_over(track)).map(|(id, _)| *id).collect()
     }
+}
+
+/// A `timestamp` ahead of `session_time` counts as captured `now`.
+fn compute_capture_time(
+    now: MonotonicTime,
+    session_time: SessionTimestamp,
+    timestamp: SessionTimestamp,
+) -> MonotonicTime {
+    now - Duration::from_micros(session_time.0.saturating_sub(timestamp.0))
 }
 
 /// Returns the earliest timestamp that a frame submitted at `session_time` may have.

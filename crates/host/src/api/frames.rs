@@ -5,21 +5,23 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use futures_util::{FutureExt, SinkExt};
 use trackmesh_host_core::DeliveredFrame;
-use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::api::{Problem, ReaderMessage};
 use trackmesh_protocol::frame::{FrameMetadata, encode_frame_message};
 use trackmesh_protocol::http::ApiQuery;
 
-use crate::frame_reader::FrameReader;
+use super::publish::encode_reply;
+use crate::frame_reader::{FrameOrigin, FrameReader};
 use crate::handle::HostHandle;
 
-/// A reader sends only control frames.
+/// A reader sends only control frames and keyframe requests.
 const MAX_INCOMING_BYTES: usize = 1 << 10;
 /// Frames beyond this size of one write stay in the reader's queue, where they can expire.
 const MAX_BATCH_BYTES: usize = 16 << 10;
 
 /// WebSocket: receives one binary message per delivered frame.
 ///
-/// A message is a 4-byte big-endian metadata length, the JSON metadata, then the payload.
+/// A message is a 4-byte big-endian metadata length, the JSON metadata, then the payload. The
+/// reader may send `{"type": "keyframe_request", "track": "HOST/TRACK"}` as a text message.
 #[utoipa::path(
     get,
     path = "/v1/frames",
@@ -31,6 +33,30 @@ pub async fn read_frames(
     ApiQuery(parameters): ApiQuery<Vec<(String, String)>>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
+    accept_reader(&host, FrameOrigin::Subscribed, parameters, upgrade).await
+}
+
+/// WebSocket: as `/v1/frames`, for the full-quality frames that this host publishes.
+#[utoipa::path(
+    get,
+    path = "/v1/published-frames",
+    params(("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`")),
+    responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
+)]
+pub async fn read_published_frames(
+    State(host): State<HostHandle>,
+    ApiQuery(parameters): ApiQuery<Vec<(String, String)>>,
+    upgrade: WebSocketUpgrade,
+) -> Result<Response, Problem> {
+    accept_reader(&host, FrameOrigin::Published, parameters, upgrade).await
+}
+
+async fn accept_reader(
+    host: &HostHandle,
+    origin: FrameOrigin,
+    parameters: Vec<(String, String)>,
+    upgrade: WebSocketUpgrade,
+) -> Result<Response, Problem> {
     let filters = parameters.into_iter().filter(|(name, _)| name != "token");
     let tracks = filters.map(|(name, value)| {
         if name == "track" && value.contains('/') {
@@ -39,16 +65,20 @@ pub async fn read_frames(
         let detail = format!("parameter {name}={value:?} must have the form track=HOST/TRACK");
         Err(Problem::new(400, "invalid_query", detail))
     });
-    let reader = FrameReader::open(&host, tracks.collect::<Result<_, _>>()?).await?;
-    Ok(upgrade
+    let reader =
+        FrameReader::open_with_origin(host, origin, tracks.collect::<Result<_, _>>()?).await?;
+    Ok(limit_incoming_messages(upgrade).on_upgrade(|socket| async {
+        if let Err(error) = forward_frames(socket, reader).await {
+            tracing::debug!(%error, "frame reader disconnected");
+        }
+    }))
+}
+
+pub(super) fn limit_incoming_messages(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
+    upgrade
         .read_buffer_size(MAX_INCOMING_BYTES)
         .max_frame_size(MAX_INCOMING_BYTES)
         .max_message_size(MAX_INCOMING_BYTES)
-        .on_upgrade(|socket| async {
-            if let Err(error) = forward_frames(socket, reader).await {
-                tracing::debug!(%error, "frame reader disconnected");
-            }
-        }))
 }
 
 async fn forward_frames(mut socket: WebSocket, mut reader: FrameReader) -> Result<(), axum::Error> {
@@ -58,13 +88,29 @@ async fn forward_frames(mut socket: WebSocket, mut reader: FrameReader) -> Resul
                 Some(frame) => send_batch(&mut socket, &mut reader, frame).await?,
                 None => return socket.close().await,
             },
-            message = socket.recv() => {
-                if message.transpose()?.is_none() {
-                    return Ok(());
-                }
-            }
+            message = socket.recv() => match message.transpose()? {
+                Some(Message::Text(text)) => handle_message(&mut socket, &reader, &text).await?,
+                Some(_) => {}
+                None => return Ok(()),
+            },
         }
     }
+}
+
+async fn handle_message(
+    socket: &mut WebSocket,
+    reader: &FrameReader,
+    text: &str,
+) -> Result<(), axum::Error> {
+    match serde_json::from_str(text) {
+        Ok(ReaderMessage::KeyframeRequest { track }) => reader.request_keyframe(track.into()),
+        Err(error) => {
+            let problem =
+                Problem::new(400, "invalid_message", format!("message={text:?}: {error}"));
+            socket.send(encode_reply(&problem.into())).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Sends `first` and the frames that are already queued behind it in one write.

@@ -1,6 +1,7 @@
 //! The host's local HTTP and WebSocket API.
 
 mod access;
+mod composition;
 mod frames;
 mod media;
 mod metrics;
@@ -49,6 +50,8 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(frames::read_frames))
         .routes(routes!(media::ingest_mpegts))
         .routes(routes!(media::list_connections))
+        .routes(routes!(frames::read_published_frames))
+        .routes(routes!(composition::watch_composition))
         .routes(routes!(state::get_clock))
         .routes(routes!(state::get_status))
         .routes(routes!(state::get_manifest))
@@ -58,6 +61,7 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(state::get_health))
         .routes(routes!(state::get_readiness))
         .split_for_parts();
+    let router = router.merge(trackmesh_web::create_compositor_router());
     add_problem_responses(add_openapi_route(router, description))
         .layer(from_fn_with_state(policy, access::require_trusted_origin))
         .with_state(host)

@@ -142,7 +142,7 @@ async fn publish_message(publisher: &Publisher, message: &Bytes) -> Result<(), P
     Ok(())
 }
 
-fn encode_reply(reply: &PublisherMessage) -> Message {
+pub(super) fn encode_reply(reply: &PublisherMessage) -> Message {
     Message::text(serde_json::to_string(reply).expect("replies serialize to JSON"))
 }
 

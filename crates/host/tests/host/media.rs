@@ -166,3 +166,25 @@ async fn a_frame_without_timestamp_that_waited_through_a_pause_is_withheld() {
     tokio::time::advance(Duration::from_millis(100)).await;
     assert_eq!(publish_frame().await.unwrap().sequence, 0);
 }
+
+#[tokio::test]
+async fn readers_of_subscribed_and_published_frames_can_request_a_keyframe() {
+    let session = TestSession::start(|_| {}).await;
+    for (host, path) in [(&session.alice, "/v1/published-frames"), (&session.bob, "/v1/frames")] {
+        let mut reader = host.open_socket(path).await;
+        // Every frame is a keyframe, so no gap causes a request.
+        let mut replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, true);
+        assert_eq!(&*read_frame(&mut reader).await.track, "alice/camera");
+        let request = r#"{"type": "keyframe_request", "track": "alice/camera"}"#;
+        reader.send(Message::text(request)).await.unwrap();
+        while read_reply(&mut replies).await != PublisherMessage::KeyframeRequest {}
+    }
+}
+
+#[tokio::test]
+async fn an_invalid_reader_message_gets_an_error() {
+    let session = TestSession::start(|_| {}).await;
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    reader.send(Message::text(r#"{"type": "keyframe_request"}"#)).await.unwrap();
+    assert_eq!(read_error_code(&mut reader).await, "invalid_message");
+}

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Problem;
+use crate::layout::Layout;
+use crate::manifest::{Manifest, TrackKind};
+use crate::time::SessionTimestamp;
 
 /// A text message from the host to an encoder on `/v1/publish/{track}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,6 +21,55 @@ pub enum PublisherMessage {
 impl From<Problem> for PublisherMessage {
     fn from(Problem { code, detail, .. }: Problem) -> Self {
         Self::Error { code, detail }
+    }
+}
+
+/// A text message from a reader to the host on `/v1/frames`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ReaderMessage {
+    /// The reader cannot decode `track`, named `HOST/TRACK`, until its next keyframe.
+    KeyframeRequest { track: String },
+}
+
+/// A text message from the host on `/v1/composition`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum CompositorMessage {
+    Clock { timestamp_us: SessionTimestamp },
+    Composition(Composition),
+}
+
+/// The part of the manifest from which one host composes its broadcast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Composition {
+    pub host: String,
+    pub layout: Layout,
+    pub subscriptions: Vec<SubscribedTrack>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SubscribedTrack {
+    /// `HOST/TRACK`.
+    pub track: String,
+    pub kind: TrackKind,
+    pub standby: bool,
+}
+
+impl Composition {
+    /// The composition is empty if `manifest` has no host named `host_name`.
+    pub fn new(manifest: &Manifest, host_name: &str) -> Self {
+        let entry = manifest.hosts.iter().find(|(_, host)| host.name == host_name);
+        let (host_id, host) = entry.unzip();
+        let subscriptions = manifest.tracks.values().filter_map(|track| {
+            let standby = track.subscriptions.get(host_id?)?.standby;
+            Some(SubscribedTrack { track: track.name.clone(), kind: track.kind, standby })
+        });
+        Self {
+            host: host_name.to_owned(),
+            layout: host.map(|host| host.layout.clone()).unwrap_or_default(),
+            subscriptions: subscriptions.collect(),
+        }
     }
 }
 

@@ -1,0 +1,49 @@
+//! A published frame in the form in which its subscribers receive it.
+
+use bytes::Bytes;
+use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use super::{PublishReceipt, Publisher, compute_capture_time};
+use crate::event::DeliveredFrame;
+use crate::links::{FRAME_LIFETIME, to_microseconds_u32};
+use crate::segment::select_edits;
+
+/// A full-quality frame that this host has just published.
+pub struct LocalFrame<'a> {
+    /// The name without the host prefix.
+    pub track: &'a str,
+    pub receipt: PublishReceipt,
+    pub keyframe: bool,
+    pub payload: Bytes,
+}
+
+impl Publisher {
+    pub fn describe_local_frame(
+        &self,
+        now: MonotonicTime,
+        session_time: SessionTimestamp,
+        LocalFrame { track, receipt, keyframe, payload }: LocalFrame,
+    ) -> Option<DeliveredFrame> {
+        let track = self.tracks.values().find(|other| other.descriptor.local_name() == track)?;
+        let edits = select_edits(track.edits.edits_in_force(), receipt.timestamp);
+        let removes_payload = edits.iter().any(|edit| edit.operation.removes_payload());
+        let captured_at = compute_capture_time(now, session_time, receipt.timestamp);
+        Some(DeliveredFrame {
+            metadata: FrameMetadata {
+                track: track.descriptor.name.as_str().into(),
+                incarnation: receipt.incarnation,
+                sequence: receipt.sequence,
+                timestamp_us: receipt.timestamp,
+                keyframe,
+                edits,
+                rendition: 0,
+                gap: false,
+                delay_us: to_microseconds_u32(now - captured_at),
+            },
+            kind: track.descriptor.kind,
+            payload: if removes_payload { Bytes::new() } else { payload },
+            expires_at: captured_at + FRAME_LIFETIME,
+        })
+    }
+}

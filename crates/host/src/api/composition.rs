@@ -1,0 +1,67 @@
+//! The WebSocket that tells a compositor what to play, and the session clock to play it on.
+//!
+//! It is not an event stream, because a browser opens at most 6 HTTP/1.1 connections to one
+//! server across all its pages, and a broadcast may use one page per slot.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::response::Response;
+use futures_util::StreamExt;
+use tokio::time::{MissedTickBehavior, interval};
+use trackmesh_protocol::api::{Composition, CompositorMessage, Problem};
+
+use super::frames::limit_incoming_messages;
+use crate::handle::{HostError, HostHandle};
+
+const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// WebSocket: receives this host's layout and subscriptions whenever they change, and the session
+/// clock 4 times a second, as JSON text messages.
+#[utoipa::path(get, path = "/v1/composition", responses(
+    (status = 101, body = CompositorMessage),
+    (status = "default", body = Problem),
+))]
+pub async fn watch_composition(
+    State(host): State<HostHandle>,
+    upgrade: WebSocketUpgrade,
+) -> Result<Response, Problem> {
+    let host_name = host.get_status().await?.name.ok_or(HostError::NotJoined)?;
+    Ok(limit_incoming_messages(upgrade).on_upgrade(async move |socket| {
+        if let Err(error) = send_updates(socket, &host, &host_name).await {
+            tracing::debug!(%error, "compositor disconnected");
+        }
+    }))
+}
+
+async fn send_updates(
+    mut socket: WebSocket,
+    host: &HostHandle,
+    host_name: &str,
+) -> anyhow::Result<()> {
+    let mut manifests = pin!(host.watch_manifests().await?);
+    let mut clock_timer = interval(CLOCK_INTERVAL);
+    clock_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut sent_composition = None;
+    loop {
+        let message = tokio::select! {
+            _ = clock_timer.tick() => {
+                CompositorMessage::Clock { timestamp_us: host.get_session_timestamp().await? }
+            }
+            manifest = manifests.next() => {
+                let composition = Composition::new(&*manifest.ok_or(HostError::Stopped)?, host_name);
+                if sent_composition.as_ref() == Some(&composition) {
+                    continue;
+                }
+                CompositorMessage::Composition(sent_composition.insert(composition).clone())
+            }
+            message = socket.recv() => match message.transpose()? {
+                Some(_) => continue,
+                None => return Ok(()),
+            },
+        };
+        socket.send(Message::text(serde_json::to_string(&message)?)).await?;
+    }
+}

@@ -1,0 +1,52 @@
+//! Serves the pages under `web/` from inside the binary. The files hold no secret and need no token.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::{MethodRouter, get};
+use include_dir::{Dir, DirEntry, File, include_dir};
+
+static SHARED: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/shared");
+static COMPOSITOR: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/compositor");
+
+/// Serves the compositor page at `/compositor`, and the files that it loads.
+pub fn create_compositor_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    create_page_router(&["/compositor", "/compositor/"], "compositor", &COMPOSITOR)
+}
+
+/// Serves `index.html` of `directory` at `page_paths`, all its files under `/{prefix}/`, and the
+/// shared modules under `/shared/`.
+fn create_page_router<S: Clone + Send + Sync + 'static>(
+    page_paths: &[&str],
+    prefix: &str,
+    directory: &'static Dir,
+) -> Router<S> {
+    let index = directory.get_file("index.html").expect("each page has an index.html");
+    let router = add_files(add_files(Router::new(), "shared", &SHARED), prefix, directory);
+    page_paths.iter().fold(router, |router, path| router.route(path, serve_file(index)))
+}
+
+fn add_files<S: Clone + Send + Sync + 'static>(
+    router: Router<S>,
+    prefix: &str,
+    directory: &'static Dir,
+) -> Router<S> {
+    directory.entries().iter().fold(router, |router, entry| match entry {
+        DirEntry::Dir(subdirectory) => add_files(router, prefix, subdirectory),
+        DirEntry::File(file) => {
+            router.route(&format!("/{prefix}/{}", file.path().display()), serve_file(file))
+        }
+    })
+}
+
+fn serve_file<S: Clone + Send + Sync + 'static>(file: &'static File) -> MethodRouter<S> {
+    let content_type = mime_guess::from_path(file.path()).first_raw();
+    let headers = [
+        (header::CONTENT_TYPE, content_type.unwrap_or("application/octet-stream")),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src 'self' data:"),
+        // A page's URL may contain a token.
+        (header::REFERRER_POLICY, "strict-origin"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    get((headers, file.contents()))
+}

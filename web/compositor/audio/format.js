@@ -1,0 +1,49 @@
+/** Indexed by `sampling_frequency_index` of an ADTS header. */
+const ADTS_SAMPLE_RATES = [
+  96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350,
+];
+
+/**
+ * Returns the decoder configuration for one ADTS frame of AAC or, otherwise, one Opus packet.
+ *
+ * The ADTS sync word cannot start an Opus packet, where it would declare more than 120 ms.
+ *
+ * @param {Uint8Array} payload
+ * @returns {AudioDecoderConfig}
+ */
+export function readDecoderConfig(payload) {
+  if (payload[0] !== 0xff || (payload[1] & 0xf6) !== 0xf0) {
+    return { codec: "opus", sampleRate: 48_000, numberOfChannels: 2 };
+  }
+  const channelConfiguration = ((payload[2] & 1) << 2) | (payload[3] >> 6);
+  return {
+    codec: `mp4a.40.${(payload[2] >> 6) + 1}`,
+    sampleRate: ADTS_SAMPLE_RATES[(payload[2] >> 2) & 0xf],
+    numberOfChannels: channelConfiguration === 7 ? 8 : channelConfiguration,
+  };
+}
+
+/**
+ * Returns the left and right channel of `audio`, multiplied by `gain`. Further channels, such as
+ * the center one, go to both sides at half their level.
+ *
+ * @param {AudioData} audio
+ * @param {number} gain
+ */
+export function convertToStereo(audio, gain) {
+  const [left, right = left.slice(), ...others] = Array.from(
+    { length: audio.numberOfChannels },
+    (_, planeIndex) => {
+      const samples = new Float32Array(audio.numberOfFrames);
+      audio.copyTo(samples, { planeIndex, format: "f32-planar" });
+      return samples;
+    },
+  );
+  for (let index = 0; index < left.length; index++) {
+    let shared = 0;
+    for (const samples of others) shared += samples[index] / 2;
+    left[index] = (left[index] + shared) * gain;
+    right[index] = (right[index] + shared) * gain;
+  }
+  return [left, right];
+}

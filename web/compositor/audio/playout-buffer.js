@@ -1,0 +1,128 @@
+/** @import { AudioChunk } from "../messages.js" */
+
+/** Samples per channel: more than the longest playout delay at 96 kHz. A power of two. */
+const CAPACITY = 1 << 18;
+/** Consecutive chunks are joined seamlessly if their timestamps deviate by less than this. */
+const MAX_JITTER_US = 60_000;
+/** The weight of one chunk's timestamp in the estimate of the track's timeline. */
+const TIMESTAMP_WEIGHT = 0.05;
+/** A greater distance from the clock is corrected by seeking, a smaller one by resampling. */
+const MAX_ERROR_SECONDS = 0.04;
+/** The relative change of speed per second of error, and its limit (9 cents of pitch). */
+const CORRECTION_GAIN = 0.5;
+const MAX_CORRECTION = 0.005;
+/** A track plays later than the clock only if this many chunks in a row were all too late. */
+const LATENESS_CHUNK_COUNT = 50;
+const ARRIVAL_MARGIN_US = 40_000;
+
+/**
+ * Holds one track's samples and plays each at its timestamp.
+ *
+ * The encoder's sample clock, the session clock and the output device all run at different speeds,
+ * so the buffer resamples slightly instead of dropping or repeating samples.
+ */
+export class PlayoutBuffer {
+  #rings = [new Float32Array(CAPACITY), new Float32Array(CAPACITY)];
+  #sampleRate = 48_000;
+  /** Counts samples from the start of the track, as `#readPosition` does. */
+  #writePosition = 0;
+  #readPosition = -Infinity;
+  /** The timestamp of the sample at `#writePosition`. */
+  #endTimestampUs = -Infinity;
+  /** @type {number[]} How late each recent chunk arrived; negative if it was early. */
+  #latenessesUs = [];
+  #extraDelayUs = 0;
+
+  /**
+   * @param {AudioChunk} chunk
+   * @param {number} playoutUs The timestamp that is due now.
+   */
+  appendChunk({ timestampUs, sampleRate, channels, followsGap }, playoutUs) {
+    this.#recordLateness(playoutUs - timestampUs);
+    this.#sampleRate = sampleRate;
+    const deviationUs = timestampUs - this.#endTimestampUs;
+    if (followsGap || Math.abs(deviationUs) > MAX_JITTER_US) {
+      const missingCount = Math.max(0, Math.round((deviationUs * sampleRate) / 1e6));
+      this.#writeSamples(Math.min(missingCount, CAPACITY), null);
+      this.#endTimestampUs = timestampUs;
+    } else {
+      this.#endTimestampUs += deviationUs * TIMESTAMP_WEIGHT;
+    }
+    this.#writeSamples(channels[0].length, channels);
+    this.#endTimestampUs += (channels[0].length * 1e6) / sampleRate;
+  }
+
+  /**
+   * Adds the samples from `playoutUs` on to the left and right channel in `outputs`.
+   *
+   * @param {Float32Array[]} outputs
+   * @param {number} outputSampleRate
+   * @param {number} playoutUs
+   */
+  mixSamples(outputs, outputSampleRate, playoutUs) {
+    if (this.#writePosition === 0) return;
+    const bufferedUs = this.#endTimestampUs - (playoutUs - this.#extraDelayUs);
+    const targetPosition = this.#writePosition - (bufferedUs * this.#sampleRate) / 1e6;
+    let errorSeconds = (targetPosition - this.#readPosition) / this.#sampleRate;
+    if (Math.abs(errorSeconds) > MAX_ERROR_SECONDS) {
+      this.#readPosition = targetPosition;
+      errorSeconds = 0;
+    }
+    const correction = Math.max(
+      -MAX_CORRECTION,
+      Math.min(MAX_CORRECTION, errorSeconds * CORRECTION_GAIN),
+    );
+    const step = (this.#sampleRate / outputSampleRate) * (1 + correction);
+    for (let index = 0; index < outputs[0].length; index++) {
+      const bufferedCount = this.#writePosition - this.#readPosition;
+      if (bufferedCount > 2 && bufferedCount < CAPACITY - 2) {
+        outputs[0][index] += interpolateSample(this.#rings[0], this.#readPosition);
+        outputs[1][index] += interpolateSample(this.#rings[1], this.#readPosition);
+      }
+      this.#readPosition += step;
+    }
+  }
+
+  /**
+   * Delays a track that is always late, which would otherwise be silent.
+   *
+   * @param {number} latenessUs
+   */
+  #recordLateness(latenessUs) {
+    if (this.#latenessesUs.push(latenessUs) > LATENESS_CHUNK_COUNT) this.#latenessesUs.shift();
+    this.#extraDelayUs = Math.max(0, Math.min(...this.#latenessesUs) + ARRIVAL_MARGIN_US);
+  }
+
+  /**
+   * @param {number} sampleCount
+   * @param {Float32Array[] | null} channels Null for silence.
+   */
+  #writeSamples(sampleCount, channels) {
+    this.#rings.forEach((ring, channelIndex) => {
+      for (let index = 0; index < sampleCount; index++) {
+        ring[(this.#writePosition + index) & (CAPACITY - 1)] = channels
+          ? channels[channelIndex][index]
+          : 0;
+      }
+    });
+    this.#writePosition += sampleCount;
+  }
+}
+
+/**
+ * Evaluates the Catmull-Rom spline through the samples of `ring` at a fractional `position`.
+ *
+ * @param {Float32Array} ring
+ * @param {number} position
+ */
+function interpolateSample(ring, position) {
+  const index = Math.floor(position);
+  const fraction = position - index;
+  const before = ring[(index - 1) & (CAPACITY - 1)];
+  const start = ring[index & (CAPACITY - 1)];
+  const end = ring[(index + 1) & (CAPACITY - 1)];
+  const after = ring[(index + 2) & (CAPACITY - 1)];
+  const cubic = 3 * (start - end) + after - before;
+  const quadratic = 2 * before - 5 * start + 4 * end - after;
+  return start + 0.5 * fraction * (end - before + fraction * (quadratic + fraction * cubic));
+}

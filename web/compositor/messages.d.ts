@@ -1,0 +1,84 @@
+// Messages between the host, the page and its workers. Times are on the session clock.
+
+import type { ChromaKey, FrameMetadata, Layout, Region, TrackKind } from "../shared/protocol.js";
+
+export interface Composition {
+  host: string;
+  layout: Layout;
+  subscriptions: { track: string; kind: TrackKind; standby: boolean }[];
+}
+
+/** A message on `/v1/composition`. */
+export type HostMessage =
+  { type: "clock"; timestamp_us: number } | ({ type: "composition" } & Composition);
+
+export interface EncodedFrame extends FrameMetadata {
+  payload: Uint8Array;
+}
+
+/** The WebSocket that carries the frames of one track. */
+export interface TrackAddress {
+  track: string;
+  url: string;
+}
+
+/** How one slot shows a track. `width` and `height` are the slot's size in device pixels. */
+export interface View {
+  slot: string;
+  width: number;
+  height: number;
+  crop: Region | null;
+  chromaKey: ChromaKey | null;
+}
+
+/** One frame as rendered for one slot. `bitmap` is null if the frame's edits leave nothing. */
+export interface Picture {
+  slot: string;
+  track: string;
+  dueUs: number;
+  bitmap: ImageBitmap | null;
+}
+
+export interface TrackStatus {
+  track: string;
+  framesPerSecond: number;
+  maxDelayMs: number;
+  error: string | null;
+}
+
+export type VideoRequest =
+  | ({ type: "open" } & TrackAddress)
+  | { type: "clock"; playoutUs: number }
+  | { type: "views"; views: View[] }
+  | { type: "acknowledge_pictures" };
+
+export type VideoReply =
+  | { type: "pictures"; pictures: Picture[] }
+  | { type: "views_applied" }
+  | { type: "status"; status: TrackStatus };
+
+export type AudioRequest =
+  { type: "open"; mixerPort: MessagePort } | { type: "tracks"; addresses: TrackAddress[] };
+
+/** One decoded audio frame, with its edits applied. */
+export interface AudioChunk {
+  timestampUs: number;
+  sampleRate: number;
+  /** Left and right. */
+  channels: Float32Array[];
+  /** True if the frame before this one was lost or muted. */
+  followsGap: boolean;
+}
+
+export type MixerRequest =
+  | { type: "clock"; contextTimeUs: number; playoutUs: number }
+  | { type: "open"; decoderPort: MessagePort }
+  | { type: "chunk"; track: string; chunk: AudioChunk }
+  | { type: "remove"; track: string };
+
+/** What the video and audio outputs of a page share. */
+export interface Playback {
+  clock: import("./playout-clock.js").PlayoutClock;
+  getAddress(track: string): TrackAddress;
+  onStatus(status: TrackStatus): void;
+}

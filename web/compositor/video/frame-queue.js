@@ -1,0 +1,172 @@
+/** @import { AppliedEdit } from "../../shared/protocol.js" */
+/** @import { EncodedFrame } from "../messages.js" */
+import { findCodecString } from "./h264.js";
+
+/** Hardware decoders have few output buffers, so frames wait for their time in encoded form. */
+const MAX_DECODED_FRAMES = 3;
+/** More than the longest playout delay at 120 frames/s. */
+const MAX_ENCODED_FRAMES = 512;
+
+/**
+ * @typedef {object} DecodedFrame
+ * @property {number} timestampUs
+ * @property {AppliedEdit[]} edits
+ * @property {VideoFrame | null} image Null under a `blank` edit.
+ */
+
+/** Turns one track's H.264 frames, in decode order, into images in presentation order. */
+export class FrameQueue {
+  /** @type {EncodedFrame[]} */
+  #encodedFrames = [];
+  /** @type {Map<number, AppliedEdit[]>} The edits of the frames in the decoder, by timestamp. */
+  #pendingEdits = new Map();
+  /** @type {DecodedFrame[]} */
+  #decodedFrames = [];
+  /** @type {VideoDecoder | null} */
+  #decoder = null;
+  /** @type {string | null} The configured codec; null while a keyframe is needed. */
+  #codec = null;
+  #hasRequestedKeyframe = false;
+  #takenTimestampUs = -Infinity;
+  #listener;
+
+  /**
+   * @param {object} listener
+   * @param {() => void} listener.onProgress `takeDueFrame` may have more to return.
+   * @param {() => void} listener.onKeyframeNeeded
+   * @param {(error: string | null) => void} listener.onErrorChanged
+   */
+  constructor(listener) {
+    this.#listener = listener;
+  }
+
+  /** The timestamp of the next decoded frame, if there is one. */
+  get nextTimestampUs() {
+    return this.#decodedFrames.at(0)?.timestampUs;
+  }
+
+  /** @param {EncodedFrame} frame */
+  pushFrame(frame) {
+    if (this.#encodedFrames.push(frame) > MAX_ENCODED_FRAMES) this.#skipFrames(MAX_ENCODED_FRAMES);
+  }
+
+  /**
+   * Returns the newest frame up to `timestampUs`, whose image the caller must close, and discards
+   * the older ones. Also keeps the decoder supplied.
+   *
+   * @param {number} timestampUs
+   */
+  takeDueFrame(timestampUs) {
+    // A decoder that has fallen behind returns to live at the newest keyframe that is due.
+    const keyframeIndex = this.#encodedFrames.findLastIndex(
+      (frame) => frame.keyframe && frame.timestamp_us <= timestampUs,
+    );
+    if (keyframeIndex > 0) this.#skipFrames(keyframeIndex);
+
+    let dueFrame;
+    while ((this.nextTimestampUs ?? Infinity) <= timestampUs) {
+      dueFrame?.image?.close();
+      [dueFrame] = this.#decodedFrames.splice(0, 1);
+      this.#takenTimestampUs = dueFrame.timestampUs;
+    }
+    while (
+      this.#decodedFrames.length + (this.#decoder?.decodeQueueSize ?? 0) <
+      MAX_DECODED_FRAMES
+    ) {
+      const frame = this.#encodedFrames.shift();
+      if (!frame) break;
+      this.#processFrame(frame);
+    }
+    return dueFrame;
+  }
+
+  /** @param {number} frameCount Less than the length of `#encodedFrames`. */
+  #skipFrames(frameCount) {
+    this.#encodedFrames.splice(0, frameCount);
+    this.#encodedFrames[0].gap = true;
+  }
+
+  /** @param {EncodedFrame} frame */
+  #processFrame(frame) {
+    const isBlank = frame.payload.length === 0;
+    if (frame.gap || isBlank) this.#endSequence();
+    if (isBlank) {
+      this.#hasRequestedKeyframe = false;
+      this.#insertFrame({ timestampUs: frame.timestamp_us, edits: frame.edits, image: null });
+    } else if (frame.keyframe || this.#codec !== null) {
+      try {
+        this.#decodeFrame(frame);
+      } catch (error) {
+        this.#discardDecoder(/** @type {Error} */ (error));
+      }
+    } else if (!this.#hasRequestedKeyframe) {
+      this.#hasRequestedKeyframe = true;
+      this.#listener.onKeyframeNeeded();
+    }
+  }
+
+  /** Drains the frames that the decoder holds for reordering, and waits for a keyframe. */
+  #endSequence() {
+    // The decoder's `error` callback receives the reason for a rejected flush.
+    if (this.#codec !== null) this.#decoder?.flush().catch(() => {});
+    this.#codec = null;
+  }
+
+  /** @param {EncodedFrame} frame */
+  #decodeFrame({ keyframe, payload, timestamp_us: timestamp, edits }) {
+    this.#decoder ??= this.#createDecoder();
+    if (keyframe) {
+      const codec = findCodecString(payload);
+      if (codec === null)
+        throw new Error("the keyframe has no SPS; expected H.264 in Annex B form");
+      if (codec !== this.#codec) this.#decoder.configure({ codec, optimizeForLatency: true });
+      this.#codec = codec;
+      this.#hasRequestedKeyframe = false;
+    }
+    if (this.#pendingEdits.set(timestamp, edits).size > MAX_ENCODED_FRAMES) {
+      throw new Error(`the decoder returned no image for ${MAX_ENCODED_FRAMES} frames`);
+    }
+    this.#decoder.decode(
+      new EncodedVideoChunk({ type: keyframe ? "key" : "delta", timestamp, data: payload }),
+    );
+  }
+
+  #createDecoder() {
+    const decoder = new VideoDecoder({
+      output: (image) => this.#handleImage(image),
+      error: (error) => this.#discardDecoder(error),
+    });
+    decoder.ondequeue = this.#listener.onProgress;
+    return decoder;
+  }
+
+  /** @param {Error} error */
+  #discardDecoder(error) {
+    if (this.#decoder?.state !== "closed") this.#decoder?.close();
+    this.#decoder = null;
+    this.#codec = null;
+    this.#pendingEdits.clear();
+    this.#listener.onErrorChanged(error.message);
+  }
+
+  /** @param {VideoFrame} image */
+  #handleImage(image) {
+    const edits = this.#pendingEdits.get(image.timestamp);
+    this.#pendingEdits.delete(image.timestamp);
+    // An image whose edits are unknown is withheld.
+    if (edits) this.#insertFrame({ timestampUs: image.timestamp, edits, image });
+    else image.close();
+    this.#listener.onProgress();
+  }
+
+  /** @param {DecodedFrame} frame */
+  #insertFrame(frame) {
+    this.#listener.onErrorChanged(null);
+    if (frame.timestampUs <= this.#takenTimestampUs) {
+      frame.image?.close();
+      return;
+    }
+    this.#decodedFrames.push(frame);
+    this.#decodedFrames.sort((left, right) => left.timestampUs - right.timestampUs);
+  }
+}

@@ -1,0 +1,3 @@
+import { serveVideoSource } from "./source.js";
+
+serveVideoSource(self);

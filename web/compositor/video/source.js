@@ -1,0 +1,142 @@
+/** @import { TrackAddress, VideoReply, VideoRequest, View } from "../messages.js" */
+import { PlayoutClock } from "../playout-clock.js";
+import { TrackReader } from "../track-reader.js";
+import { FrameQueue } from "./frame-queue.js";
+import { Renderer } from "./renderer.js";
+
+/** A frame is rendered this long before it is due, so that the page has it in time. */
+const RENDER_LEAD_US = 50_000;
+/** A frame this far behind both the clock and the newest frame is backlog, and is not shown. */
+const MAX_LATENESS_US = 250_000;
+/** Bounds the pictures that wait for a stalled main thread. */
+const MAX_UNACKNOWLEDGED_MESSAGES = 4;
+
+/** @typedef {(reply: VideoReply, transfer?: Transferable[]) => void} SendReply */
+
+/**
+ * Runs one video track for the page at the other end of `port`, whose first message is `open`.
+ *
+ * @param {Window | MessagePort} port
+ */
+export function serveVideoSource(port) {
+  port.onmessage = (/** @type {MessageEvent<TrackAddress>} */ { data: address }) => {
+    const source = new VideoSource(address, (reply, transfer) =>
+      port.postMessage(reply, { transfer }),
+    );
+    port.onmessage = (/** @type {MessageEvent<VideoRequest>} */ { data }) =>
+      source.handleRequest(data);
+  };
+}
+
+/** Receives, decodes and renders one video track. */
+class VideoSource {
+  #track;
+  #sendReply;
+  #reader;
+  #queue;
+  #clock = new PlayoutClock();
+  /** @type {Renderer[]} */
+  #renderers = [];
+  /** @type {import("./frame-queue.js").DecodedFrame | undefined} Kept to render a new view at once. */
+  #currentFrame;
+  #isCurrentFrameUnsent = false;
+  #newestTimestampUs = -Infinity;
+  #unacknowledgedCount = 0;
+  #timer = 0;
+
+  /**
+   * @param {TrackAddress} address
+   * @param {SendReply} sendReply
+   */
+  constructor(address, sendReply) {
+    this.#track = address.track;
+    this.#sendReply = sendReply;
+    this.#queue = new FrameQueue({
+      onProgress: () => this.#advancePlayback(),
+      onKeyframeNeeded: () => {
+        this.#reader.error ??= "waiting for a keyframe";
+        this.#reader.requestKeyframe();
+      },
+      onErrorChanged: (error) => {
+        this.#reader.error = error;
+      },
+    });
+    this.#reader = new TrackReader(
+      address,
+      (frame) => {
+        this.#newestTimestampUs = frame.timestamp_us;
+        this.#queue.pushFrame(frame);
+        this.#advancePlayback();
+      },
+      (status) => sendReply({ type: "status", status }),
+    );
+  }
+
+  /** @param {VideoRequest} request */
+  handleRequest(request) {
+    if (request.type === "clock") this.#clock.addSample(request.playoutUs);
+    else if (request.type === "acknowledge_pictures") this.#unacknowledgedCount -= 1;
+    else if (request.type === "views") this.#setViews(request.views);
+    this.#advancePlayback();
+  }
+
+  /** @param {View[]} views */
+  #setViews(views) {
+    const previous = this.#renderers;
+    this.#renderers = views.map(
+      (view) =>
+        previous.find((renderer) => JSON.stringify(renderer.view) === JSON.stringify(view)) ??
+        new Renderer(view),
+    );
+    this.#sendPictures(
+      this.#renderers.filter((renderer) => !previous.includes(renderer)),
+      -Infinity,
+    );
+    this.#sendReply({ type: "views_applied" });
+  }
+
+  #advancePlayback() {
+    const playoutUs = this.#clock.getPlayoutUs();
+    const frame = this.#queue.takeDueFrame(playoutUs + RENDER_LEAD_US);
+    if (frame) {
+      this.#currentFrame?.image?.close();
+      this.#currentFrame = frame;
+      const latenessUs = Math.min(playoutUs, this.#newestTimestampUs) - frame.timestampUs;
+      this.#isCurrentFrameUnsent = latenessUs <= MAX_LATENESS_US;
+    }
+    if (
+      this.#currentFrame &&
+      this.#isCurrentFrameUnsent &&
+      this.#unacknowledgedCount < MAX_UNACKNOWLEDGED_MESSAGES
+    ) {
+      this.#isCurrentFrameUnsent = false;
+      this.#sendPictures(this.#renderers, this.#currentFrame.timestampUs);
+    }
+    clearTimeout(this.#timer);
+    const waitUs =
+      (this.#queue.nextTimestampUs ?? Infinity) - RENDER_LEAD_US - this.#clock.getPlayoutUs();
+    if (Number.isFinite(waitUs)) {
+      this.#timer = setTimeout(() => this.#advancePlayback(), Math.ceil(waitUs / 1000));
+    }
+  }
+
+  /**
+   * @param {Renderer[]} renderers
+   * @param {number} dueUs
+   */
+  #sendPictures(renderers, dueUs) {
+    const frame = this.#currentFrame;
+    if (!frame || renderers.length === 0) return;
+    const pictures = renderers.map((renderer) => ({
+      slot: renderer.view.slot,
+      track: this.#track,
+      dueUs,
+      bitmap: renderer.renderFrame(frame),
+    }));
+    this.#unacknowledgedCount += 1;
+    this.#sendReply(
+      { type: "pictures", pictures },
+      pictures.flatMap(({ bitmap }) => bitmap ?? []),
+    );
+  }
+}

@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Show, listColorChanges } from "./show.js";
+
+const MASK = { type: "mask", x: 0.2, y: 0.4, width: 0.2, height: 0.3 };
+const MAX_MASK_COUNT = 20;
+/** Offsets that differ by one frame put the target on each position among the B-frames. */
+const MASK_OFFSETS_US = [1_000_000, 1_033_000, 1_067_000];
+
+for (const [description, publisher, color] of [
+  ["without B-frames", "host-00", "red"],
+  ["with B-frames", "host-01", "blue"],
+]) {
+  test(`a mask starts and ends on exactly its frames ${description}`, async (context) => {
+    const track = `${publisher}/camera`;
+    const show = await Show.start(context, { publishers: [publisher] });
+    await show.showSource("host-02", track);
+    const compositor = await show.openPage("host-02");
+    const frameLog = show.openFrameLog("host-02", track, compositor);
+    let firstUncheckedNumber = 0;
+
+    /** Checks all pictures around `edit`. Returns whether both of its adjacent frames were shown. */
+    async function checkBoundary(edit, colorBefore, colorAfter) {
+      assert.equal(edit.verdict, "accepted");
+      const boundary = await frameLog.findFrameNumber(edit.target_timestamp_us);
+      const start = firstUncheckedNumber;
+      firstUncheckedNumber = boundary ?? (await frameLog.waitForKeyframeNumber());
+      if (boundary === null) return false;
+      const pictures = await compositor.waitForPicture(({ barcode }) => barcode >= boundary);
+      for (const picture of pictures.filter(({ barcode }) => barcode >= start)) {
+        const expectedColor = picture.barcode < boundary ? colorBefore : colorAfter;
+        assert.equal(picture.color, expectedColor, `frame=${picture.barcode} boundary=${boundary}`);
+      }
+      return [boundary - 1, boundary].every((number) =>
+        pictures.some(({ barcode }) => barcode === number),
+      );
+    }
+
+    // A loaded machine may skip a frame next to the target. Any wrong frame fails at once.
+    await compositor.waitForPicture(() => true);
+    const offsetsUs = [...MASK_OFFSETS_US];
+    for (let maskCount = 0; offsetsUs.length > 0; maskCount++) {
+      assert(maskCount < MAX_MASK_COUNT, "the frames next to the targets were not shown");
+      const mask = await show.submitEdit(track, MASK, { offset_us: offsetsUs[0] });
+      const hasShownStart = await checkBoundary(mask, color, "black");
+      const hasShownEnd = await checkBoundary(await show.clearEdit(mask), "black", color);
+      if (hasShownStart && hasShownEnd) offsetsUs.shift();
+    }
+  });
+}
+
+test("edits in force apply from the first picture, also on the publisher's page", async (context) => {
+  const track = "host-00/camera";
+  const show = await Show.start(context, { publishers: ["host-00"] });
+  await show.submitEdit(track, MASK);
+  await show.submitEdit(track, { type: "crop", x: 0.1, y: 0.25, width: 0.5, height: 0.5 });
+  const editedPoints = [
+    [0.15, 0.6, "red"],
+    [0.2, 0.3, "black"],
+    [0.6, 0.89, "black"],
+    [0.4, 0.25, "red"],
+    [0.65, 0.6, "red"],
+    [0.85, 0.6, "green"],
+  ];
+  for (const host of ["host-02", "host-00"]) {
+    await show.showSource(host, track);
+    const compositor = await show.openPage(host);
+    await compositor.waitForColors(editedPoints);
+    const blank = await show.submitEdit(track, { type: "blank" });
+    await compositor.waitForColors(editedPoints.map(([x, y]) => [x, y, "transparent"]));
+    await show.clearEdit(blank);
+    await compositor.waitForColors(editedPoints);
+    assert.deepEqual(listColorChanges(await compositor.listPictures()), [
+      "black",
+      "transparent",
+      "black",
+    ]);
+  }
+});
