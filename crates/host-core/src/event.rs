@@ -63,6 +63,8 @@ pub enum TraceEvent {
         incarnation: Incarnation,
         frame: u64,
         sequence: u64,
+        kind: TrackKind,
+        keyframe: bool,
         route: RouteId,
     },
     /// The last missing fragment of a frame arrived. The other fields describe that fragment.
@@ -85,6 +87,7 @@ pub enum TraceEvent {
     /// The host stopped waiting for `count` frames.
     FramesSkipped {
         stream: StreamId,
+        incarnation: Incarnation,
         frame: u64,
         count: u64,
     },

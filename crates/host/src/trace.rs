@@ -23,6 +23,16 @@ pub struct TraceRecord {
     pub event: TraceEvent,
 }
 
+impl TraceRecord {
+    /// Ignores lines that are not records, such as the incomplete last line of a killed host.
+    pub fn read_file(path: &Path) -> anyhow::Result<Vec<Self>> {
+        let bytes =
+            std::fs::read(path).with_context(|| format!("cannot read trace_file={path:?}"))?;
+        let lines = bytes.split(|byte| *byte == b'\n');
+        Ok(lines.filter_map(|line| serde_json::from_slice(line).ok()).collect())
+    }
+}
+
 pub struct TraceWriter {
     batch: Vec<u8>,
     next_flush_at: MonotonicTime,

@@ -5,6 +5,7 @@ pub mod cluster;
 pub mod control_hosts;
 pub mod distributed;
 pub mod emulator;
+pub mod explain;
 pub mod fault;
 pub mod network;
 pub mod playback;

@@ -4,6 +4,7 @@ mod campaign;
 mod control_hosts;
 mod demo;
 mod distributed;
+mod explain;
 mod recording;
 mod run;
 
@@ -25,6 +26,8 @@ pub enum LabCommand {
     Campaign(campaign::CampaignArguments),
     /// Check and score a recording from one or many machines
     Check(recording::CheckArguments),
+    /// Explain the slowest and the skipped frames of a traced run, hop by hop
+    Explain(explain::ExplainArguments),
     /// Print a recording as JSON Lines
     Export(recording::ExportArguments),
     #[command(flatten)]
@@ -38,6 +41,7 @@ impl LabCommand {
             Self::Campaign(arguments) => campaign::run_campaign(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
             Self::Distributed(command) => distributed::run_command(command),
+            Self::Explain(arguments) => explain::print_explanation(arguments),
             Self::Export(arguments) => recording::export_recording(arguments),
         }
     }

@@ -67,6 +67,8 @@ impl PublishedStream {
             incarnation: frame.incarnation,
             frame: self.next_frame,
             sequence: frame.sequence,
+            kind: route.kind,
+            keyframe: frame.keyframe,
             route: route.id,
         });
         let mut send_message = |decoded: PeerMessage, body: Bytes| {

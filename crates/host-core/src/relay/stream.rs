@@ -283,6 +283,7 @@ impl Stream {
             links.events.counters.skipped_frames += count;
             links.events.push_trace(|| TraceEvent::FramesSkipped {
                 stream: self.id,
+                incarnation: self.incarnation,
                 frame: range.start,
                 count,
             });

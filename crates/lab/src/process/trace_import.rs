@@ -1,8 +1,6 @@
 //! Adds to the recording what only the hosts' traces show: duplicates and received media.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 
 use anyhow::Context;
 use trackmesh_checker::Event;
@@ -27,14 +25,7 @@ pub(super) fn import_traces(
     for (node, host) in hosts.iter().zip(0..) {
         let Some(path) = &node.trace_path else { continue };
         let session = workload.hosts[host as usize].session;
-        let describe_failure = || format!("cannot read trace_file={path:?}");
-        for line in BufReader::new(File::open(path).with_context(describe_failure)?).split(b'\n') {
-            // A killed host may leave an incomplete line.
-            let Ok(record) =
-                serde_json::from_slice::<TraceRecord>(&line.with_context(describe_failure)?)
-            else {
-                continue;
-            };
+        for record in TraceRecord::read_file(path)? {
             let time_us = record.unix_time_us - unix_offset_us;
             match record.event {
                 TraceEvent::Duplicate { repair, .. } => {

@@ -1,0 +1,164 @@
+//! Explains the slowest and the skipped frames of a run hop by hop, from the hosts' traces.
+
+mod attribution;
+mod text;
+mod trace_index;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use itertools::Itertools;
+use serde::Serialize;
+use trackmesh_protocol::ids::HostId;
+
+use self::trace_index::{FrameKey, TraceIndex};
+
+/// The summary of a class covers one in this many of its frames, the slowest ones.
+const TAIL_DIVISOR: usize = 100;
+
+/// Selects the frames to explain.
+pub struct FrameFilter {
+    /// The name of the receiving host.
+    pub host: Option<String>,
+    /// `HOST/TRACK`.
+    pub track: Option<String>,
+    /// The number of slowest frames to list, and of longest skips.
+    pub count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum DelayCause {
+    /// Waiting for the sender's uplink, including the time to send the frame's other fragments.
+    Queue,
+    /// From the sender's socket to the receiver's, including queues outside the hosts.
+    Path,
+    Retransmission,
+    /// From the time at which the supplier had the frame until the receiver asked it for a repair.
+    Detection,
+    /// From a repair request until the supplier sent the frame's last fragment.
+    Backfill,
+    /// Waiting at the receiver for earlier frames.
+    Reordering,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum FrameClass {
+    Audio,
+    DeltaFrame,
+    Keyframe,
+}
+
+/// Milliseconds by cause.
+pub type DelayBreakdown = BTreeMap<DelayCause, f64>;
+
+#[derive(Debug, Serialize)]
+pub struct Explanation {
+    pub classes: BTreeMap<FrameClass, ClassSummary>,
+    pub repair: RepairCounts,
+    pub slowest_frames: Vec<FrameExplanation>,
+    /// The first frame of each of the longest runs of skipped frames.
+    pub skipped_frames: Vec<FrameExplanation>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ClassSummary {
+    pub received_frames: usize,
+    /// The mean over the slowest 1% of the received frames.
+    pub tail_delay_ms: DelayBreakdown,
+}
+
+/// Totals over all hosts. The filter does not apply.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct RepairCounts {
+    pub lease_requests: u64,
+    /// Leases that their holder ended, mostly because the parent had not failed.
+    pub lease_releases: u64,
+    pub hole_requests: u64,
+    pub declined_copies: u64,
+    pub duplicate_fragments: u64,
+    pub skipped_frames: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FrameExplanation {
+    pub host: String,
+    pub track: String,
+    pub class: FrameClass,
+    pub frame: u64,
+    /// Seconds from the first trace record to the frame's publication.
+    pub published_s: f64,
+    /// The length of the run of skipped frames that this one starts; 0 if it arrived.
+    pub skipped_count: u64,
+    /// From the publisher to `host`.
+    pub hops: Vec<Hop>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Hop {
+    pub sender: String,
+    pub receiver: String,
+    /// Empty if the receiver never had the whole frame.
+    pub delay_ms: DelayBreakdown,
+    /// Suspicions, repairs and declines on this hop while the frame was in transit.
+    pub events: Vec<HopEvent>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct HopEvent {
+    /// Time since the frame's publication.
+    pub age_ms: f64,
+    pub description: String,
+}
+
+/// Reads the `.trace` files in or below `paths`, which must belong to one run of one session.
+pub fn explain_frames(paths: &[PathBuf], filter: &FrameFilter) -> anyhow::Result<Explanation> {
+    let index = TraceIndex::read_traces(paths)?;
+    let is_selected = |host: HostId, key: &FrameKey| {
+        filter.host.as_ref().is_none_or(|name| *name == index.hosts[&host].name)
+            && index.publications.contains_key(key)
+            && filter.track.as_ref().is_none_or(|name| *name == index.track_names[&key.stream])
+    };
+    let mut receipts = index.list_receipts();
+    receipts.retain(|receipt| is_selected(receipt.host, &receipt.key));
+    receipts.sort_by_key(|receipt| std::cmp::Reverse(receipt.delay_us));
+    let mut skips = index.list_skips();
+    skips.retain(|(host, skip)| is_selected(*host, &skip.first));
+    skips.sort_by_key(|(_, skip)| std::cmp::Reverse(skip.count));
+    anyhow::ensure!(
+        !receipts.is_empty() || !skips.is_empty(),
+        "the traces have no frame for host={} and track={}",
+        filter.host.as_deref().unwrap_or("any"),
+        filter.track.as_deref().unwrap_or("any"),
+    );
+
+    let mut receipts_by_class = BTreeMap::<_, Vec<_>>::new();
+    for receipt in &receipts {
+        receipts_by_class.entry(index.publications[&receipt.key].class).or_default().push(receipt);
+    }
+    let classes = receipts_by_class.into_iter().map(|(class, receipts)| {
+        let tail = &receipts[..receipts.len().div_ceil(TAIL_DIVISOR)];
+        let mut tail_delay_ms = DelayBreakdown::new();
+        let hops = tail.iter().flat_map(|receipt| index.explain_receipt(receipt).hops);
+        for (cause, delay_ms) in hops.flat_map(|hop| hop.delay_ms) {
+            *tail_delay_ms.entry(cause).or_default() += delay_ms / tail.len() as f64;
+        }
+        (class, ClassSummary { received_frames: receipts.len(), tail_delay_ms })
+    });
+
+    // All descendants of a slow hop share its delay, so each frame is listed once.
+    let slowest = receipts.iter().unique_by(|receipt| receipt.key).take(filter.count);
+    let longest = skips.iter().unique_by(|(_, skip)| skip.first).take(filter.count);
+    Ok(Explanation {
+        classes: classes.collect(),
+        repair: index.repair_counts,
+        slowest_frames: slowest.map(|receipt| index.explain_receipt(receipt)).collect(),
+        skipped_frames: longest.map(|(host, skip)| index.explain_skip(*host, skip)).collect(),
+    })
+}
+
+#[cfg(test)]
+mod tests;
