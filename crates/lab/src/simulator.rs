@@ -92,7 +92,7 @@ impl<'a> Simulation<'a> {
         match input {
             Input::Host(host, input) => self.hosts[host as usize].handle_input(world, input)?,
             Input::Group(input) => self.group.handle_input(world, *input)?,
-            Input::Crew(input) => self.crew.handle_input(world, *input),
+            Input::Crew(input) => self.crew.handle_input(world, *input)?,
             Input::Capture(track) => self.capture_frame(track)?,
             Input::Action(index) => self.run_action(index)?,
             Input::Sample => {

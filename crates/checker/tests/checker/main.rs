@@ -5,3 +5,4 @@ mod files;
 mod fixture;
 mod metrics;
 mod promises;
+mod recovery;

@@ -152,3 +152,6 @@ impl VictimSelector {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -152,9 +152,9 @@ impl<'a> Crew<'a> {
         Proposal::submit(world, action, Proposer::Crew(RequestId::Edit(edit.command)));
     }
 
-    pub fn handle_input(&mut self, world: &mut World, input: CrewInput) {
+    pub fn handle_input(&mut self, world: &mut World, input: CrewInput) -> Result<()> {
         match input {
-            CrewInput::SessionChanged(session) => self.observe_session(world, &session),
+            CrewInput::SessionChanged(session) => self.observe_session(world, &session)?,
             CrewInput::Reply { request: RequestId::Change(session), result, .. } => {
                 let changes = &mut self.sessions[session as usize].changes;
                 let change = changes[0];
@@ -175,6 +175,7 @@ impl<'a> Crew<'a> {
                 }
             }
         }
+        Ok(())
     }
 
     fn record_verdict(&mut self, world: &mut World, session: SessionId, command: u32, edit: &Edit) {
@@ -190,7 +191,7 @@ impl<'a> Crew<'a> {
         }
     }
 
-    fn observe_session(&mut self, world: &mut World, session: &Session) {
+    fn observe_session(&mut self, world: &mut World, session: &Session) -> Result<()> {
         let index = self.session_indices[&*session.name];
         let client = &mut self.sessions[index as usize];
         if client.manifest_version != session.manifest.version {
@@ -204,6 +205,7 @@ impl<'a> Crew<'a> {
                 ..describe_plan(world.workload, index, &plan)
             };
             world.record_event(Event::PlanObserved(Box::new(observation)));
+            world.record_director_trace("plan", &plan)?;
             client.plan = Some(plan);
         }
         let pending =
@@ -214,6 +216,7 @@ impl<'a> Crew<'a> {
         for (command, edit) in edits {
             self.record_verdict(world, session.id, command, &edit);
         }
+        Ok(())
     }
 
     /// Records the latest committed routes of `session`, and returns a view that holds only them.

@@ -1,5 +1,7 @@
 //! The host's end of a control connection: an ordered, reliable stream that reconnects.
 
+use std::collections::VecDeque;
+
 use rand::RngExt;
 use trackmesh_checker::HostIndex;
 use trackmesh_host_core::HostCore;
@@ -31,6 +33,8 @@ pub(super) enum LinkInput {
     Accepted,
     Message(DirectorMessage),
     Closed,
+    /// The oldest delayed input may be due.
+    DelayTimeout,
 }
 
 impl ConnectionId {
@@ -50,7 +54,7 @@ impl ConnectionId {
     }
 
     fn schedule_input(self, world: &mut World, delay_us: i64, input: LinkInput) {
-        let input = HostInput::Link { connection: self, input: Box::new(input), delayed: false };
+        let input = HostInput::Link { connection: self, input: Box::new(input) };
         world.schedule_after(delay_us, Input::Host(self.host, input));
     }
 }
@@ -59,8 +63,9 @@ pub(super) struct DirectorLink {
     pub connection: ConnectionId,
     pub is_connected: bool,
     /// Added to each message from the director.
-    pub delay_us: i64,
-    last_delivery_us: i64,
+    delay_us: i64,
+    /// Stream data that waits for `delay_us`, with its arrival time.
+    delayed_inputs: VecDeque<(i64, Box<LinkInput>)>,
     retry_limit_us: i64,
     random: Random,
 }
@@ -73,7 +78,7 @@ impl DirectorLink {
             connection: ConnectionId { host, replica, attempt: 0 },
             is_connected: false,
             delay_us: world.workload.hosts[host as usize].director_delay_us,
-            last_delivery_us: i64::MIN,
+            delayed_inputs: VecDeque::new(),
             retry_limit_us: MIN_RETRY_LIMIT_US,
             random,
         }
@@ -83,7 +88,7 @@ impl DirectorLink {
     pub fn reconnect(&mut self, world: &mut World) {
         self.connection.send_to_replica(world, ReplicaInput::Close);
         self.is_connected = false;
-        self.last_delivery_us = i64::MIN;
+        self.delayed_inputs.clear();
         self.connection.attempt += 1;
         self.connection.replica = (self.connection.replica + 1) % world.workload.replica_count;
         let delay_us = self.random.random_range(0..self.retry_limit_us);
@@ -91,23 +96,32 @@ impl DirectorLink {
         self.connection.schedule_input(world, delay_us, LinkInput::RetryTimeout);
     }
 
-    /// Schedules `input` for the host, after `delay_us` and earlier data if it is stream data.
+    /// Queues `input` if it is stream data. Returns the input that the host receives now, if any.
     pub fn delay_input(
         &mut self,
         world: &mut World,
-        connection: ConnectionId,
         input: Box<LinkInput>,
-    ) {
-        let mut time_us = world.now_us;
-        if connection == self.connection
-            && matches!(*input, LinkInput::Message(_) | LinkInput::Closed)
-            && self.is_connected
-        {
-            self.last_delivery_us = self.last_delivery_us.max(time_us + self.delay_us);
-            time_us = self.last_delivery_us;
+    ) -> Option<Box<LinkInput>> {
+        match *input {
+            LinkInput::Message(_) | LinkInput::Closed if self.is_connected => {
+                self.delayed_inputs.push_back((world.now_us, input));
+                self.connection.schedule_input(world, self.delay_us, LinkInput::DelayTimeout);
+                None
+            }
+            LinkInput::DelayTimeout => (self.delayed_inputs)
+                .pop_front_if(|(arrival_us, _)| *arrival_us + self.delay_us <= world.now_us)
+                .map(|(_, input)| input),
+            _ => Some(input),
         }
-        let input = HostInput::Link { connection, input, delayed: true };
-        world.schedule_at(time_us, Input::Host(connection.host, input));
+    }
+
+    /// The new delay also applies to queued inputs, so a fault has no effect after its end.
+    pub fn add_delay(&mut self, world: &mut World, delay_us: i64) {
+        self.delay_us += delay_us;
+        for (arrival_us, _) in &self.delayed_inputs {
+            let remaining_us = arrival_us + self.delay_us - world.now_us;
+            self.connection.schedule_input(world, remaining_us, LinkInput::DelayTimeout);
+        }
     }
 
     pub fn handle_input(
@@ -126,6 +140,7 @@ impl DirectorLink {
                     LinkInput::ConnectTimeout,
                 );
             }
+            LinkInput::DelayTimeout => {}
             LinkInput::ConnectTimeout if self.is_connected => {}
             LinkInput::ConnectTimeout | LinkInput::Closed => {
                 if self.is_connected {

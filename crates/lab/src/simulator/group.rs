@@ -113,7 +113,10 @@ impl DirectorGroup {
                 self.replicas[id.replica].handle_input(world, id, input, is_current);
                 return Ok(());
             }
-            (GroupInput::Report(report), Some(leader)) => leader.handle_report(now, report),
+            (GroupInput::Report(report), Some(leader)) => {
+                world.record_director_trace("report", &report)?;
+                leader.handle_report(now, report)
+            }
             (GroupInput::Propose(proposal), Some(_)) => {
                 self.append_entry(world, proposal.action, proposal.proposer)
             }

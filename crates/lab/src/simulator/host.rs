@@ -33,11 +33,9 @@ pub(super) enum HostInput {
     /// A datagram that has yet to pass the downlink.
     Arrival(Datagram),
     Datagram(Datagram),
-    /// `delayed` is true once the input has passed `DirectorLink::delay_input`.
     Link {
         connection: ConnectionId,
         input: Box<LinkInput>,
-        delayed: bool,
     },
     Frame(CapturedFrame, SessionTimestamp),
     Timer,
@@ -146,21 +144,26 @@ impl SimulatedHost {
                     None => {}
                 }
             }
-            HostInput::Link { connection, input, delayed: false } => {
-                self.director.delay_input(world, connection, input);
-            }
-            HostInput::Timer if world.now_us != self.timer_us => {}
-            _ if self.pause_count > 0 => {
-                if self.backlog.len() < MAX_BACKLOG_LENGTH
-                    || matches!(input, HostInput::Link { .. })
+            HostInput::Link { connection, input } => {
+                if connection == self.director.connection
+                    && let Some(input) = self.director.delay_input(world, input)
                 {
-                    self.backlog.push(input);
+                    self.pass_to_process(world, HostInput::Link { connection, input })?;
                 }
             }
-            _ => {
-                self.pass_to_core(world, input);
-                self.run_core(world)?;
-            }
+            HostInput::Timer if world.now_us != self.timer_us => {}
+            _ => self.pass_to_process(world, input)?,
+        }
+        Ok(())
+    }
+
+    fn pass_to_process(&mut self, world: &mut World, input: HostInput) -> Result<()> {
+        if self.pause_count == 0 {
+            self.pass_to_core(world, input);
+            return self.run_core(world);
+        }
+        if self.backlog.len() < MAX_BACKLOG_LENGTH || matches!(input, HostInput::Link { .. }) {
+            self.backlog.push(input);
         }
         Ok(())
     }
@@ -173,7 +176,7 @@ impl SimulatedHost {
             HostInput::Datagram(datagram) => {
                 _ = core.handle_datagram(now, datagram.source, &datagram.payload)
             }
-            HostInput::Link { connection, input, .. } if connection == self.director.connection => {
+            HostInput::Link { connection, input } if connection == self.director.connection => {
                 self.director.handle_input(world, core, now, *input);
             }
             HostInput::Frame(frame, timestamp) => {
@@ -262,7 +265,7 @@ impl SimulatedHost {
             }
             HostEvent::DirectorUnresponsive => {
                 let (connection, input) = (self.director.connection, Box::new(LinkInput::Closed));
-                self.pass_to_core(world, HostInput::Link { connection, input, delayed: true });
+                self.pass_to_core(world, HostInput::Link { connection, input });
             }
             HostEvent::Rejected(rejection) => {
                 let message = format!("host={name:?} was rejected: {rejection}");
@@ -307,7 +310,9 @@ impl SimulatedHost {
             FaultKind::Pause => self.pause_count += 1,
             FaultKind::Leave => self.core.iter_mut().for_each(|core| core.begin_leave(now)),
             FaultKind::StalledReader => self.reader_stall_count += 1,
-            FaultKind::DirectorDelay(delay) => self.director.delay_us += to_microseconds(delay.0),
+            FaultKind::DirectorDelay(delay) => {
+                self.director.add_delay(world, to_microseconds(delay.0))
+            }
             FaultKind::ClockStepMs(step_ms) => self.clock_offset_us += i64::from(step_ms) * 1000,
             FaultKind::AddressChange => self.address.set_port(self.address.port().wrapping_add(1)),
             _ => {}
@@ -323,7 +328,9 @@ impl SimulatedHost {
                 self.reader_stall_count -= 1;
                 self.read_frames(world);
             }
-            FaultKind::DirectorDelay(delay) => self.director.delay_us -= to_microseconds(delay.0),
+            FaultKind::DirectorDelay(delay) => {
+                self.director.add_delay(world, -to_microseconds(delay.0))
+            }
             _ => {}
         }
         self.resume_unless_paused(world)
@@ -338,7 +345,7 @@ impl SimulatedHost {
             self.backlog.drain(..).partition(|input| matches!(input, HostInput::Datagram(_)));
         datagrams.into_iter().for_each(|input| self.pass_to_core(world, input));
         self.run_core(world)?;
-        others.into_iter().try_for_each(|input| self.handle_input(world, input))
+        others.into_iter().try_for_each(|input| self.pass_to_process(world, input))
     }
 
     pub fn record_sent_bytes(&mut self, world: &mut World) {

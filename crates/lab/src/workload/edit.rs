@@ -1,6 +1,6 @@
 //! Scheduled edit commands, and the state that turns a scheduled `clear` into a request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_checker::{EditCommand, EditEffect, EditVerdict, Event, TrackIndex};
 use trackmesh_protocol::edit::EditOperation;
@@ -34,10 +34,12 @@ pub enum EditAction {
 /// Remembers the edit IDs that the director assigned to commands.
 #[derive(Debug, Default)]
 pub struct EditTracker {
-    /// `None` for a refused command.
+    /// `None` for a refused command. A `clear` removes the entry of its edit.
     answers: BTreeMap<u32, Option<EditId>>,
     /// By the command to clear, which has no final verdict yet.
     deferred_clears: BTreeMap<u32, ScheduledEdit>,
+    /// The `clear` commands without a final verdict.
+    submitted_clears: BTreeSet<u32>,
 }
 
 impl EditTracker {
@@ -51,11 +53,13 @@ impl EditTracker {
         let operation = match edit.action {
             EditAction::Apply(operation) => operation,
             EditAction::Clear { command } => {
-                let Some(&edit_id) = self.answers.get(&command) else {
+                let Some(edit_id) = self.answers.remove(&command) else {
                     self.deferred_clears.insert(command, edit);
                     return None;
                 };
-                EditOperation::Clear { edit_id: edit_id? }
+                let edit_id = edit_id?;
+                self.submitted_clears.insert(edit.command);
+                EditOperation::Clear { edit_id }
             }
         };
         let target_timestamp_us = match edit.target {
@@ -85,7 +89,9 @@ impl EditTracker {
             EditVerdict::TooLate | EditVerdict::PublisherUnavailable => None,
             EditVerdict::Accepted { .. } | EditVerdict::Indeterminate { .. } => Some(edit_id),
         };
-        self.answers.insert(command, answer);
+        if !self.submitted_clears.remove(&command) {
+            self.answers.insert(command, answer);
+        }
         self.deferred_clears.remove(&command)
     }
 }

@@ -1,0 +1,81 @@
+//! Which faults delay the propagation of a change, and the checks after the last fault.
+
+use trackmesh_checker::*;
+
+use crate::fixture::*;
+
+/// `LEAF` unsubscribes at 3 s, but keeps receiving and never applies that version.
+fn build_run_without_propagation() -> Fixture {
+    let mut run = Fixture::new();
+    run.save_change(3000, 2, build_unsubscribe(1));
+    run.add_event(100, Event::ManifestApplied { host: LEAF, version: 1 });
+    run
+}
+
+#[track_caller]
+fn assert_propagation_is_overdue(run: &Fixture) {
+    run.assert_violates(Rule::P1, "stopped at version=1");
+    run.assert_violates(Rule::P8, r#"host="leaf""#);
+}
+
+#[test]
+fn only_a_fault_of_the_host_itself_delays_its_updates() {
+    let mut run = build_run_without_propagation();
+    for scope in [FaultScope::Network, FaultScope::Host(RELAY), FaultScope::DirectorLink(RELAY)] {
+        run.add_fault(scope, 2000..END_MS);
+    }
+    assert_propagation_is_overdue(&run);
+    run.add_fault(FaultScope::DirectorLink(LEAF), 2000..END_MS);
+    run.add_fault(FaultScope::DirectorLink(PUBLISHER), 2000..END_MS);
+    run.assert_passes();
+}
+
+#[test]
+fn a_director_fault_delays_updates_only_while_a_quorum_is_not_shown() {
+    for (start_ms, is_overdue) in [(2500, true), (3500, false), (7000, true)] {
+        let mut run = build_run_without_propagation();
+        run.add_fault(FaultScope::Director, start_ms..END_MS);
+        if is_overdue {
+            assert_propagation_is_overdue(&run);
+        } else {
+            run.assert_passes();
+        }
+    }
+}
+
+/// The session must have recovered at 8 s.
+fn build_recovering_run() -> Fixture {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 2000, exclude_fault_period: true, allow_shedding: false });
+    run.criteria.exclude_shed = true;
+    run.add_fault(FaultScope::Network, 3000..6000);
+    run.remove_deliveries(LEAF_VIDEO, 3000..8000);
+    run.assert_passes();
+    run
+}
+
+#[test]
+fn recovery_rejects_a_later_freeze() {
+    let mut run = build_recovering_run();
+    run.remove_deliveries(LEAF_VIDEO, 8000..8600);
+    run.assert_violates(Rule::Recovery, "froze for 600 ms");
+}
+
+#[test]
+fn recovery_rejects_lasting_shedding_and_unanswered_requests() {
+    let mut run = build_recovering_run();
+    run.add_plan(4000, PlanObservation { shed: vec![LEAF_AUDIO], ..Default::default() });
+    run.submit_change(4000, build_empty_change(1), ChangeOutcome::Unknown);
+    run.add_edit(1, (4000, 4500), EditEffect::Annotate, EditVerdict::Pending);
+    for expected_text in ["stayed shed", "never answered", "no final verdict"] {
+        run.assert_violates(Rule::Recovery, expected_text);
+    }
+}
+
+#[test]
+fn recovery_requires_a_period_without_faults() {
+    let mut run = build_recovering_run();
+    run.add_fault(FaultScope::Network, 8000..9000);
+    run.assert_violates(Rule::Recording, "recovery.time_ms=2000");
+}
