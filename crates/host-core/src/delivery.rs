@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::edit::Verdict;
 use trackmesh_protocol::frame::FrameMetadata;
-use trackmesh_protocol::ids::{Incarnation, StreamId, TrackId};
+use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::edit_witness::EditWitness;
 use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::assemble_frame;
+use crate::message::{EditQuery, assemble_frame};
 use crate::relay::CachedFrame;
 use crate::segment::{Segment, select_edits};
 
@@ -29,6 +29,7 @@ struct DeliveredPosition {
     sequence: u64,
     rendition: u8,
     captured_at: MonotonicTime,
+    timestamp: SessionTimestamp,
 }
 
 struct TrackDelivery {
@@ -44,6 +45,8 @@ struct TrackDelivery {
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
+    /// A later track has the same name, so readers could take a frame of this one for a replay.
+    is_replaced: bool,
 }
 
 impl TrackDelivery {
@@ -54,6 +57,10 @@ impl TrackDelivery {
             self.assigned_since.get_or_insert(frame.sequence);
         }
         if (frame.incarnation, frame.sequence) <= (last.incarnation, last.sequence) {
+            return false;
+        }
+        // The clock of a restarted publisher may be behind that of its previous incarnation.
+        if frame.incarnation != last.incarnation && frame.timestamp <= last.timestamp {
             return false;
         }
         if frame.captured_at - last.captured_at > RENDITION_IDLE_TIME {
@@ -69,16 +76,36 @@ impl TrackDelivery {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Delivery {
+    /// This host's previous incarnation may have delivered the frames captured before this time.
+    joined_at: MonotonicTime,
+    /// By publisher, the latest incarnation that is known to have ended.
+    ended_incarnations: BTreeMap<HostId, Incarnation>,
     tracks: BTreeMap<TrackId, TrackDelivery>,
     keyframe_requests: Vec<StreamId>,
 }
 
 impl Delivery {
+    pub fn new(joined_at: MonotonicTime) -> Self {
+        Self {
+            joined_at,
+            ended_incarnations: BTreeMap::new(),
+            tracks: BTreeMap::new(),
+            keyframe_requests: Vec::new(),
+        }
+    }
+
     /// Must precede the frames of `segment`.
     pub fn record_segment(&mut self, segment: &Segment, starts_subscription: bool) {
         let stream = segment.route.stream;
+        let mut is_replaced = false;
+        if !self.tracks.contains_key(&stream.track) {
+            let tracks = self.tracks.iter_mut();
+            for (id, other) in tracks.filter(|(_, other)| *other.name == segment.route.track_name) {
+                other.is_replaced |= *id < stream.track;
+                is_replaced |= *id > stream.track;
+            }
+        }
         let track = self.tracks.entry(stream.track).or_insert_with(|| TrackDelivery {
             name: segment.route.track_name.as_str().into(),
             witness: EditWitness::default(),
@@ -89,6 +116,7 @@ impl Delivery {
             needs_keyframe: false,
             next_keyframe_request_at: MonotonicTime::MIN,
             removed_at: None,
+            is_replaced,
         });
         track.witness.record_segment(segment);
         if starts_subscription {
@@ -108,6 +136,13 @@ impl Delivery {
     ) {
         let stream = segment.route.stream;
         let Some(track) = self.tracks.get_mut(&stream.track) else { return };
+        let ended_incarnation = self.ended_incarnations.get(&segment.route.publisher());
+        if track.is_replaced
+            || frame.captured_at < self.joined_at
+            || Some(&segment.incarnation) <= ended_incarnation
+        {
+            return;
+        }
         let Some((header, payload)) =
             assemble_frame(frame.iter_fragments().map(|(_, message)| message))
         else {
@@ -123,6 +158,7 @@ impl Delivery {
             sequence: number.saturating_add(header.sequence_offset),
             rendition: stream.rendition,
             captured_at: frame.captured_at,
+            timestamp,
         };
         if !track.accept_frame(position, header.keyframe) {
             return;
@@ -175,9 +211,15 @@ impl Delivery {
         std::mem::take(&mut self.keyframe_requests)
     }
 
-    pub fn infer_verdict(&self, edit: &Edit) -> Verdict {
+    /// Stops delivering the frames of `publisher` up to `incarnation`.
+    pub fn fence_incarnation(&mut self, publisher: HostId, incarnation: Incarnation) {
+        let ended = self.ended_incarnations.entry(publisher).or_default();
+        *ended = incarnation.max(*ended);
+    }
+
+    pub fn infer_verdict(&self, track: TrackId, edit: &EditQuery) -> Verdict {
         self.tracks
-            .get(&edit.track)
+            .get(&track)
             .and_then(|track| track.witness.infer_verdict(edit))
             .unwrap_or(Verdict::Pending)
     }

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
+use trackmesh_protocol::edit::{Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use crate::message::EditQuery;
 use crate::segment::Segment;
 
 const RETAINED_INCARNATIONS: usize = 4;
@@ -43,7 +44,7 @@ impl EditWitness {
     }
 
     /// Returns the publisher's decision if the received media shows it.
-    pub fn infer_verdict(&self, edit: &Edit) -> Option<Verdict> {
+    pub fn infer_verdict(&self, edit: &EditQuery) -> Option<Verdict> {
         let observations = self.incarnations.get(&edit.incarnation);
         if let Some(&target) = observations.and_then(|seen| seen.accepted.get(&edit.id)) {
             return Some(Verdict::Accepted { target });

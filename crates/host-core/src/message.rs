@@ -6,8 +6,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec;
-use trackmesh_protocol::ids::{Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::ids::{EditId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
+use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
 pub use crate::segment::Segment;
@@ -76,6 +78,27 @@ pub enum Signal {
         route: RouteId,
     },
     KeyframeRequest,
+    /// From a restarted publisher. The receiver delivers no more frames of the edit's incarnation.
+    EditQuery(EditQuery),
+    /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
+    EditObserved {
+        edit: EditId,
+        verdict: Verdict,
+    },
+}
+
+/// The fields of a pending [`Edit`] from which a subscriber infers its verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditQuery {
+    pub id: EditId,
+    pub incarnation: Incarnation,
+    pub target: Option<SessionTimestamp>,
+}
+
+impl From<Edit> for EditQuery {
+    fn from(Edit { id, incarnation, target, .. }: Edit) -> Self {
+        Self { id, incarnation, target }
+    }
 }
 
 /// Asks for the missing fragments from `first_frame` on and, unless the cause is `Hole`, for a

@@ -71,6 +71,8 @@ pub enum HostReport {
     AddressesChanged(Vec<SocketAddr>),
     /// The host has handed over its children and exits.
     Left,
+    /// An answer that a restarted publisher got from `peer`, repeated until a verdict is committed.
+    PeerEditObserved { peer: HostId, edit: EditId, verdict: Verdict },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

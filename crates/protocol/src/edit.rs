@@ -75,7 +75,7 @@ impl Verdict {
 pub enum Refusal {
     /// The publisher had sent a frame `late_by_us` after the target.
     TooLate { late_by_us: u64 },
-    /// The command was never sent, because the publisher was down.
+    /// The publisher was down, or it has restarted and cannot rule out a frame at the target.
     PublisherUnavailable,
 }
 

@@ -104,8 +104,11 @@ impl LinkClock {
         queue_delay
     }
 
+    /// Converts the send time of the latest inbound packet. Feedback in that packet can predate a
+    /// clock step and raise the minimum, so the packet's own transit time bounds the result.
     pub fn to_local_time(&self, peer_time: i64) -> MonotonicTime {
-        MonotonicTime(peer_time + self.inbound.value - self.sum_minimums() / 2)
+        let transit = self.inbound.value.min(self.latest_inbound_transit);
+        MonotonicTime(peer_time + transit - self.sum_minimums() / 2)
     }
 
     /// Returns the earliest arrival time of a packet sent at `now`.

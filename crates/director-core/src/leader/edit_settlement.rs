@@ -4,11 +4,12 @@
 //! never from a timeout. `Indeterminate` requires that the publisher's incarnation has ended, and
 //! that the subscribers answered after they learned so.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
-use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
+use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
@@ -43,7 +44,7 @@ struct PendingEdit {
     proposed_at: MonotonicTime,
     /// A revision by which the edit's incarnation had ended.
     orphaned_revision: Option<u64>,
-    /// The hosts that saw no deciding frame and had applied `orphaned_revision`.
+    /// The hosts that saw no deciding frame and had fenced the edit's incarnation.
     responders: BTreeSet<HostId>,
 }
 
@@ -86,24 +87,29 @@ impl EditSettlement {
         session: &Session,
         report: &ForwardedReport,
     ) -> Option<LeaderOutput> {
-        let (id, verdict, is_decision) = match report.report {
-            HostReport::EditDecided { edit, verdict } => (edit, verdict, true),
-            HostReport::EditObserved { edit, verdict } => (edit, verdict, false),
-            _ => return None,
+        let (HostReport::EditDecided { edit: id, verdict }
+        | HostReport::EditObserved { edit: id, verdict }
+        | HostReport::PeerEditObserved { edit: id, verdict, .. }) = report.report
+        else {
+            return None;
         };
         let (pending, record) = (self.pending.get_mut(&id)?, session.edits.get(id)?);
-        if is_decision
-            && (report.host, report.incarnation) != (record.publisher, record.edit.incarnation)
-        {
-            return None;
-        }
+        let publisher_order = (report.host == record.publisher)
+            .then(|| report.incarnation.cmp(&record.edit.incarnation));
+        // The host that answered, if it had fenced the edit's incarnation by then.
+        let responder = match (&report.report, publisher_order) {
+            (HostReport::EditDecided { .. }, Some(Ordering::Equal)) => None,
+            (HostReport::PeerEditObserved { peer, .. }, Some(Ordering::Greater)) => {
+                session.members.contains_key(peer).then_some(*peer)
+            }
+            (HostReport::EditObserved { .. }, _) => (pending.orphaned_revision)
+                .and_then(|revision| (report.query_revision >= revision).then_some(report.host)),
+            _ => return None,
+        };
         if is_possible_decision(&record.edit, verdict) {
             return pending.propose_verdict(now, session, id, verdict);
         }
-        if verdict == Verdict::Pending
-            && report.query_revision >= pending.orphaned_revision?
-            && pending.responders.insert(report.host)
-        {
+        if verdict == Verdict::Pending && pending.responders.insert(responder?) {
             self.timeout = now;
         }
         None
@@ -214,7 +220,7 @@ impl PendingEdit {
 fn is_possible_decision(edit: &Edit, verdict: Verdict) -> bool {
     match verdict {
         Verdict::Accepted { target } => edit.target.is_none_or(|requested| requested == target),
-        Verdict::Refused(refusal) => refusal != Refusal::PublisherUnavailable,
+        Verdict::Refused(_) => true,
         Verdict::Pending | Verdict::Indeterminate { .. } => false,
     }
 }

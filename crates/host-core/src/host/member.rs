@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
-use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -126,7 +126,7 @@ impl Member {
         }
     }
 
-    fn handle_peer_message(
+    pub fn handle_peer_message(
         &mut self,
         outputs: &mut Outputs,
         now: MonotonicTime,
@@ -139,6 +139,12 @@ impl Member {
                 if publisher.has_track(stream.track) =>
             {
                 links.events.queue.extend(publisher.handle_keyframe_request(now, stream));
+            }
+            Some(PeerMessage::Signal(_, Signal::EditObserved { edit, verdict }))
+                if publisher.iter_inherited_edits().any(|inherited| inherited.id == edit) =>
+            {
+                let peer = message.peer;
+                outputs.director.send_report(HostReport::PeerEditObserved { peer, edit, verdict });
             }
             Some(decoded) => relay.handle_message(&mut links, decoded, message),
         }
@@ -171,6 +177,7 @@ impl Member {
         relay.handle_timeout(&mut links);
         if now >= self.reporter.poll_timeout() {
             self.send_reports(outputs, now);
+            self.query_inherited_edits(outputs, now);
         }
         if now >= self.leave_at {
             self.leave_at = MonotonicTime::MAX;
@@ -191,6 +198,18 @@ impl Member {
         self.report_adopted_routes(outputs);
         for (edit, verdict) in self.publisher.iter_decisions() {
             outputs.director.send_report(HostReport::EditDecided { edit, verdict });
+        }
+    }
+
+    /// The director cannot ask a subscriber that has no director connection.
+    fn query_inherited_edits(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        for edit in Vec::from_iter(self.publisher.iter_inherited_edits().copied()) {
+            let stream = StreamId { track: edit.track, rendition: 0 };
+            let peers = self.peers.clone();
+            let (mut links, ..) = self.split_media_path(outputs, now);
+            for peer in peers {
+                links.send_signal(peer, stream, &Signal::EditQuery(edit.into()));
+            }
         }
     }
 

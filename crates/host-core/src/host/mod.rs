@@ -101,8 +101,12 @@ impl HostCore {
                 });
             }
             message => {
-                if let Some(member) = &mut self.member {
-                    member.handle_director_message(&mut self.outputs, now, message);
+                if let Some(member) = &mut self.member
+                    && member.handle_director_message(&mut self.outputs, now, message).is_err()
+                {
+                    self.outputs.events.counters.malformed_messages += 1;
+                    self.outputs.director.handle_disconnected();
+                    self.outputs.events.push_event(HostEvent::DirectorUnresponsive);
                 }
             }
         }
@@ -130,6 +134,18 @@ impl HostCore {
         let result = member.endpoint.handle_datagram(now, source, datagram);
         member.process_transport_events(&mut self.outputs, now);
         result
+    }
+
+    /// Handles `message` as if the transport had received and authenticated it.
+    #[cfg(fuzzing)]
+    pub fn inject_peer_message(
+        &mut self,
+        now: MonotonicTime,
+        message: &trackmesh_transport::InboundMessage,
+    ) {
+        if let Some(member) = &mut self.member {
+            member.handle_peer_message(&mut self.outputs, now, message);
+        }
     }
 
     /// Drain the socket first, so that a local stall does not look like a peer's silence.

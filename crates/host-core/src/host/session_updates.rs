@@ -5,11 +5,16 @@ use std::sync::Arc;
 use trackmesh_protocol::control::{DirectorMessage, HostReport, HostSnapshot, Peer, SessionUpdate};
 use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
 use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::member::{Member, Outputs};
 use crate::event::{HostEvent, TraceEvent};
+
+/// A message contradicts the applied state. The host keeps that state and tries another replica.
+pub(super) struct InconsistentMessage;
 
 impl Member {
     pub fn handle_director_message(
@@ -17,16 +22,17 @@ impl Member {
         outputs: &mut Outputs,
         now: MonotonicTime,
         message: DirectorMessage,
-    ) {
+    ) -> Result<(), InconsistentMessage> {
         match message {
             DirectorMessage::Snapshot(snapshot) if Some(snapshot.revision) > self.revision => {
+                self.validate_snapshot(&snapshot)?;
                 self.apply_snapshot(outputs, now, &snapshot);
             }
             DirectorMessage::Update { revision, update }
                 if self.revision.is_some_and(|applied| applied < revision) =>
             {
+                self.apply_update(outputs, now, update)?;
                 self.revision = Some(revision);
-                self.apply_update(outputs, now, update);
             }
             DirectorMessage::Pong { sent_at, timestamp } => {
                 self.clock.record_exchange(now, sent_at, timestamp);
@@ -34,7 +40,7 @@ impl Member {
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQuery(edit) => {
-                let verdict = self.relay.delivery.infer_verdict(&edit);
+                let verdict = self.relay.delivery.infer_verdict(edit.track, &edit.into());
                 outputs.director.send_report(HostReport::EditObserved { edit: edit.id, verdict });
             }
             // State that this host has already passed, and the messages that `HostCore` handles.
@@ -43,6 +49,24 @@ impl Member {
             | DirectorMessage::Welcome { .. }
             | DirectorMessage::Rejected(_) => {}
         }
+        Ok(())
+    }
+
+    fn validate_snapshot(&self, snapshot: &HostSnapshot) -> Result<(), InconsistentMessage> {
+        let Manifest { version, hosts, tracks, .. } = &*snapshot.manifest;
+        if *version < self.manifest.version
+            || !hosts.contains_key(&self.host)
+            || tracks.values().any(|track| track.renditions.len() > MAX_RENDITIONS_PER_TRACK)
+        {
+            return Err(InconsistentMessage);
+        }
+        self.validate_routes(&snapshot.routes)
+    }
+
+    fn validate_routes(&self, routes: &[Arc<Route>]) -> Result<(), InconsistentMessage> {
+        let is_valid =
+            |route: &Arc<Route>| route.is_well_formed() && route.publisher() == self.host;
+        routes.iter().all(is_valid).then_some(()).ok_or(InconsistentMessage)
     }
 
     fn apply_snapshot(
@@ -78,18 +102,17 @@ impl Member {
         self.report_adopted_routes(outputs);
     }
 
-    fn apply_update(&mut self, outputs: &mut Outputs, now: MonotonicTime, update: SessionUpdate) {
+    fn apply_update(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        update: SessionUpdate,
+    ) -> Result<(), InconsistentMessage> {
         match update {
             SessionUpdate::ManifestChanged { version, operations } => {
-                assert_eq!(
-                    version,
-                    self.manifest.version + 1,
-                    "manifest versions must be consecutive"
-                );
-                let manifest = self
-                    .manifest
-                    .apply_operations(&operations)
-                    .expect("a committed change applies to its predecessor");
+                let manifest = (self.manifest.apply_operations(&operations).ok())
+                    .filter(|manifest| manifest.version == version)
+                    .ok_or(InconsistentMessage)?;
                 self.apply_manifest(outputs, now, Arc::new(manifest));
             }
             SessionUpdate::PeerChanged { host, peer: Some(peer) } => {
@@ -104,6 +127,7 @@ impl Member {
             }
             SessionUpdate::EditChanged(edit) => self.apply_edit(outputs, now, &edit),
         }
+        Ok(())
     }
 
     fn apply_manifest(
@@ -112,12 +136,6 @@ impl Member {
         now: MonotonicTime,
         manifest: Arc<Manifest>,
     ) {
-        assert!(
-            manifest.version > self.manifest.version,
-            "version={} must follow applied_version={}",
-            manifest.version,
-            self.manifest.version
-        );
         self.publisher.apply_manifest(&manifest);
         self.relay.delivery.remove_ended_tracks(now, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));

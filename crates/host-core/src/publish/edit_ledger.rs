@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_protocol::edit::{AppliedEdit, Edit, Verdict};
+use trackmesh_protocol::edit::{AppliedEdit, Edit, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -11,22 +11,24 @@ use crate::segment::find_ended_edits;
 
 pub(super) struct EditLedger {
     incarnation: Incarnation,
-    /// No frame sent so far, by any incarnation, has a greater timestamp.
-    newest_timestamp: Option<SessionTimestamp>,
+    /// The greatest timestamp that this incarnation has sent.
+    pub newest_timestamp: Option<SessionTimestamp>,
+    /// Earlier incarnations may have sent frames up to this timestamp.
+    inherited_timestamp: Option<SessionTimestamp>,
     /// In order of ID.
     in_force: Vec<AppliedEdit>,
     /// Decisions whose verdict is not committed yet.
     decisions: BTreeMap<EditId, Verdict>,
-    /// The targets of pending commands that an earlier incarnation may have accepted.
-    inherited: BTreeMap<EditId, Option<SessionTimestamp>>,
+    /// Pending commands that an earlier incarnation may have accepted.
+    pub inherited: BTreeMap<EditId, Edit>,
 }
 
 impl EditLedger {
-    /// `newest_timestamp` bounds the frames that earlier incarnations may have sent.
-    pub fn new(incarnation: Incarnation, newest_timestamp: Option<SessionTimestamp>) -> Self {
+    pub fn new(incarnation: Incarnation, inherited_timestamp: Option<SessionTimestamp>) -> Self {
         Self {
             incarnation,
-            newest_timestamp,
+            newest_timestamp: None,
+            inherited_timestamp,
             in_force: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
@@ -56,13 +58,17 @@ impl EditLedger {
             return None;
         }
         if edit.incarnation != self.incarnation {
-            self.inherited.insert(edit.id, edit.target);
+            self.inherited.insert(edit.id, *edit);
             return None;
         }
-        let after_newest = self.newest_timestamp.map(|newest| SessionTimestamp(newest.0 + 1));
-        let target = edit.target.or(after_newest).unwrap_or(oldest_timestamp);
-        let new_verdict =
-            refuse_if_late(target, self.newest_timestamp).unwrap_or(Verdict::Accepted { target });
+        let bound = self.newest_timestamp.max(self.inherited_timestamp);
+        let after_bound = bound.map(|bound| SessionTimestamp(bound.0.saturating_add(1)));
+        let target = edit.target.or(after_bound).unwrap_or(oldest_timestamp);
+        let new_verdict = match refuse_if_late(target, self.newest_timestamp) {
+            Some(refusal) => refusal,
+            None if Some(target) <= bound => Verdict::Refused(Refusal::PublisherUnavailable),
+            None => Verdict::Accepted { target },
+        };
         let verdict = *self.decisions.entry(edit.id).or_insert(new_verdict);
         self.enforce_verdict(edit, verdict);
         Some(verdict)
@@ -90,7 +96,7 @@ impl EditLedger {
     pub fn find_unsettled_edit(&self, timestamp: SessionTimestamp) -> Option<EditId> {
         self.inherited
             .iter()
-            .find(|(_, target)| target.is_none_or(|target| target <= timestamp))
+            .find(|(_, edit)| edit.target.is_none_or(|target| target <= timestamp))
             .map(|(id, _)| *id)
     }
 

@@ -55,9 +55,11 @@ pub(crate) struct SubmittedFrame<'a> {
 pub(crate) struct Publisher {
     host: HostId,
     incarnation: Incarnation,
-    /// Bounds the timestamps that earlier incarnations sent.
+    /// Bounds the timestamps that earlier incarnations and removed tracks sent.
     inherited_timestamp: Option<SessionTimestamp>,
     tracks: BTreeMap<TrackId, PublishedTrack>,
+    /// A new track continues after the sequence numbers of removed ones, whose name it may have.
+    first_sequence: u64,
     newest_route_id: Option<RouteId>,
 }
 
@@ -70,6 +72,7 @@ impl Publisher {
             incarnation,
             inherited_timestamp,
             tracks: BTreeMap::new(),
+            first_sequence: 0,
             newest_route_id: None,
         }
     }
@@ -121,7 +124,10 @@ impl Publisher {
     }
 
     pub fn apply_manifest(&mut self, manifest: &Manifest) {
-        self.tracks.retain(|id, _| manifest.tracks.contains_key(id));
+        for (_, track) in self.tracks.extract_if(.., |id, _| !manifest.tracks.contains_key(id)) {
+            self.first_sequence = self.first_sequence.max(track.next_sequence);
+            self.inherited_timestamp = self.inherited_timestamp.max(track.edits.newest_timestamp);
+        }
         for (id, descriptor) in
             manifest.tracks.iter().filter(|(_, track)| track.publisher == self.host)
         {
@@ -132,6 +138,7 @@ impl Publisher {
                     PublishedTrack::new(
                         descriptor.clone(),
                         EditLedger::new(self.incarnation, self.inherited_timestamp),
+                        self.first_sequence,
                     )
                 });
         }
@@ -192,6 +199,11 @@ impl Publisher {
     /// Returns the decisions whose verdict is not committed yet.
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
         self.tracks.values().flat_map(|track| track.edits.iter_decisions())
+    }
+
+    /// Returns the pending edits of earlier incarnations.
+    pub fn iter_inherited_edits(&self) -> impl Iterator<Item = &Edit> {
+        self.tracks.values().flat_map(|track| track.edits.inherited.values())
     }
 
     pub fn has_track(&self, track: TrackId) -> bool {

@@ -23,17 +23,17 @@ pub(super) struct PublishedTrack {
     pub edits: EditLedger,
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
-    next_sequence: u64,
+    pub next_sequence: u64,
     recent_frames: VecDeque<(SessionTimestamp, u64)>,
 }
 
 impl PublishedTrack {
-    pub fn new(descriptor: Track, edits: EditLedger) -> Self {
+    pub fn new(descriptor: Track, edits: EditLedger, first_sequence: u64) -> Self {
         Self {
             descriptor,
             edits,
             streams: Default::default(),
-            next_sequence: 0,
+            next_sequence: first_sequence,
             recent_frames: VecDeque::new(),
         }
     }

@@ -44,7 +44,7 @@ impl Relay {
     pub fn new(uplink_limit_bps: u64, now: MonotonicTime) -> Self {
         Self {
             streams: BTreeMap::new(),
-            delivery: Delivery::default(),
+            delivery: Delivery::new(now),
             supplied_hosts: BTreeSet::new(),
             uplink_limit_bps,
             leaving: false,
@@ -136,6 +136,17 @@ impl Relay {
                 }
             }
             Signal::KeyframeRequest => self.send_keyframe_request(links, stream_id),
+            Signal::EditQuery(query) => {
+                self.delivery.fence_incarnation(peer, query.incarnation);
+                let verdict = self.delivery.infer_verdict(stream_id.track, &query);
+                links.send_signal(
+                    peer,
+                    stream_id,
+                    &Signal::EditObserved { edit: query.id, verdict },
+                );
+            }
+            // `Member` forwards those that concern this host's tracks.
+            Signal::EditObserved { .. } => {}
         }
     }
 

@@ -79,7 +79,7 @@ struct HeldLease {
 pub(crate) struct Upstream {
     pub parent: HostId,
     backup: Option<HostId>,
-    /// Earlier nodes of the route, the publisher, then later nodes outside this host's subtree.
+    /// Earlier nodes, the publisher, later nodes outside this host's subtree, then children.
     alternatives: Vec<HostId>,
     parent_activity: Activity,
     /// Set when the parent declines, until it delivers again.
@@ -102,8 +102,16 @@ impl Upstream {
                 || other.parent.is_some_and(|parent| in_subtree[usize::from(parent)]);
         }
         let order = (1..usize::from(index)).chain([0]).chain(usize::from(index)..route.nodes.len());
-        let alternatives =
-            order.filter(|other| !in_subtree[*other]).map(|other| route.nodes[other].host);
+        // If only the link to the parent has failed, a child may get the stream from its backup.
+        let children = route.nodes.iter().filter(|other| {
+            other.parent == Some(index)
+                && other.backup.is_some_and(|backup| !in_subtree[usize::from(backup)])
+        });
+        let outside_subtree = order.filter(|other| !in_subtree[*other]);
+        let alternatives = outside_subtree
+            .map(|other| &route.nodes[other])
+            .chain(children)
+            .map(|other| other.host);
         Some(Self {
             parent,
             backup: node.backup.map(|backup| route.get_node(backup).host),

@@ -142,3 +142,18 @@ fn a_subscriber_keeps_its_evidence_across_a_restart_and_a_track_removal() {
     let verdict = query_edit(&mut network, Edit { incarnation: Incarnation(2), ..edit });
     assert!(matches!(verdict, Verdict::Refused(Refusal::TooLate { .. })), "verdict={verdict:?}");
 }
+
+#[test]
+fn a_restarted_publisher_gets_the_evidence_of_a_subscriber_over_their_link() {
+    let mut network = start_chain();
+    let edit = build_edit(&network, 1, None, EditOperation::Blank);
+    let verdict = decide_edit(&mut network, edit);
+    network.publish_frames(3);
+    network.hosts[0] = network.start_host(0, 2, vec![edit]);
+    network.advance_time(600);
+    for (index, verdict) in [(1, verdict), (2, Verdict::Pending)] {
+        let peer = network.get_host_id(index);
+        let report = HostReport::PeerEditObserved { peer, edit: edit.id, verdict };
+        assert!(network.hosts[0].reports.contains(&report), "report={report:?} is missing");
+    }
+}

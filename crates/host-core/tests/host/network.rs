@@ -37,6 +37,8 @@ pub struct Network {
     pub drop_rule: DropRule,
     pub published_count: u64,
     pub revision: u64,
+    /// Whether a delivered frame whose timestamp is over 400 ms old fails the test.
+    pub verifies_timestamps: bool,
     uplink_limit_bps: u64,
     in_flight: VecDeque<(MonotonicTime, usize, usize, Vec<u8>)>,
 }
@@ -75,6 +77,7 @@ impl Network {
             drop_rule: Box::new(|_, _, _| false),
             published_count: 0,
             revision: 1,
+            verifies_timestamps: true,
             uplink_limit_bps,
             in_flight: VecDeque::new(),
         };
@@ -133,7 +136,7 @@ impl Network {
         self.manifest.find_track("h0/camera").unwrap()
     }
 
-    fn get_host_id(&self, index: usize) -> HostId {
+    pub fn get_host_id(&self, index: usize) -> HostId {
         self.manifest.find_host(&format!("h{index}")).unwrap()
     }
 
@@ -236,7 +239,7 @@ impl Network {
         }
         let mut buffer = Vec::new();
         while let Some(transmit) = host.core.poll_transmit(self.now, &mut buffer) {
-            let destination = usize::from(transmit.destination.port() - 1000);
+            let destination = usize::from(transmit.destination.port().wrapping_sub(1000));
             for datagram in buffer[transmit.range].chunks(transmit.segment_size) {
                 if !(self.drop_rule)(index, destination, datagram.len()) {
                     self.in_flight.push_back((
@@ -262,7 +265,8 @@ impl Network {
             match event {
                 HostEvent::Frame(frame) => {
                     assert!(
-                        timestamp.0 - frame.metadata.timestamp_us.0 <= 400_000,
+                        !self.verifies_timestamps
+                            || timestamp.0 - frame.metadata.timestamp_us.0 <= 400_000,
                         "late frame: {:?}",
                         frame.metadata
                     );

@@ -121,9 +121,9 @@ fn charge_datagram(
     counters.sent_datagrams += 1;
 }
 
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
 impl Endpoint {
-    pub(crate) fn encrypt_for_first_link(&self, packet_number: i64, plaintext: &[u8]) -> Vec<u8> {
+    pub fn encrypt_for_first_link(&self, packet_number: i64, plaintext: &[u8]) -> Vec<u8> {
         let mut datagram = Vec::new();
         let key = self.links[0].as_ref().and_then(|link| link.keys.get_send_key());
         key.expect("link 0 is established").encrypt_packet(packet_number, plaintext, &mut datagram);

@@ -88,3 +88,15 @@ fn edit_of_a_removed_track_is_pending_while_its_publisher_may_still_send() {
     cluster.get_host(1).observed_verdict = TOO_LATE;
     assert_eq!(read_verdict_after(&mut cluster, 500), TOO_LATE);
 }
+
+#[test]
+fn only_the_restarted_publisher_answers_for_a_subscriber_without_director_link() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.get_host(3).has_director_link = false;
+    cluster.start_host(0);
+    for (index, expected) in [(1, Verdict::Pending), (0, Verdict::Indeterminate { target })] {
+        let (peer, verdict) = (HostId(3), Verdict::Pending);
+        cluster.send_report(index, HostReport::PeerEditObserved { peer, edit: EDIT_ID, verdict });
+        assert_eq!(read_verdict_after(&mut cluster, 1000), expected);
+    }
+}
