@@ -7,6 +7,7 @@ use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{mpsc, oneshot};
 use trackmesh_host_core::{HostStatus, PublishError};
+use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -65,6 +66,13 @@ impl HostHandle {
 
     pub async fn get_manifest(&self) -> Result<Arc<Manifest>, HostError> {
         self.call(|state, _| state.manifest.clone()).await?.ok_or(HostError::NotJoined)
+    }
+
+    /// Returns this host's ID, and the manifest in which it has that ID.
+    pub(crate) async fn get_membership(&self) -> Result<(HostId, Arc<Manifest>), HostError> {
+        let (name, manifest) = (self.get_status().await?.name, self.get_manifest().await?);
+        let host_id = name.and_then(|name| manifest.find_host(&name));
+        Ok((host_id.ok_or(HostError::NotJoined)?, manifest))
     }
 
     /// Yields the current manifest once the host has joined, then each one that it applies. A

@@ -11,6 +11,7 @@ mod frame_reader;
 mod handle;
 mod ingest;
 pub mod media_status;
+mod output;
 mod publisher;
 mod socket;
 mod trace;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -34,6 +35,9 @@ pub struct ConnectionStatus {
     /// Why the host closed the connection.
     pub error: Option<String>,
     pub streams: Vec<StreamStatus>,
+    /// `None` if the connection ends only with its transport.
+    #[serde(skip)]
+    close_request: Option<CancellationToken>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -65,8 +69,7 @@ impl StreamStatus {
         }
     }
 
-    pub(crate) fn record_passed_frame(&mut self, timestamp: SessionTimestamp) {
-        self.passed_frames += 1;
+    pub(crate) fn record_timestamp(&mut self, timestamp: SessionTimestamp) {
         self.newest_timestamp_us = self.newest_timestamp_us.max(Some(timestamp));
     }
 
@@ -102,11 +105,27 @@ impl MediaRegistry {
             !is_removed
         });
         let id = format!("{:016x}", rand::random::<u64>());
-        let status =
-            ConnectionStatus { id, role, transport, open: true, error: None, streams: Vec::new() };
+        let status = ConnectionStatus {
+            id,
+            role,
+            transport,
+            open: true,
+            error: None,
+            streams: Vec::new(),
+            close_request: None,
+        };
         let status = Arc::new(Mutex::new(status));
         connections.push(status.clone());
         Ok(ConnectionRecord(status))
+    }
+
+    /// Returns false if no connection with `id` takes close requests.
+    pub fn request_close(&self, id: &str) -> bool {
+        let connection = self.list_connections().into_iter().find(|status| status.id == id);
+        connection
+            .and_then(|status| status.close_request)
+            .inspect(CancellationToken::cancel)
+            .is_some()
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionStatus> {
@@ -118,6 +137,12 @@ impl MediaRegistry {
 pub(crate) struct ConnectionRecord(Arc<Mutex<ConnectionStatus>>);
 
 impl ConnectionRecord {
+    /// Returns the connection's ID, and the token that `request_close` cancels for it.
+    pub fn enable_close_request(&self) -> (String, CancellationToken) {
+        let mut status = self.0.lock();
+        (status.id.clone(), status.close_request.get_or_insert_default().clone())
+    }
+
     pub fn set_streams(&self, streams: Vec<StreamStatus>) {
         let mut status = self.0.lock();
         for StreamStatus { kind, codec, track, .. } in &streams {

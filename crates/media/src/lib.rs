@@ -6,4 +6,8 @@
 pub mod codec;
 pub mod ingest;
 pub mod mpegts;
+pub mod output;
 pub mod synthetic;
+#[cfg(test)]
+mod test_frames;
+pub mod whip;

@@ -3,7 +3,8 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
@@ -78,6 +79,20 @@ pub async fn require_trusted_origin(
 #[derive(Deserialize)]
 pub struct TokenQuery {
     token: Option<Secret>,
+}
+
+/// The query parameters other than `token`, in order and with repetitions.
+pub struct QueryPairs(pub Vec<(String, String)>);
+
+impl<S: Send + Sync> FromRequestParts<S> for QueryPairs {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let ApiQuery::<Vec<(String, String)>>(mut pairs) =
+            ApiQuery::from_request_parts(parts, state).await?;
+        pairs.retain(|(name, _)| name != "token");
+        Ok(Self(pairs))
+    }
 }
 
 pub async fn require_token(

@@ -7,8 +7,8 @@ use futures_util::{FutureExt, SinkExt};
 use trackmesh_host_core::DeliveredFrame;
 use trackmesh_protocol::api::{Problem, ReaderMessage};
 use trackmesh_protocol::frame::{FrameMetadata, encode_frame_message};
-use trackmesh_protocol::http::ApiQuery;
 
+use super::access::QueryPairs;
 use super::publish::encode_reply;
 use crate::frame_reader::{FrameOrigin, FrameReader};
 use crate::handle::HostHandle;
@@ -30,7 +30,7 @@ const MAX_BATCH_BYTES: usize = 16 << 10;
 )]
 pub async fn read_frames(
     State(host): State<HostHandle>,
-    ApiQuery(parameters): ApiQuery<Vec<(String, String)>>,
+    QueryPairs(parameters): QueryPairs,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     accept_reader(&host, FrameOrigin::Subscribed, parameters, upgrade).await
@@ -45,7 +45,7 @@ pub async fn read_frames(
 )]
 pub async fn read_published_frames(
     State(host): State<HostHandle>,
-    ApiQuery(parameters): ApiQuery<Vec<(String, String)>>,
+    QueryPairs(parameters): QueryPairs,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     accept_reader(&host, FrameOrigin::Published, parameters, upgrade).await
@@ -57,8 +57,7 @@ async fn accept_reader(
     parameters: Vec<(String, String)>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
-    let filters = parameters.into_iter().filter(|(name, _)| name != "token");
-    let tracks = filters.map(|(name, value)| {
+    let tracks = parameters.into_iter().map(|(name, value)| {
         if name == "track" && value.contains('/') {
             return Ok(value);
         }

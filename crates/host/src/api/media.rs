@@ -1,17 +1,25 @@
 //! Routes for encoders and recorders that use MPEG-TS, and the status of all media connections.
 
+use std::convert::Infallible;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use futures_util::stream;
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_protocol::api::Problem;
-use trackmesh_protocol::http::ApiQuery;
+use trackmesh_protocol::http::ApiPath;
+use utoipa::openapi::path::{Parameter, ParameterIn};
+use utoipa::{IntoParams, PartialSchema};
 
+use super::access::QueryPairs;
 use crate::handle::HostHandle;
 use crate::ingest::receive_byte_stream;
 use crate::media_status::ConnectionStatus;
+use crate::output::SourceOutput;
 
 /// The track mapping in the query of a request.
 pub struct MappingQuery(pub TrackMapping);
@@ -20,11 +28,20 @@ impl<S: Send + Sync> FromRequestParts<S> for MappingQuery {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        let ApiQuery::<Vec<(String, String)>>(mut parameters) =
-            ApiQuery::from_request_parts(parts, state).await?;
-        parameters.retain(|(name, _)| name != "token");
+        let QueryPairs(parameters) = QueryPairs::from_request_parts(parts, state).await?;
         let mapping = TrackMapping::from_parameters(parameters);
         mapping.map(Self).map_err(|error| Problem::new(400, "invalid_query", error))
+    }
+}
+
+impl IntoParams for MappingQuery {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        let describe_parameter = |kind| {
+            let builder = Parameter::builder().name(kind).parameter_in(ParameterIn::Query);
+            let description = format!("The track of each {kind} stream; an empty name skips one");
+            builder.description(Some(description)).schema(Some(Vec::<String>::schema())).build()
+        };
+        ["video", "audio"].map(describe_parameter).into()
     }
 }
 
@@ -32,10 +49,7 @@ impl<S: Send + Sync> FromRequestParts<S> for MappingQuery {
 #[utoipa::path(
     method(post, put),
     path = "/v1/ingest",
-    params(
-        ("video" = Option<Vec<String>>, Query, description = "The track of each video stream"),
-        ("audio" = Option<Vec<String>>, Query, description = "The track of each audio stream"),
-    ),
+    params(MappingQuery),
     request_body(content_type = "video/mp2t"),
     responses((status = 204), (status = "default", body = Problem)),
 )]
@@ -46,6 +60,37 @@ pub async fn ingest_mpegts(
 ) -> Result<StatusCode, Problem> {
     receive_byte_stream(&host, "http".into(), mapping, body.into_data_stream()).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Streams the tracks of one host as live MPEG-TS, without the frames to which an edit applies.
+#[utoipa::path(
+    get,
+    path = "/v1/output/{host}",
+    params(
+        ("host" = String, Path, description = "The host that publishes the tracks"),
+        ("track" = Option<Vec<String>>, Query, description = "By default, all subscribed tracks"),
+    ),
+    responses((status = 200, content_type = "video/mp2t"), (status = "default", body = Problem)),
+)]
+pub async fn read_output(
+    State(host): State<HostHandle>,
+    ApiPath(source): ApiPath<String>,
+    QueryPairs(parameters): QueryPairs,
+) -> Result<impl IntoResponse, Problem> {
+    let (names, selection): (Vec<_>, Vec<_>) = parameters.into_iter().unzip();
+    if let Some(name) = names.iter().find(|name| *name != "track") {
+        return Err(Problem::new(
+            400,
+            "invalid_query",
+            format!("parameter={name:?} must be track"),
+        ));
+    }
+    let output = SourceOutput::open(&host, &source, &selection).await?;
+    let packets = stream::unfold(output, async |mut output| {
+        Some((Ok::<_, Infallible>(output.read_packets().await?), output))
+    });
+    let headers = [(header::CONTENT_TYPE, "video/mp2t"), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(packets)))
 }
 
 /// Lists the open and the latest closed encoders and outputs, with their counters and problems.

@@ -7,12 +7,14 @@ mod media;
 mod metrics;
 mod publish;
 mod state;
+mod whip;
 
 use std::io;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
+use axum::routing::options;
 use tokio::net::TcpListener;
 use trackmesh_host_core::PublishError;
 use trackmesh_protocol::api::Problem;
@@ -41,7 +43,8 @@ pub async fn serve_api(
     policy: AccessPolicy,
 ) -> io::Result<()> {
     crate::socket::limit_unsent_bytes(&listener)?;
-    axum::serve(listener, build_router(host, Arc::new(policy))).await
+    let router = build_router(host, Arc::new(policy));
+    axum::serve(listener, router.into_make_service_with_connect_info::<whip::LocalIp>()).await
 }
 
 fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
@@ -49,6 +52,9 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(publish::publish_track))
         .routes(routes!(frames::read_frames))
         .routes(routes!(media::ingest_mpegts))
+        .routes(routes!(media::read_output))
+        .routes(routes!(whip::create_connection))
+        .routes(routes!(whip::delete_connection))
         .routes(routes!(media::list_connections))
         .routes(routes!(frames::read_published_frames))
         .routes(routes!(composition::watch_composition))
@@ -58,6 +64,8 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(state::watch_events))
         .routes(routes!(metrics::get_metrics))
         .route_layer(from_fn_with_state(policy.clone(), access::require_token))
+        .route("/v1/whip", options(whip::answer_preflight))
+        .route("/v1/whip/{id}", options(whip::answer_preflight))
         .routes(routes!(state::get_health))
         .routes(routes!(state::get_readiness))
         .split_for_parts();

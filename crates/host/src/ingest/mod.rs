@@ -4,6 +4,8 @@ mod listener;
 mod mpegts;
 mod session;
 mod udp;
+mod whip;
 
 pub use listener::{IngestAddress, IngestListener};
 pub(crate) use mpegts::receive_byte_stream;
+pub(crate) use whip::start_whip_connection;

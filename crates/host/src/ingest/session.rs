@@ -6,6 +6,7 @@ use trackmesh_media::ingest::{
 };
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::handle::{HostError, HostHandle};
@@ -64,25 +65,36 @@ impl IngestSession {
         Ok(())
     }
 
+    pub fn needs_keyframe(&self, stream_index: usize) -> bool {
+        self.publishers[stream_index].is_some() && self.pipeline.needs_keyframe(stream_index)
+    }
+
     /// Returns whether newer encoders have taken over all tracks of this one.
     pub fn is_replaced(&self) -> bool {
         !self.publishers.is_empty() && self.publishers.iter().all(Option::is_none)
     }
 
+    /// Returns the target of each stream, and the total declared bitrate of the video targets.
     pub async fn assign_tracks(
         &self,
         streams: &[StreamDescription],
-    ) -> Result<Vec<Option<TrackTarget>>, Problem> {
-        let name = self.host.get_status().await?.name.ok_or(HostError::NotJoined)?;
-        let manifest = self.host.get_manifest().await?;
-        let host_id = manifest.find_host(&name);
+    ) -> Result<(Vec<Option<TrackTarget>>, u64), Problem> {
+        let (host_id, manifest) = self.host.get_membership().await?;
         let tracks: Vec<_> =
-            manifest.tracks.values().filter(|track| Some(track.publisher) == host_id).collect();
-        self.mapping.assign_tracks(streams, &tracks).map_err(convert_ingest_error)
+            manifest.tracks.values().filter(|track| track.publisher == host_id).collect();
+        let targets = self.mapping.assign_tracks(streams, &tracks).map_err(convert_ingest_error)?;
+        let video_bitrate_bps = tracks
+            .iter()
+            .filter(|track| track.kind == TrackKind::Video)
+            .flat_map(|track| {
+                targets.iter().flatten().filter_map(|target| target.find_bitrate_bps(track))
+            })
+            .sum();
+        Ok((targets, video_bitrate_bps))
     }
 
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
-        let targets = self.assign_tracks(streams).await?;
+        let (targets, _) = self.assign_tracks(streams).await?;
         let mut statuses = Vec::new();
         self.publishers.clear();
         for (StreamDescription { kind, codec }, target) in streams.iter().zip(targets) {
@@ -135,10 +147,13 @@ impl IngestSession {
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
             return Ok(Ok(()));
         };
+        // An encoder that replaces this one while the frame is queued must start after it.
+        self.record.update_stream(stream_index, |stream| stream.record_timestamp(timestamp));
         let metadata = PublishMetadata { keyframe, timestamp_us: Some(timestamp) };
-        Ok(publisher.publish_frame(metadata, payload).await.map(|_| {
-            self.record.update_stream(stream_index, |stream| stream.record_passed_frame(timestamp))
-        }))
+        Ok(publisher
+            .publish_frame(metadata, payload)
+            .await
+            .map(|_| self.record.update_stream(stream_index, |stream| stream.passed_frames += 1)))
     }
 
     fn handle_publish_error(

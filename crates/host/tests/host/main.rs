@@ -2,5 +2,6 @@
 
 mod access;
 mod fixture;
+mod ingest;
 mod lifecycle;
 mod media;

@@ -26,6 +26,14 @@ impl TrackTarget {
         Self { track: track.to_owned(), rendition: rendition.map(str::to_owned) }
     }
 
+    /// Returns the declared bitrate, if this target is `track` or one of its renditions.
+    pub fn find_bitrate_bps(&self, track: &Track) -> Option<u64> {
+        let lower = track.renditions.iter().map(|lower| (Some(&lower.name), lower.bitrate_bps));
+        let mut encodings = lower.chain([(None, track.bitrate_bps)]);
+        let (_, bitrate_bps) = encodings.find(|(name, _)| *name == self.rendition.as_ref())?;
+        (track.local_name() == self.track).then_some(bitrate_bps)
+    }
+
     fn parse(parameter: &str, value: &str) -> Result<Self, InvalidValue> {
         value.splitn(2, '/').try_for_each(|name| validate_name(parameter, name))?;
         Ok(match value.split_once('/') {

@@ -94,3 +94,6 @@ pub enum IngestWarning {
     )]
     StreamSkew { delay_ms: i64 },
 }
+
+#[cfg(test)]
+mod tests;

@@ -31,3 +31,9 @@ pub(super) fn read_access_unit<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], i6
     let packet = input.split_off(..packet_length)?;
     Some((packet, parse_opus_duration_us(packet)?))
 }
+
+pub(super) fn build_access_unit(packet: &[u8]) -> Vec<u8> {
+    let length_prefix = vec![u8::MAX; packet.len() / 255];
+    let last_length_byte = [(packet.len() % 255) as u8];
+    [&CONTROL_HEADER_PREFIX.to_be_bytes()[..], &length_prefix, &last_length_byte, packet].concat()
+}

@@ -5,9 +5,9 @@ use mpeg2ts_reader::packet::{ContinuityCounter, Packet};
 use mpeg2ts_reader::pes::{PesContents, PesHeader, PesLength, PtsDts};
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 
+use super::PES_PREFIX_BYTES;
+
 const TRANSPORT_HEADER_BYTES: usize = 4;
-/// The bytes that precede those counted by `PES_packet_length`.
-const PES_PREFIX_BYTES: usize = 6;
 const PCR_BYTES: usize = 6;
 const PCR_FLAG: u8 = 0x10;
 /// Adaptation field flags for the OPCR, splicing, private data and extension fields.

@@ -1,0 +1,119 @@
+//! The tracks of one source host as MPEG-TS.
+
+use bytes::Bytes;
+use trackmesh_host_core::DeliveredFrame;
+use trackmesh_media::output::{MpegTsOutput, WithholdReason};
+use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::frame_reader::{FrameOrigin, FrameReader};
+use crate::handle::HostHandle;
+use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
+
+pub struct SourceOutput {
+    host: HostHandle,
+    reader: FrameReader,
+    /// `HOST/TRACK`, by stream index.
+    track_names: Vec<String>,
+    output: MpegTsOutput,
+    record: ConnectionRecord,
+}
+
+impl SourceOutput {
+    /// Carries the tracks of `source` named in `selection` or, if it is empty, all of them that
+    /// this host publishes or subscribes to now.
+    pub async fn open(
+        host: &HostHandle,
+        source: &str,
+        selection: &[String],
+    ) -> Result<Self, Problem> {
+        let (host_id, manifest) = host.get_membership().await?;
+        let source_id = manifest.find_host(source).ok_or_else(|| {
+            Problem::new(404, "unknown_host", format!("host={source:?} is not in the manifest"))
+        })?;
+        let is_local = source_id == host_id;
+        let published = manifest.tracks.values().filter(|track| track.publisher == source_id);
+        let tracks: Vec<&Track> = if selection.is_empty() {
+            published
+                .filter(|track| is_local || track.subscriptions.contains_key(&host_id))
+                .collect()
+        } else {
+            select_tracks(published.collect(), selection)?
+        };
+        if tracks.is_empty() {
+            let detail = format!("this host receives no track of host={source:?}");
+            return Err(Problem::new(404, "not_subscribed", detail));
+        }
+        let kinds: Vec<_> = tracks.iter().map(|track| track.kind).collect();
+        let output = MpegTsOutput::new(&kinds).map_err(|error| {
+            Problem::new(422, "too_many_tracks", format!("{error}; select some with ?track="))
+        })?;
+        let track_names: Vec<_> = tracks.iter().map(|track| track.name.clone()).collect();
+        let origin = if is_local { FrameOrigin::Published } else { FrameOrigin::Subscribed };
+        let track_filter = track_names.iter().cloned().collect();
+        let reader = FrameReader::open_with_origin(host, origin, track_filter).await?;
+        let record = host.media.register_connection(ConnectionRole::Output, "http".into())?;
+        let describe =
+            |track: &&Track| StreamStatus::new(track.kind, None, Some(track.name.clone()));
+        record.set_streams(tracks.iter().map(describe).collect());
+        Ok(Self { host: host.clone(), reader, track_names, output, record })
+    }
+
+    /// Returns the next packets, or `None` once the host has stopped.
+    pub async fn read_packets(&mut self) -> Option<Bytes> {
+        loop {
+            let frame = self.reader.read_frame().await?;
+            // The host has no session clock while it rejoins.
+            let now =
+                self.host.get_session_timestamp().await.unwrap_or(frame.metadata.timestamp_us);
+            self.write_frame(now, &frame);
+            let packets = self.output.take_output(now);
+            if !packets.is_empty() {
+                return Some(packets.into());
+            }
+        }
+    }
+
+    fn write_frame(&mut self, now: SessionTimestamp, frame: &DeliveredFrame) {
+        let metadata = &frame.metadata;
+        let Some(index) = self.track_names.iter().position(|name| **name == *metadata.track) else {
+            return;
+        };
+        let result = self.output.handle_frame(now, index, metadata, &frame.payload);
+        if frame.kind == TrackKind::Video
+            && matches!(result, Err(WithholdReason::PredictedFromEdited(_)))
+        {
+            self.reader.request_keyframe(metadata.track.clone());
+        }
+        self.record.update_stream(index, |stream| match result {
+            Ok(codec) => {
+                stream.codec = Some(codec.to_string());
+                stream.passed_frames += 1;
+                stream.record_timestamp(metadata.timestamp_us);
+            }
+            Err(WithholdReason::BeforeFirstKeyframe) => stream.withheld_frames += 1,
+            Err(reason) => {
+                stream.withheld_frames += 1;
+                stream.record_warning(reason);
+            }
+        });
+    }
+}
+
+fn select_tracks<'a>(
+    mut candidates: Vec<&'a Track>,
+    names: &[String],
+) -> Result<Vec<&'a Track>, Problem> {
+    let known_names: Vec<_> = candidates.iter().map(|track| track.local_name()).collect();
+    let take_track = |name: &String| {
+        let index = candidates
+            .iter()
+            .position(|track| [&track.name[..], track.local_name()].contains(&name.as_str()));
+        index.map(|index| candidates.remove(index)).ok_or_else(|| {
+            let detail = format!("track={name:?} must be one of {known_names:?}, given once");
+            Problem::new(404, "unknown_track", detail)
+        })
+    };
+    names.iter().map(take_track).collect()
+}

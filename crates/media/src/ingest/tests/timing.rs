@@ -1,0 +1,228 @@
+//! A simulated encoder sends MPEG-TS through the demuxer and the pipeline.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::codec::Codec;
+use crate::ingest::{IngestError, IngestPipeline, IngestWarning, SourceEvent};
+use crate::mpegts::{Demuxer, Framing, Muxer};
+use crate::test_frames::*;
+
+const SESSION_START_US: i64 = 1_800_000_000_000_000;
+const SECOND_US: i64 = 1_000_000;
+const WRAP_US: i64 = (1 << 33) * 100 / 9;
+const CODECS: [Codec; 2] = [Codec::H264, Codec::Opus];
+/// Each video frame is captured together with an audio frame.
+const FRAME_INTERVAL_US: i64 = 40_000;
+const MAX_JITTER_US: i64 = 15_000;
+
+#[derive(Clone, Copy, Default)]
+struct EncoderRun {
+    start_us: i64,
+    duration_us: i64,
+    /// The encoder's time at `start_us`.
+    origin_us: i64,
+    drift_ppm: i64,
+    audio_delay_us: i64,
+    /// Frames that are due in this period arrive at its end.
+    stall_us: (i64, i64),
+    has_b_frames: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    capture_us: i64,
+    arrival_us: i64,
+    timestamp_us: i64,
+}
+
+struct Receiver {
+    demuxer: Demuxer,
+    pipeline: IngestPipeline,
+    /// By stream, in order of capture.
+    samples: [Vec<Sample>; 2],
+}
+
+impl EncoderRun {
+    /// Returns the arrival time, decode index and stream index of each frame, in order of arrival.
+    fn schedule_frames(self) -> Vec<(i64, i64, usize)> {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut schedule = Vec::new();
+        for index in 0..self.duration_us / FRAME_INTERVAL_US {
+            for (stream_index, delay_us) in [0, self.audio_delay_us].into_iter().enumerate() {
+                let jitter_us = random.random_range(0..MAX_JITTER_US);
+                let due_us = self.start_us + index * FRAME_INTERVAL_US + delay_us + jitter_us;
+                let is_stalled = (self.stall_us.0..self.stall_us.1).contains(&due_us);
+                schedule.push((
+                    if is_stalled { self.stall_us.1 } else { due_us },
+                    index,
+                    stream_index,
+                ));
+            }
+        }
+        schedule.sort_unstable();
+        schedule
+    }
+
+    fn read_clock(self, frame_index: i64) -> i64 {
+        self.origin_us + frame_index * FRAME_INTERVAL_US * (SECOND_US + self.drift_ppm) / SECOND_US
+    }
+}
+
+impl Receiver {
+    fn receive_runs(runs: &[EncoderRun]) -> Result<Self, IngestError> {
+        let (demuxer, pipeline) = (Demuxer::new(Framing::ByteStream), IngestPipeline::default());
+        let mut receiver = Self { demuxer, pipeline, samples: Default::default() };
+        receiver.pipeline.set_streams(&CODECS.map(Into::into), SessionTimestamp(0));
+        runs.iter().try_for_each(|run| receiver.receive_run(*run))?;
+        receiver.samples[0].sort_by_key(|sample| sample.capture_us);
+        Ok(receiver)
+    }
+
+    fn receive_run(&mut self, run: EncoderRun) -> Result<(), IngestError> {
+        let (mut muxer, mut packets) = (Muxer::default(), Vec::new());
+        muxer.set_codec(0, CODECS[0]);
+        muxer.set_codec(1, CODECS[1]);
+        muxer.write_tables(&mut packets);
+        for (arrival_us, index, stream_index) in run.schedule_frames() {
+            let is_reordered = run.has_b_frames && stream_index == 0;
+            let capture_index = index + i64::from(is_reordered) * [2, -1, -1][index as usize % 3];
+            let payload = build_payload(CODECS[stream_index], 10);
+            let mut frame = build_frame(stream_index, run.read_clock(capture_index), payload);
+            frame.decode_time_us = run.read_clock(index - i64::from(is_reordered));
+            muxer.write_frame(&frame, true, &mut packets);
+            let now = SessionTimestamp((SESSION_START_US + arrival_us).cast_unsigned());
+            let events = self.demuxer.handle_input(&std::mem::take(&mut packets))?;
+            if events.contains(&SourceEvent::Discontinuity) {
+                self.pipeline.handle_discontinuity();
+            }
+            let frame = self.pipeline.handle_frame(now, select_frames(events).remove(0))?.unwrap();
+            let capture_us = run.start_us + capture_index * FRAME_INTERVAL_US;
+            let timestamp_us = frame.timestamp.0.cast_signed() - SESSION_START_US;
+            self.samples[stream_index].push(Sample { capture_us, arrival_us, timestamp_us });
+        }
+        Ok(())
+    }
+
+    /// Checks that timestamps increase with capture time and agree between audio and video.
+    fn assert_synchronized(&self) {
+        for pair in self.samples.iter().flat_map(|samples| samples.windows(2)) {
+            assert!(pair[0].timestamp_us < pair[1].timestamp_us, "not increasing: {pair:?}");
+        }
+        for (video, audio) in self.samples[0].iter().zip(&self.samples[1]) {
+            assert_eq!(video.capture_us, audio.capture_us);
+            assert_eq!(video.timestamp_us, audio.timestamp_us, "video={video:?} audio={audio:?}");
+        }
+    }
+
+    /// Checks the age on arrival of the frames that were captured from `since_us` on.
+    fn assert_ages(&self, since_us: i64, expected_us: std::ops::Range<i64>) {
+        let samples = self.samples.iter().flatten().filter(|sample| sample.capture_us >= since_us);
+        assert!(samples.clone().count() > 0);
+        for sample in samples {
+            let age_us = sample.arrival_us - sample.timestamp_us;
+            assert!(expected_us.contains(&age_us), "age_us={age_us} for {sample:?}");
+        }
+    }
+}
+
+fn build_run(start_s: i64, duration_s: i64) -> EncoderRun {
+    let (start_us, duration_us) = (start_s * SECOND_US, duration_s * SECOND_US);
+    EncoderRun { start_us, duration_us, origin_us: 1_400_000, ..EncoderRun::default() }
+}
+
+/// Checks lip sync throughout, and that timestamps follow arrival from `since_us` on.
+fn receive_and_check(runs: &[EncoderRun], since_us: i64) -> Receiver {
+    let receiver = Receiver::receive_runs(runs).unwrap();
+    receiver.assert_synchronized();
+    receiver.assert_ages(since_us, -MAX_JITTER_US..MAX_JITTER_US + 5_000);
+    receiver
+}
+
+#[test]
+fn lip_sync_holds_through_an_hour_of_drift() {
+    for drift_ppm in [-1_000, -50, 50, 1_000] {
+        let receiver = receive_and_check(&[EncoderRun { drift_ppm, ..build_run(0, 3_600) }], 0);
+        for pair in receiver.samples[1][50..].windows(2) {
+            let error_us = pair[1].timestamp_us - pair[0].timestamp_us - FRAME_INTERVAL_US;
+            assert!(error_us.abs() <= 140, "drift_ppm={drift_ppm}: audio jumps at {pair:?}");
+        }
+    }
+}
+
+#[test]
+fn wrap_of_33_bit_times_changes_no_timestamp() {
+    let [wrapping, plain] = [WRAP_US / 100 * 100 - 5 * SECOND_US, 0].map(|origin_us| {
+        let receiver = receive_and_check(&[EncoderRun { origin_us, ..build_run(0, 10) }], 0);
+        receiver.samples.concat().iter().map(|sample| sample.timestamp_us).collect::<Vec<_>>()
+    });
+    assert_eq!(wrapping, plain);
+}
+
+#[test]
+fn lip_sync_holds_through_an_encoder_restart() {
+    for (first_duration_s, pause_s) in [(1, 0), (1, 3), (20, 0), (20, 3)] {
+        for origin_us in [0, 1_400_000, 3_600 * SECOND_US, WRAP_US - SECOND_US] {
+            let second = EncoderRun { origin_us, ..build_run(first_duration_s + pause_s, 5) };
+            receive_and_check(&[build_run(0, first_duration_s), second], 0);
+        }
+    }
+}
+
+#[test]
+fn initial_burst_leaves_no_delay() {
+    let run = EncoderRun { stall_us: (0, 3 * SECOND_US), ..build_run(0, 10) };
+    receive_and_check(&[run], 3_300_000);
+}
+
+#[test]
+fn backlog_behind_a_stall_keeps_its_capture_time() {
+    let run = EncoderRun { stall_us: (5 * SECOND_US, 9 * SECOND_US), ..build_run(0, 15) };
+    for sample in receive_and_check(&[run], 9 * SECOND_US).samples.concat() {
+        assert!((0..MAX_JITTER_US).contains(&(sample.timestamp_us - sample.capture_us)));
+    }
+}
+
+#[test]
+fn encoder_that_pauses_its_clock_returns_to_real_time() {
+    let resumed = EncoderRun { origin_us: 6_400_000, ..build_run(8, 10) };
+    receive_and_check(&[build_run(0, 5), resumed], 9_600_000);
+}
+
+#[test]
+fn delayed_audio_stays_synchronized_and_deliverable() {
+    let run = EncoderRun { audio_delay_us: 600_000, ..build_run(0, 10) };
+    let mut receiver = Receiver::receive_runs(&[run]).unwrap();
+    receiver.assert_synchronized();
+    receiver.assert_ages(3 * SECOND_US, -600_000..100_000);
+    assert!(matches!(receiver.pipeline.take_warning(), Some(IngestWarning::StreamSkew { .. })));
+}
+
+#[test]
+fn b_frames_keep_their_presentation_order_through_corrections() {
+    let stall_us = (0, SECOND_US);
+    let run = EncoderRun { has_b_frames: true, drift_ppm: 500, stall_us, ..build_run(0, 60) };
+    Receiver::receive_runs(&[run]).unwrap().assert_synchronized();
+}
+
+#[test]
+fn file_sent_at_once_is_refused() {
+    let run = EncoderRun { stall_us: (0, 60 * SECOND_US), ..build_run(0, 60) };
+    assert!(matches!(Receiver::receive_runs(&[run]), Err(IngestError::FasterThanRealTime { .. })));
+}
+
+#[test]
+fn timestamps_exceed_those_of_the_replaced_encoder() {
+    let now = SessionTimestamp(SESSION_START_US.cast_unsigned());
+    let mut previous = SessionTimestamp(now.0 + 300_000);
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], previous);
+    for elapsed_us in (0..=SECOND_US).step_by(20_000) {
+        let frame = build_frame(0, elapsed_us, build_payload(Codec::Opus, 1));
+        let arrival = SessionTimestamp(now.0 + elapsed_us.cast_unsigned());
+        let timestamp = pipeline.handle_frame(arrival, frame).unwrap().unwrap().timestamp;
+        assert!(timestamp > std::mem::replace(&mut previous, timestamp));
+    }
+    assert_eq!(previous.0, now.0 + SECOND_US.cast_unsigned());
+}

@@ -1,0 +1,54 @@
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::codec::Codec;
+use crate::ingest::{IngestPipeline, IngestWarning, TrackFrame};
+use crate::test_frames::*;
+
+fn create_pipeline() -> IngestPipeline {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::H264.into()], SessionTimestamp(0));
+    pipeline
+}
+
+fn send_units(pipeline: &mut IngestPipeline, time_s: u64, units: &[&[u8]]) -> Option<TrackFrame> {
+    let now = SessionTimestamp((100 + time_s) * 1_000_000);
+    pipeline.handle_frame(now, build_frame(0, now.0.cast_signed(), join_units(units))).unwrap()
+}
+
+#[test]
+fn every_keyframe_gets_parameter_sets_and_loses_its_filler() {
+    let mut pipeline = create_pipeline();
+    let filler = b"\x0c\xff\xff\x80";
+    for units in
+        [&[SPS, PPS, IDR_SLICE][..], &[IDR_SLICE, filler], &[PPS, IDR_SLICE], &[SPS, IDR_SLICE]]
+    {
+        let frame = send_units(&mut pipeline, 0, units).unwrap();
+        assert!(frame.keyframe);
+        assert_eq!(frame.payload, join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]));
+    }
+    assert_eq!(pipeline.take_warning(), None);
+}
+
+#[test]
+fn video_starts_and_resumes_after_a_loss_at_a_keyframe() {
+    let mut pipeline = create_pipeline();
+    for _ in 0..2 {
+        assert_eq!(send_units(&mut pipeline, 0, &[PREDICTED_SLICE]), None);
+        assert!(pipeline.needs_keyframe(0));
+        assert!(send_units(&mut pipeline, 0, &[SPS, PPS, IDR_SLICE]).is_some());
+        assert!(!send_units(&mut pipeline, 0, &[PREDICTED_SLICE]).unwrap().keyframe);
+        assert!(!pipeline.needs_keyframe(0));
+        pipeline.handle_data_loss(0);
+    }
+}
+
+#[test]
+fn unsuitable_encoder_settings_are_reported() {
+    let mut pipeline = create_pipeline();
+    assert_eq!(send_units(&mut pipeline, 0, &[IDR_SLICE]), None);
+    assert_eq!(pipeline.take_warning(), Some(IngestWarning::MissingParameterSets));
+    assert_eq!(send_units(&mut pipeline, 4, &[PREDICTED_SLICE]), None);
+    assert_eq!(pipeline.take_warning(), Some(IngestWarning::MissingKeyframe { wait_ms: 4_000 }));
+    assert!(send_units(&mut pipeline, 5, &[SPS_YUV444, PPS, IDR_SLICE]).is_some());
+    assert_eq!(pipeline.take_warning(), Some(IngestWarning::PixelFormat));
+}

@@ -1,0 +1,145 @@
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use super::*;
+use crate::codec::Codec;
+use crate::ingest::{IngestError, IngestPipeline, SourceEvent, SourceFrame};
+use crate::test_frames::*;
+
+const CODECS: [Codec; 3] = [Codec::H264, Codec::Aac, Codec::Opus];
+const PACKET_BYTES: usize = 188;
+const VIDEO_LOSS: SourceEvent = SourceEvent::DataLoss { stream_index: 0 };
+
+fn mux_frames(codecs: &[Codec], frames: &[SourceFrame]) -> Vec<u8> {
+    let (mut muxer, mut output) = (Muxer::default(), Vec::new());
+    for (index, codec) in codecs.iter().enumerate() {
+        muxer.set_codec(index, *codec);
+    }
+    muxer.write_tables(&mut output);
+    for (index, frame) in frames.iter().enumerate() {
+        muxer.write_frame(frame, index % 2 == 0, &mut output);
+    }
+    output
+}
+
+fn build_frames(body_sizes: impl IntoIterator<Item = usize>) -> Vec<SourceFrame> {
+    let build_group = |(body_bytes, number)| {
+        [0, 1, 2].map(|index| {
+            build_frame(index, number * 20_000_i64, build_payload(CODECS[index], body_bytes))
+        })
+    };
+    body_sizes.into_iter().zip(0_i64..).flat_map(build_group).collect()
+}
+
+fn demux_input(framing: Framing, input: &[u8]) -> Vec<SourceEvent> {
+    let mut demuxer = Demuxer::new(framing);
+    input.chunks(1472).flat_map(|chunk| demuxer.handle_input(chunk).unwrap()).collect()
+}
+
+#[test]
+fn frames_of_every_size_round_trip() {
+    let frames = build_frames(0..800);
+    for framing in [Framing::ByteStream, Framing::Datagrams] {
+        let mut expected = vec![SourceEvent::Streams(CODECS.map(Into::into).into())];
+        expected.extend(frames.iter().cloned().map(SourceEvent::Frame));
+        assert_eq!(demux_input(framing, &mux_frames(&CODECS, &frames)), expected);
+    }
+}
+
+#[test]
+fn largest_program_fits_one_table_packet() {
+    let codecs = [Codec::Opus; MAX_STREAM_COUNT];
+    let events = demux_input(Framing::ByteStream, &mux_frames(&codecs, &[]));
+    assert_eq!(events, [SourceEvent::Streams(codecs.map(Into::into).into())]);
+}
+
+#[test]
+fn video_frame_without_length_ends_before_the_next_one_starts() {
+    let frames = [build_frame(0, 0, build_payload(Codec::H264, 70_000))];
+    assert_eq!(
+        select_frames(demux_input(Framing::ByteStream, &mux_frames(&CODECS, &frames))),
+        frames
+    );
+}
+
+#[test]
+fn batched_audio_frames_get_their_own_times() {
+    let payload = build_payload(Codec::Aac, 100);
+    let input = mux_frames(&CODECS, &[build_frame(1, 1_000, payload.repeat(3).into())]);
+    let expected = [1_000, 22_333, 43_666].map(|time_us| build_frame(1, time_us, payload.clone()));
+    assert_eq!(select_frames(demux_input(Framing::ByteStream, &input)), expected);
+}
+
+#[test]
+fn lost_datagram_costs_only_its_frame() {
+    let frames = build_frames([5_000, 5_000]);
+    let mut input = mux_frames(&CODECS, &frames);
+    input.drain(1472..2 * 1472);
+    let events = demux_input(Framing::Datagrams, &input);
+    assert!(events.contains(&VIDEO_LOSS));
+    assert_eq!(select_frames(events), frames[1..]);
+}
+
+#[test]
+fn oversized_frame_is_discarded() {
+    let frames =
+        [MAX_FRAME_BYTES, 10].map(|size| build_frame(0, 0, build_payload(Codec::H264, size)));
+    let events = demux_input(Framing::ByteStream, &mux_frames(&CODECS, &frames));
+    assert_eq!(events[1..], [VIDEO_LOSS, SourceEvent::Frame(frames[1].clone())]);
+}
+
+#[test]
+fn restarted_encoder_may_change_codecs_under_the_same_table_version() {
+    let input = [Codec::Aac, Codec::Opus].map(|codec| mux_frames(&[codec], &[])).concat();
+    let events = demux_input(Framing::ByteStream, &input);
+    assert_eq!(events[1], SourceEvent::Streams(vec![Codec::Opus.into()]));
+}
+
+#[test]
+fn other_formats_are_refused() {
+    let request =
+        [b"POST / HTTP/1.1\r\n\r\n", &mux_frames(&CODECS, &build_frames([9]))[..]].concat();
+    let result = Demuxer::new(Framing::ByteStream).handle_input(&request);
+    assert_eq!(result, Err(IngestError::NotMpegTs { byte: b'P', offset: 0 }));
+    let result = Demuxer::new(Framing::Datagrams).handle_input(&b"FLV".repeat(30_000));
+    assert!(matches!(result, Err(IngestError::NotMpegTs { .. })), "result={result:?}");
+}
+
+/// Recomputes the CRC of the PMT, so that corrupt tables reach their parser.
+fn repair_table_checksum(input: &mut [u8]) {
+    let packet = &mut input[PACKET_BYTES..2 * PACKET_BYTES];
+    let section_offset = (6 + usize::from(packet[4])).min(PACKET_BYTES - 4);
+    let (section, checksum) = packet[section_offset..].split_last_chunk_mut().unwrap();
+    *checksum = mpeg2ts_reader::mpegts_crc::sum32(section).to_be_bytes();
+}
+
+#[test]
+fn corrupt_input_never_panics_and_the_demuxer_recovers() {
+    let frames = build_frames([120, 130, 400, 140, 150]);
+    let valid_input = mux_frames(&CODECS, &frames);
+    let now = SessionTimestamp(1_800_000_000_000_000);
+    for seed in 0..20_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut input = valid_input.repeat(3);
+        for _ in 0..random.random_range(1..60) {
+            input[random.random_range(0..valid_input.len())] = random.random();
+        }
+        repair_table_checksum(&mut input);
+        let events = demux_input(Framing::Datagrams, &input);
+        let expected = SourceEvent::Frame(frames[frames.len() - 1].clone());
+        let get_payload =
+            |event: &SourceEvent| select_frames(vec![event.clone()]).remove(0).payload;
+        assert_eq!(get_payload(events.last().unwrap()), get_payload(&expected), "seed={seed}");
+        let mut pipeline = IngestPipeline::default();
+        for event in events {
+            match event {
+                SourceEvent::Streams(streams) => pipeline.set_streams(&streams, now),
+                SourceEvent::Frame(frame) => drop(pipeline.handle_frame(now, frame)),
+                SourceEvent::DataLoss { stream_index } => pipeline.handle_data_loss(stream_index),
+                SourceEvent::Discontinuity => pipeline.handle_discontinuity(),
+            }
+        }
+    }
+}

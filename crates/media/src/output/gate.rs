@@ -1,0 +1,63 @@
+//! Decides which frames an output may pass on without decoding them.
+
+use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::manifest::TrackKind;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WithholdReason {
+    #[error("frames are withheld while edit_id={0} applies, because MPEG-TS output cannot edit")]
+    Edited(EditId),
+    #[error("frames are withheld while they are predicted from those under edit_id={0}")]
+    PredictedFromEdited(EditId),
+    #[error("frames are withheld until the next keyframe, because an earlier frame was lost")]
+    MissingReference,
+    #[error("frames are withheld until the first keyframe")]
+    BeforeFirstKeyframe,
+    #[error("frames are withheld because they are not H.264 in Annex B, AAC in ADTS, or Opus")]
+    UnsupportedPayload,
+}
+
+pub(super) struct EditGate {
+    /// Applies to frames that depend on their predecessor.
+    dependent_reason: Option<WithholdReason>,
+}
+
+impl EditGate {
+    pub fn new(kind: TrackKind) -> Self {
+        let is_video = kind == TrackKind::Video;
+        Self { dependent_reason: is_video.then_some(WithholdReason::BeforeFirstKeyframe) }
+    }
+
+    fn check_edits(&mut self, metadata: &FrameMetadata) -> Result<(), WithholdReason> {
+        let Some(edit) = metadata.edits.first() else { return Ok(()) };
+        self.dependent_reason = Some(WithholdReason::PredictedFromEdited(edit.id));
+        Err(WithholdReason::Edited(edit.id))
+    }
+
+    /// Also withholds the frame after an edit: its transform window overlaps the previous frame,
+    /// and Opus may carry a copy of that frame for error correction.
+    pub fn admit_audio_frame(&mut self, metadata: &FrameMetadata) -> Result<(), WithholdReason> {
+        self.check_edits(metadata)?;
+        self.dependent_reason.take().map_or(Ok(()), Err)
+    }
+
+    /// After a frame that was edited, or lost and so possibly edited, withholds all frames up to an
+    /// unedited IDR picture: their residuals show what changed in the hidden region.
+    pub fn admit_video_frame(
+        &mut self,
+        metadata: &FrameMetadata,
+        is_idr_picture: bool,
+        is_valid: bool,
+    ) -> Result<(), WithholdReason> {
+        self.check_edits(metadata)?;
+        if is_idr_picture {
+            self.dependent_reason = None;
+        } else if !is_valid {
+            self.dependent_reason = Some(WithholdReason::UnsupportedPayload);
+        } else if metadata.gap {
+            self.dependent_reason.get_or_insert(WithholdReason::MissingReference);
+        }
+        self.dependent_reason.map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,123 @@
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
+use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::layout::Region;
+
+use super::*;
+use crate::ingest::SourceEvent;
+use crate::mpegts::{Demuxer, Framing};
+use crate::test_frames::*;
+
+const REGION: Region = Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 };
+const FRAME_INTERVAL_US: u64 = 40_000;
+
+fn build_metadata(frame_index: u64) -> FrameMetadata {
+    FrameMetadata {
+        track: "alice/track".into(),
+        incarnation: Incarnation(1),
+        sequence: frame_index,
+        timestamp_us: SessionTimestamp(frame_index * FRAME_INTERVAL_US),
+        // The output must not trust this flag.
+        keyframe: true,
+        edits: Vec::new(),
+        rendition: 0,
+        gap: false,
+        delay_us: 0,
+    }
+}
+
+fn demux_output(output: &mut MpegTsOutput, now_us: u64) -> Vec<SourceEvent> {
+    let packets = output.take_output(SessionTimestamp(now_us));
+    Demuxer::new(Framing::ByteStream).handle_input(&packets).unwrap()
+}
+
+/// Sends frames written as a type (`I`, `P`, `B`, `A` for audio or `X` for an empty payload), a
+/// presentation index, then `*` if `operation` applies or `?` after a gap. Returns the output.
+fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<SourceFrame> {
+    let mut output = MpegTsOutput::new(&[kind]).unwrap();
+    for frame in frames.split(' ') {
+        let mut metadata = build_metadata(frame[1..].trim_end_matches(['*', '?']).parse().unwrap());
+        let edit =
+            AppliedEdit { id: EditId(7), target_timestamp_us: SessionTimestamp(0), operation };
+        metadata.edits.extend(frame.ends_with('*').then_some(edit));
+        metadata.gap = frame.ends_with('?');
+        let payload = match &frame[..1] {
+            "I" => build_payload(Codec::H264, 10),
+            "A" => build_payload(Codec::Aac, 10),
+            "X" => Bytes::new(),
+            _ => join_units(&[PREDICTED_SLICE]),
+        };
+        let result = output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload);
+        assert_eq!(result == Err(WithholdReason::Edited(edit.id)), frame.ends_with('*'));
+    }
+    select_frames(demux_output(&mut output, 0))
+}
+
+fn list_indices(frames: &[SourceFrame]) -> Vec<i64> {
+    let times_us = frames.iter().map(|frame| frame.presentation_time_us - PRESENTATION_DELAY_US);
+    times_us.map(|time_us| time_us / FRAME_INTERVAL_US.cast_signed()).collect()
+}
+
+#[test]
+fn edited_video_and_frames_predicted_from_it_are_withheld() {
+    for operation in [EditOperation::Mask(REGION), EditOperation::Crop(REGION)] {
+        for (frames, expected) in [
+            ("P0 I1 P2 P3* I4* P5 P6 I7 P8", vec![1, 2, 7, 8]),
+            ("I0 P3* B1 B2* P4 I5", vec![0, 5]),
+            ("I0 P3 B1* B2 P4 I5", vec![0, 3, 5]),
+            ("I0 P1 P3? P4 I6? P7", vec![0, 1, 6, 7]),
+            ("I0 X1 P2 I3", vec![0, 3]),
+        ] {
+            let output = send_frames(TrackKind::Video, operation, frames);
+            assert_eq!(list_indices(&output), expected, "frames={frames:?}");
+        }
+    }
+}
+
+#[test]
+fn edited_audio_and_the_frame_after_it_are_withheld() {
+    let gain = EditOperation::Gain { gain_db: -20.0 };
+    for (operation, frames) in
+        [(gain, "A0 A1* A2* A3 A4"), (EditOperation::Mute, "A0 X1* X2* A3 A4")]
+    {
+        assert_eq!(list_indices(&send_frames(TrackKind::Audio, operation, frames)), [0, 4]);
+    }
+}
+
+#[test]
+fn b_frames_get_increasing_decode_times_and_keep_their_presentation_times() {
+    let frames = "I0 P4 B2 B1 B3 I5 P8 B6 B7 I90? P94 B92 B91 B93";
+    let output = send_frames(TrackKind::Video, EditOperation::Blank, frames);
+    assert_eq!(list_indices(&output), [0, 4, 2, 1, 3, 5, 8, 6, 7, 90, 94, 92, 91, 93]);
+    assert!(output.windows(2).all(|pair| pair[0].decode_time_us < pair[1].decode_time_us));
+    for frame in output {
+        let lead_us = frame.presentation_time_us - frame.decode_time_us;
+        assert!((0..=200_000).contains(&lead_us), "frame={frame:?}");
+        assert_eq!((frame.presentation_time_us - PRESENTATION_DELAY_US) % 40_000, 0);
+    }
+}
+
+#[test]
+fn program_lists_only_tracks_that_have_had_a_frame() {
+    let mut output =
+        MpegTsOutput::new(&[TrackKind::Video, TrackKind::Audio, TrackKind::Video]).unwrap();
+    let (now, metadata) = (SessionTimestamp(0), build_metadata(0));
+    output.handle_frame(now, 0, &metadata, &build_payload(Codec::H264, 10)).unwrap();
+    assert_eq!(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US - 1), []);
+    assert_eq!(select_frames(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US)).len(), 1);
+    for codec in [Codec::Opus, Codec::Aac] {
+        assert_eq!(output.handle_frame(now, 1, &metadata, &build_payload(codec, 10)), Ok(codec));
+        let expected = SourceEvent::Streams(vec![Codec::H264.into(), codec.into()]);
+        assert_eq!(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US)[0], expected);
+    }
+}
+
+#[test]
+fn invalid_audio_and_too_many_tracks_are_refused() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
+    let truncated = build_payload(Codec::Aac, 10).slice(..9);
+    for payload in [Bytes::new(), truncated, build_payload(Codec::Opus, 100_000)] {
+        let result = output.handle_frame(SessionTimestamp(0), 0, &build_metadata(0), &payload);
+        assert_eq!(result, Err(WithholdReason::UnsupportedPayload));
+    }
+    assert!(MpegTsOutput::new(&[TrackKind::Video; MAX_STREAM_COUNT + 1]).is_err());
+}

@@ -1,0 +1,50 @@
+# Mapping encoder time, and where a frame ends
+
+An encoder's timestamps have an arbitrary origin, drift, wrap and restart. The host needs session
+timestamps that increase, are at most 400 ms old, and keep lip sync within 45 ms. Any lead over real
+time is added delay for every viewer.
+
+## The clock
+
+| Option | Outcome |
+|---|---|
+| Stamp each frame on arrival | Not built. ffmpeg batches audio by default, about 330 ms in our runs, which would all become lip sync error. B-frames would lose their order |
+| One offset from the first frame | Not built. A start-up burst stays as delay for the whole show, and 50 ppm of drift uses up the deadline in 2.2 hours |
+| One estimated offset per stream | Not built. Each stream's own buffering becomes lip sync error |
+| **One increasing, piecewise linear function of presentation time** | Lip sync error is exactly 0 in the unit tests: one hour at ±1,000 ppm, restarts, bursts, stalls and B-frames |
+
+The function is only ever extended beyond the greatest time seen, so a correction cannot reorder
+frames or treat two streams differently. Its target is the minimum of arrival time minus decode time
+over 1 to 1.5 s. Windows close by arrivals and not by a timer, so the backlog behind a stall is judged
+by the old mapping: with a host paused for 1.5 s, 33 video frames expired, which is the pause less the
+deadline.
+
+With default ffmpeg options that minimum leaves audio about 330 ms old on arrival, with almost no time
+to travel. We could drop it or delay the video. The host delays, by 250 ms in that run, and its warning
+names the options that remove the delay.
+
+## The end of a video frame
+
+ffmpeg writes video PES packets without a length, so a demuxer normally learns that a frame has ended
+when the next one starts, 33 ms later at 30 frames/s. The last transport packet has stuffing unless the
+frame fills it exactly, about 1 time in 184, so we end the frame there. The standard allows stuffing
+elsewhere too: a muxer that does so loses one group of pictures, and then gets the slow rule.
+`docs/performance.md` has the resulting delay.
+
+## Crates
+
+`mpeg2ts` writes the output but does not read the input: its PMT parser calls `split_at` with an
+unchecked length, and rejects unknown stream types and tables that span packets. `mpeg2ts-reader` reads
+but cannot write. We use its parsers without its demultiplexer, which skips a table whose version is
+unchanged; every ffmpeg run starts at version 0, also with other codecs. str0m's `rust-crypto` backend
+builds with cargo alone.
+
+## What real encoders showed
+
+- Chromium probes bandwidth with RTP padding, which str0m emits as an empty frame with a repeated
+  timestamp. An empty payload means `mute` to our readers. It appeared in 3 of 5 runs and is now dropped.
+- Our first output listed every subscribed video track. ffmpeg refuses to record if one has no
+  frames, so a track now joins the program with its first frame.
+- ffmpeg 9 with `-re` over WHIP ran about 4% ahead of real time for its first 15 s, and the mapping
+  stepped back 50 ms about every 1.3 s. We take this to be its catch-up after the handshake: over
+  MPEG-TS, and with Chromium, there was no step after the first second.

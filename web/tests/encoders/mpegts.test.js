@@ -1,0 +1,130 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { retryAssertion, waitUntil } from "../support/wait.js";
+import {
+  H264_OPTIONS,
+  LOW_DELAY_OPTIONS,
+  assertIncreasingTimestamps,
+  buildSourceOptions,
+  checkRecording,
+  probeRecording,
+  startRecording,
+} from "./ffmpeg.js";
+import { EncoderSession, TRACK_KINDS, buildApiUrl } from "./session.js";
+
+const ENCODER_OPTIONS = `${buildSourceOptions()} ${H264_OPTIONS} ${LOW_DELAY_OPTIONS} -c:a aac -f mpegts`;
+const FIRST_TRACKS = ["camera", "voice"];
+const TICK_MODULUS = 2 ** 33;
+
+test("four streams with B-frames stay synchronized through the 33-bit wrap", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  await session.startFfmpeg(`${buildSourceOptions(2)} ${H264_OPTIONS} -bf 2 -c:a:0 aac -c:a:1 libopus
+    -output_ts_offset ${TICK_MODULUS / 90_000 - 5} -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  await session.waitForFrames(Object.keys(TRACK_KINDS), 40);
+  const localUrl = buildApiUrl(session.publisher, `/v1/output/${session.publisher.name}`);
+  const recordings = await Promise.all([session.buildOutputUrl(), localUrl].map(startRecording));
+  await session.waitForFrames(Object.keys(TRACK_KINDS), 150);
+  for (const bytes of recordings.map((recording) => recording.stop())) {
+    checkRecording(bytes, ["h264", "h264", "aac", "opus"]);
+  }
+  assert.throws(() => assertIncreasingTimestamps(session.frames.camera), /follows/);
+});
+
+test("a new encoder replaces the old one on each transport, and the output continues", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const [udpUrl, tcpUrl, pipePath] = await session.enableIngestListeners(
+    "video=screen&audio=music",
+  );
+  assert.match(udpUrl, /^udp:\/\/127\.0\.0\.1:/);
+  const recording = await startRecording(session.buildOutputUrl("track=screen&track=music"));
+  for (const [index, url] of [udpUrl, udpUrl, tcpUrl, tcpUrl, pipePath].entries()) {
+    await session.startFfmpeg(`${ENCODER_OPTIONS} ${url}`);
+    await retryAssertion(async () => {
+      const closed = (await session.listConnections()).filter(({ open }) => !open);
+      assert.equal(closed.length, index);
+      closed.forEach(({ error }) => assert.match(error, /newer connection/));
+    });
+    await session.waitForFrames(["screen", "music"], 30);
+  }
+  checkRecording(recording.stop(), ["h264", "aac"]);
+  Object.values(session.frames).forEach(assertIncreasingTimestamps);
+  assert.equal(session.frames.camera.length, 0);
+});
+
+/** Returns the frames that an output must withhold; `endsPrediction` tests a frame and its predecessor. */
+function selectWithheldFrames(frames, endsPrediction) {
+  let isWithheld = false;
+  return frames.filter((frame, index) => {
+    isWithheld =
+      frame.edits.length > 0 || (isWithheld && !endsPrediction(frame, frames[index - 1]));
+    return isWithheld;
+  });
+}
+
+test("the output withholds edited frames and their dependents, and says so", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
+  await session.startFfmpeg(`${ENCODER_OPTIONS} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  await session.waitForFrames(FIRST_TRACKS, 35);
+  const maskId = await session.submitEdit("camera", {
+    type: "mask",
+    x: 0,
+    y: 0,
+    width: 1,
+    height: 1,
+  });
+  const gainId = await session.submitEdit("voice", { type: "gain", gain_db: -20 });
+  await session.waitForFrames(FIRST_TRACKS, 25);
+  const [{ streams }] = await session.listConnections(session.subscriber);
+  assert.match(streams[0].warning, new RegExp(`withheld while edit_id=${maskId} applies`));
+  assert.match(streams[1].warning, new RegExp(`withheld while edit_id=${gainId} applies`));
+  await session.submitEdit("camera", { type: "clear", edit_id: maskId });
+  await session.submitEdit("voice", { type: "clear", edit_id: gainId });
+  await session.waitForFrames(FIRST_TRACKS, 60);
+
+  const { packets } = probeRecording(recording.stop());
+  const rules = [(frame) => frame.keyframe, (_, previous) => previous.edits.length === 0];
+  for (const [index, name] of FIRST_TRACKS.entries()) {
+    const streamPackets = packets.filter((packet) => packet.stream_index === index);
+    const times = new Set(streamPackets.map(({ pts }) => (pts + TICK_MODULUS) % TICK_MODULUS));
+    const isRecorded = (frame) =>
+      times.has(Number((BigInt(frame.timestamp_us + 500_000) * 9n) / 100n) % TICK_MODULUS);
+    const recorded = session.frames[name].filter(isRecorded);
+    const withheld = selectWithheldFrames(session.frames[name], rules[index]);
+    assert.deepEqual(withheld.filter(isRecorded), []);
+    assert(recorded[0].sequence < withheld[0].sequence, `${name} is missing before the edit`);
+    assert(recorded.at(-1).sequence > withheld.at(-1).sequence, `${name} did not resume`);
+  }
+});
+
+test("a misconfigured encoder is told the setting and does not replace a running one", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const url = buildApiUrl(session.publisher, "/v1/ingest");
+  await session.startFfmpeg(`${ENCODER_OPTIONS} ${url}`);
+  await session.waitForFrames(FIRST_TRACKS, 1);
+  for (const [options, expected] of [
+    [`${buildSourceOptions()} -c:a aac -f mpegts ${url}`, /codec="MPEG-2".*-c:v libx264/],
+    [`${ENCODER_OPTIONS} -c:a mp2 ${url}`, /codec="MP2 or MP3".*-c:a aac/],
+    [`${ENCODER_OPTIONS} -c:a libopus -ac 6 ${url}`, /codec="multistream Opus"/],
+    [`${ENCODER_OPTIONS} -f flv ${url}`, /not MPEG-TS.*-f mpegts/],
+    [`${ENCODER_OPTIONS} ${url}&video=webcam`, /video="webcam".*\["camera", "screen"\]/],
+  ]) {
+    const encoder = await session.startFfmpeg(options);
+    await retryAssertion(async () =>
+      assert.match((await session.listConnections()).at(-1).error, expected),
+    );
+    await waitUntil("the refused encoder exits", encoder.hasExited);
+  }
+  await session.waitForFrames(FIRST_TRACKS, 10);
+
+  for (const [outputUrl, expectedCode] of [
+    [buildApiUrl(session.subscriber, "/v1/output/nobody"), "unknown_host"],
+    [buildApiUrl(session.publisher, `/v1/output/${session.subscriber.name}`), "not_subscribed"],
+    [session.buildOutputUrl("track=webcam"), "unknown_track"],
+    [session.buildOutputUrl("video=camera"), "invalid_query"],
+    [`${session.subscriber.api_url}/v1/output/${session.publisher.name}`, "unauthorized"],
+  ]) {
+    assert.equal((await (await fetch(outputUrl)).json()).code, expectedCode);
+  }
+});

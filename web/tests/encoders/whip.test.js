@@ -1,0 +1,108 @@
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { test } from "node:test";
+
+import { retryAssertion, waitUntil } from "../support/wait.js";
+import {
+  H264_OPTIONS,
+  assertIncreasingTimestamps,
+  buildSourceOptions,
+  checkRecording,
+  probeRecording,
+  runTool,
+  startRecording,
+} from "./ffmpeg.js";
+import { BITRATES_BPS, EncoderSession, buildApiUrl } from "./session.js";
+import { openWhipPage } from "./whip-page.js";
+
+const INSTALLED_FFMPEG = `${import.meta.dirname}/../../../target/whip-ffmpeg/bin/ffmpeg`;
+const WHIP_FFMPEG =
+  process.env.WHIP_FFMPEG ?? (existsSync(INSTALLED_FFMPEG) ? INSTALLED_FFMPEG : "ffmpeg");
+const MISSING_MUXER_MESSAGE = `WHIP_FFMPEG=${WHIP_FFMPEG} has no WHIP muxer; see scripts/install-test-tools`;
+const hasWhipMuxer = runTool(`${WHIP_FFMPEG} -muxers`).stdout.includes(" whip ");
+
+test("Chromium keeps to the declared bitrate, sends a keyframe for a new reader, and disconnects", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const { page, sendOffer } = await openWhipPage(session);
+  const refusal = await sendOffer("video/VP8");
+  assert.equal(refusal.status, 422);
+  assert.match(JSON.parse(refusal.body).detail, /codec="VP8" is not supported/);
+  const { status, location, body } = await sendOffer();
+  assert.equal(status, 201, body);
+  await session.waitForFrames(["camera", "voice"], 45);
+
+  await retryAssertion(async () => {
+    const reports = await page.evaluate(async () => [
+      ...(await globalThis.connection.getStats()).values(),
+    ]);
+    const { availableOutgoingBitrate } = reports.find((report) => report.availableOutgoingBitrate);
+    assert.equal(availableOutgoingBitrate, BITRATES_BPS.video);
+  });
+
+  // Chromium sends a further keyframe only on request, and the output starts at one.
+  const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
+  await waitUntil("the output has 30 video frames", async () => {
+    const [{ streams }] = await session.listConnections(session.subscriber);
+    return streams[0].passed_frames >= 30;
+  });
+  const bytes = recording.stop();
+  assert.deepEqual(
+    probeRecording(bytes).streams.map((stream) => stream.codec_name),
+    ["h264", "opus"],
+  );
+  assert.equal(
+    String(runTool("ffmpeg -loglevel error -i - -enc_time_base -1 -f null -", bytes).stderr),
+    "",
+  );
+  Object.values(session.frames).forEach(assertIncreasingTimestamps);
+
+  assert.equal(
+    (await fetch(buildApiUrl(session.publisher, location), { method: "DELETE" })).status,
+    200,
+  );
+  await waitUntil("the connection closes", async () => !(await session.listConnections())[1].open);
+});
+
+const skip = !hasWhipMuxer && !process.env.CI && MISSING_MUXER_MESSAGE;
+test(
+  "ffmpeg publishes with lip sync and replaces an earlier connection",
+  { skip },
+  async (context) => {
+    assert(hasWhipMuxer, MISSING_MUXER_MESSAGE);
+    const session = await EncoderSession.startForTest(context);
+    const { api_url: apiUrl, token } = session.publisher;
+    const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
+    for (const [index, profile] of ["baseline", "high"].entries()) {
+      const options = `${buildSourceOptions()} ${H264_OPTIONS} -tune zerolatency -profile:v ${profile}
+      -c:a libopus -ac 2 -f whip -authorization ${token} ${apiUrl}/v1/whip`;
+      await session.startFfmpeg(options, WHIP_FFMPEG);
+      await waitUntil(`only connection ${index} is open`, async () => {
+        return (await session.listConnections()).findIndex(({ open }) => open) === index;
+      });
+      await session.waitForFrames(["camera", "voice"], 75);
+    }
+    checkRecording(recording.stop(), ["h264", "opus"]);
+    Object.values(session.frames).forEach(assertIncreasingTimestamps);
+  },
+);
+
+test("invalid WHIP requests are refused", async (context) => {
+  const { publisher } = await EncoderSession.startForTest(context);
+  const [url, publicUrl] = [buildApiUrl(publisher, "/v1/whip"), `${publisher.api_url}/v1/whip`];
+  for (const [method, requestUrl, contentType, expectedStatus] of [
+    ["POST", publicUrl, "application/sdp", 401],
+    ["POST", url, "text/plain", 415],
+    ["POST", url, "application/sdp", 400],
+    ["DELETE", `${publicUrl}/1`, "text/plain", 401],
+    ["DELETE", buildApiUrl(publisher, "/v1/whip/1"), "text/plain", 404],
+    ["PATCH", buildApiUrl(publisher, "/v1/whip/1"), "application/trickle-ice-sdpfrag", 405],
+    ["OPTIONS", publicUrl, "text/plain", 200],
+  ]) {
+    const response = await fetch(requestUrl, {
+      method,
+      headers: { "content-type": contentType },
+      body: "v=0",
+    });
+    assert.equal(response.status, expectedStatus, `${method} ${requestUrl}`);
+  }
+});
