@@ -17,7 +17,7 @@ use super::{Playback, RECONNECT_INTERVAL};
 
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) fn spawn_host_clients(
+pub fn spawn_host_clients(
     tasks: &mut JoinSet<()>,
     playback: &Arc<Playback>,
     host: HostIndex,

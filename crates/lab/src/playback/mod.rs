@@ -19,7 +19,7 @@ use trackmesh_protocol::api::PlanView;
 
 pub(crate) use changes::create_sessions;
 pub(crate) use clock_filter::ClockSample;
-pub(crate) use host::spawn_host_clients;
+pub use host::spawn_host_clients;
 pub(crate) use observation::{describe_plan, list_backups, observe_plan};
 
 use crate::recorder::Recorder;
@@ -39,14 +39,14 @@ pub struct Progress {
 pub type ProgressCallback = fn(Progress);
 
 #[derive(Default)]
-pub(crate) struct HostState {
+pub struct HostState {
     /// The host's session clock minus the harness clock; `None` while the host is unreachable.
     clock_offset_us: Mutex<Option<i64>>,
     pub reader_stalled: watch::Sender<bool>,
 }
 
 /// The state that the clients of one run share.
-pub(crate) struct Playback {
+pub struct Playback {
     pub workload: Workload,
     pub recorder: Recorder,
     /// The harness time of the workload's time 0.

@@ -22,7 +22,7 @@ struct Sender {
     sent_bytes: Vec<u64>,
 }
 
-pub(super) struct MediaNetwork {
+pub struct MediaNetwork {
     senders: Vec<Mutex<Sender>>,
     downlinks: Vec<Mutex<Downlink>>,
 }

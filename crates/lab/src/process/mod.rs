@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use trackmesh_checker::Recording;
 
 use self::deployment::Deployment;
+pub use self::media_network::MediaNetwork;
 pub use self::report::HarnessReport;
 use self::supervisor::Supervisor;
 use crate::cluster::Launcher;
@@ -28,9 +29,9 @@ use crate::workload::{Action, Workload};
 
 /// Time for the clients to connect before the first frame.
 const START_DELAY_US: i64 = 500_000;
-const HOSTS_PER_CLIENT_THREAD: usize = 10;
+pub const HOSTS_PER_CLIENT_THREAD: usize = 10;
 /// Keeps a thread's CPU demand near a host's, so that a fair scheduler does not starve it.
-const HOSTS_PER_EMULATOR_THREAD: usize = 4;
+pub const HOSTS_PER_EMULATOR_THREAD: usize = 4;
 
 pub struct ProcessOptions {
     /// The `trackmesh` binary.
@@ -110,7 +111,7 @@ async fn play_workload(
     ))
 }
 
-fn count_worker_threads(workload: &Workload, hosts_per_thread: usize) -> usize {
+pub fn count_worker_threads(workload: &Workload, hosts_per_thread: usize) -> usize {
     let media_host_count = workload.hosts.iter().filter(|host| host.carries_media).count();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     media_host_count.div_ceil(hosts_per_thread).min(core_count).max(1)
