@@ -73,6 +73,7 @@ impl HostClient {
         rendition: Option<&str>,
     ) -> Result<(FrameWriter, PublisherFeedback), ClientError> {
         let mut url = join_path(&self.base_url, &["v1", "publish", track]);
+        url.set_query(Some("feedback=true"));
         if let Some(rendition) = rendition {
             url.query_pairs_mut().append_pair("rendition", rendition);
         }

@@ -26,6 +26,9 @@ const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_FRAME_METADATA_BYTES + M
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// Further messages to an encoder that does not read are dropped, so it can still publish.
 const REPLY_QUEUE_LENGTH: usize = 64;
+/// Some WebSocket libraries stop reading, pongs included, after 16 messages that their application
+/// has not taken, and then close the connection on a keep-alive timeout.
+const MAX_UNREQUESTED_ERRORS: usize = 8;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -34,6 +37,10 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct PublishQuery {
     /// The name of a lower rendition; the full-quality encoding if absent.
     rendition: Option<String>,
+    /// Whether the encoder reads the connection. If true, it gets keyframe requests and all errors;
+    /// otherwise only the first 8 errors.
+    #[serde(default)]
+    feedback: bool,
 }
 
 /// WebSocket: publishes one binary message per frame, in place of any earlier connection.
@@ -55,7 +62,7 @@ pub struct PublishQuery {
 pub async fn publish_track(
     State(host): State<HostHandle>,
     ApiPath(track): ApiPath<String>,
-    ApiQuery(PublishQuery { rendition }): ApiQuery<PublishQuery>,
+    ApiQuery(PublishQuery { rendition, feedback }): ApiQuery<PublishQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     validate_name("track", &track)
@@ -66,14 +73,14 @@ pub async fn publish_track(
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(|socket| serve_publisher(socket, publisher)))
+        .on_upgrade(move |socket| serve_publisher(socket, publisher, feedback)))
 }
 
-async fn serve_publisher(socket: WebSocket, publisher: Publisher) {
+async fn serve_publisher(socket: WebSocket, publisher: Publisher, feedback: bool) {
     let (sink, stream) = socket.split();
     let (replies, reply_queue) = mpsc::channel(REPLY_QUEUE_LENGTH);
     let receive_and_close = async {
-        if let Err(problem) = receive_frames(stream, publisher, &replies).await {
+        if let Err(problem) = receive_frames(stream, publisher, feedback, &replies).await {
             let close =
                 CloseFrame { code: close_code::POLICY, reason: problem.code.as_str().into() };
             queue_message(&replies, encode_reply(&problem.into()));
@@ -91,16 +98,18 @@ async fn serve_publisher(socket: WebSocket, publisher: Publisher) {
 async fn receive_frames(
     mut stream: SplitStream<WebSocket>,
     mut publisher: Publisher,
+    feedback: bool,
     replies: &mpsc::Sender<Message>,
 ) -> Result<(), Problem> {
     let mut next_warning_at = Instant::now();
     let mut previous_problem = None;
+    let mut error_count = 0;
     loop {
         let message = tokio::select! {
             biased;
             request = publisher.wait_for_keyframe_request() => {
                 request?;
-                queue_message(replies, encode_reply(&PublisherMessage::KeyframeRequest));
+                if feedback { queue_message(replies, encode_reply(&PublisherMessage::KeyframeRequest)); }
                 continue;
             }
             message = stream.next() => message,
@@ -124,13 +133,15 @@ async fn receive_frames(
                 next_warning_at = Instant::now() + WARNING_INTERVAL;
                 tracing::warn!(reason = problem.detail, "frame not published");
             }
-            queue_message(replies, encode_reply(&problem.into()));
+            error_count += 1;
+            if feedback || error_count <= MAX_UNREQUESTED_ERRORS {
+                queue_message(replies, encode_reply(&problem.into()));
+            }
         }
     }
 }
 
-/// Consecutive frames that fail for one cause get one reply. Some WebSocket clients stop reading,
-/// control frames included, after a few messages that their application ignores.
+/// Consecutive frames that fail for one cause get one reply.
 fn has_same_cause(previous: &Problem, problem: &Problem) -> bool {
     previous == problem || (previous.code == problem.code && problem.code == INVALID_TIMESTAMP_CODE)
 }

@@ -114,11 +114,52 @@ async fn stalled_readers_lose_expired_frames_and_delay_no_other_reader() {
 async fn a_subscriber_without_a_keyframe_requests_one() {
     let session = TestSession::start(|_| {}).await;
     let _reader = session.bob.open_socket("/v1/frames").await;
-    let mut replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, false);
+    let encoder = session.alice.open_socket(&format!("{PUBLISH_PATH}?feedback=true")).await;
+    let mut replies = start_encoder(encoder, false);
     run_with_timeout(async {
         while read_reply(&mut replies).await != PublisherMessage::KeyframeRequest {}
     })
     .await;
+}
+
+/// Sends `pair_count` pairs of invalid messages. Each differs from its predecessor, so each causes
+/// an error.
+async fn send_invalid_messages(encoder: &mut ApiSocket, pair_count: usize) {
+    for _ in 0..pair_count {
+        encoder.feed(Message::text("")).await.unwrap();
+        encoder.feed(Message::binary(Bytes::new())).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn unread_replies_do_not_stall_an_encoder() {
+    let session = TestSession::start(|_| {}).await;
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    let mut encoder = session.alice.open_socket(&format!("{PUBLISH_PATH}?feedback=true")).await;
+    // 1 MB of replies exceeds the socket buffers.
+    run_with_timeout(send_invalid_messages(&mut encoder, 5_000)).await;
+    let _unread_replies = start_encoder(encoder, true);
+    assert!(read_frame(&mut reader).await.keyframe);
+}
+
+#[tokio::test]
+async fn an_encoder_without_feedback_gets_eight_errors_and_no_keyframe_request() {
+    let session = TestSession::start(|_| {}).await;
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;
+    send_invalid_messages(&mut encoder, 20).await;
+    let mut replies = start_encoder(encoder, false);
+    // The subscriber requests a keyframe every 500 ms.
+    let first = read_frame(&mut reader).await;
+    while read_frame(&mut reader).await.timestamp_us.0 < first.timestamp_us.0 + 600_000 {}
+
+    let _replacement = session.alice.open_socket(PUBLISH_PATH).await;
+    for expected_code in ["invalid_frame"; 8].into_iter().chain(["publisher_replaced"]) {
+        let reply = read_reply(&mut replies).await;
+        let is_expected =
+            matches!(&reply, PublisherMessage::Error { code, .. } if code == expected_code);
+        assert!(is_expected, "reply={reply:?}, expected_code={expected_code}");
+    }
 }
 
 #[tokio::test]
