@@ -73,9 +73,7 @@ pub fn run_host(arguments: HostArguments) -> anyhow::Result<ExitCode> {
 async fn serve_host(arguments: HostArguments) -> anyhow::Result<()> {
     let shutdown = wait_for_shutdown_signal()?;
     let mut invitation = read_invitation(&arguments)?;
-    if !arguments.director.is_empty() {
-        invitation.director_urls = arguments.director;
-    }
+    invitation.override_director_urls(&arguments.director);
     let listener = bind_tcp_listener(arguments.api_listen)?;
     let policy = AccessPolicy {
         token_hash: load_or_create_secret(&arguments.api_token_file)?.compute_hash(),

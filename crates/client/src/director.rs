@@ -9,11 +9,11 @@ use serde::de::DeserializeOwned;
 use trackmesh_protocol::api::*;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::keys::Secret;
+use trackmesh_support::DirectorUrls;
+use trackmesh_support::tls::create_http_client_builder;
 
 use crate::failover::ReplicaSet;
-use crate::http::{
-    check_status, create_client_builder, decode_events, decode_json, join_path, parse_base_url,
-};
+use crate::http::{check_status, decode_events, decode_json, join_path};
 use crate::{ClientError, EventStream};
 
 /// Spans several elections.
@@ -36,9 +36,10 @@ pub struct DirectorClient {
 
 impl DirectorClient {
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: Secret) -> Result<Self> {
-        let urls = urls.into_iter().map(|url| parse_base_url(url.as_ref()));
-        let replicas = Arc::new(ReplicaSet::new(urls.collect::<Result<_>>()?)?);
-        let http = create_client_builder().read_timeout(READ_TIMEOUT).build()?;
+        let DirectorUrls { urls, pin } = DirectorUrls::parse_list(urls)
+            .map_err(|error| ClientError::InvalidDirectorUrls(error.to_string()))?;
+        let replicas = Arc::new(ReplicaSet::new(urls));
+        let http = create_http_client_builder(pin).read_timeout(READ_TIMEOUT).build()?;
         Ok(Self { http, replicas, token, timeout: DEFAULT_TIMEOUT, idempotency_key: None })
     }
 

@@ -7,8 +7,10 @@ use trackmesh_protocol::api::Problem;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error("invalid url={0:?}: expected http://HOST:PORT or https://HOST:PORT")]
+    #[error("invalid url={0:?}: expected http://HOST:PORT")]
     InvalidUrl(String),
+    #[error("{0}")]
+    InvalidDirectorUrls(String),
     /// The server refused the request.
     #[error(transparent)]
     Problem(#[from] Problem),

@@ -25,11 +25,8 @@ pub(crate) struct ReplicaSet {
 }
 
 impl ReplicaSet {
-    pub fn new(urls: Vec<Url>) -> Result<Self, ClientError> {
-        if urls.is_empty() {
-            return Err(ClientError::InvalidUrl(String::new()));
-        }
-        Ok(Self { urls, preferred_index: AtomicUsize::new(0) })
+    pub fn new(urls: Vec<Url>) -> Self {
+        Self { urls, preferred_index: AtomicUsize::new(0) }
     }
 
     /// Returns the first result of `attempt` that is not a transient failure. Each replica has at

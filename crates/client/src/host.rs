@@ -16,10 +16,9 @@ use trackmesh_protocol::frame::{
 };
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_support::tls::create_http_client_builder;
 
-use crate::http::{
-    check_status, create_client_builder, decode_events, decode_json, join_path, parse_base_url,
-};
+use crate::http::{check_status, decode_events, decode_json, join_path, parse_base_url};
 use crate::{ClientError, EventStream};
 
 /// Applies to requests with one response. Streams have no timeout.
@@ -36,7 +35,11 @@ pub struct HostClient {
 
 impl HostClient {
     pub fn new(url: &str, token: Secret) -> Result<Self, ClientError> {
-        Ok(Self { http: create_client_builder().build()?, base_url: parse_base_url(url)?, token })
+        Ok(Self {
+            http: create_http_client_builder(None).build()?,
+            base_url: parse_base_url(url)?,
+            token,
+        })
     }
 
     /// Returns whether the host is reachable and has joined its session.

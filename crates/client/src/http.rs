@@ -11,15 +11,10 @@ use crate::ClientError;
 /// The decoded `data` of each server-sent event.
 pub type EventStream<T> = BoxStream<'static, Result<T, ClientError>>;
 
-/// Ignores the proxy variables of the environment, as the WebSocket connections do.
-pub(crate) fn create_client_builder() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().no_proxy().tcp_nodelay(true)
-}
-
 pub(crate) fn parse_base_url(text: &str) -> Result<Url, ClientError> {
     Url::parse(text)
         .ok()
-        .filter(|url| matches!(url.scheme(), "http" | "https"))
+        .filter(|url| url.scheme() == "http")
         .ok_or_else(|| ClientError::InvalidUrl(text.to_owned()))
 }
 

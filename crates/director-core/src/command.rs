@@ -21,6 +21,8 @@ use crate::state::{CrewToken, EditRecord, SessionId, Uplink};
 pub struct Command {
     /// The session clock of the proposing replica.
     pub timestamp: SessionTimestamp,
+    /// The stored token that authorized `action`, which fails if that token has been revoked.
+    pub token_hash: Option<SecretHash>,
     pub action: Action,
 }
 
@@ -160,6 +162,8 @@ pub type CommandResult = Result<Response, CommandError>;
 /// The reason why a command had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CommandError {
+    #[error("the bearer token is unknown or revoked")]
+    UnknownToken,
     #[error("{parameter}={value:?} does not exist")]
     NotFound { parameter: String, value: String },
     #[error("{parameter}={value:?} already exists")]

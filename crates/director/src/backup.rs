@@ -1,9 +1,11 @@
-//! Backup files: a header line, the CRC-32 of the state, and the state as MessagePack.
+//! Backup files: a header line, a CRC-32, and a [`Backup`] as MessagePack.
 
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_support::tls::TlsIdentity;
 
 use crate::consensus::ReplicatedState;
 use crate::consensus::storage::Disk;
@@ -11,24 +13,30 @@ use crate::group::GroupFile;
 
 const HEADER: &[u8] = b"trackmesh director backup 1\n";
 
-/// Atomically creates or replaces `path`, with mode 0600.
-pub fn write_backup_file(path: &Path, state: &impl ReplicatedState) -> anyhow::Result<()> {
-    let encoded_state = encode_stored(state);
-    let checksum = crc32fast::hash(&encoded_state).to_be_bytes();
-    trackmesh_support::write_secret_file(path, &[HEADER, &checksum, &encoded_state].concat())
+#[derive(Serialize, Deserialize)]
+pub struct Backup<S> {
+    pub tls: TlsIdentity,
+    pub state: S,
 }
 
-pub fn read_backup_file<S: ReplicatedState>(path: &Path) -> anyhow::Result<S> {
+/// Atomically creates or replaces `path`, with mode 0600.
+pub fn write_backup_file(path: &Path, backup: &Backup<impl ReplicatedState>) -> anyhow::Result<()> {
+    let encoded_backup = encode_stored(backup);
+    let checksum = crc32fast::hash(&encoded_backup).to_be_bytes();
+    trackmesh_support::write_secret_file(path, &[HEADER, &checksum, &encoded_backup].concat())
+}
+
+pub fn read_backup_file<S: ReplicatedState>(path: &Path) -> anyhow::Result<Backup<S>> {
     let contents =
         std::fs::read(path).with_context(|| format!("cannot read backup_file={path:?}"))?;
-    let (checksum, encoded_state) = (contents.strip_prefix(HEADER))
+    let (checksum, encoded_backup) = (contents.strip_prefix(HEADER))
         .and_then(<[u8]>::split_first_chunk)
         .with_context(|| format!("backup_file={path:?} is not a director backup of version 1"))?;
     ensure!(
-        crc32fast::hash(encoded_state) == u32::from_be_bytes(*checksum),
+        crc32fast::hash(encoded_backup) == u32::from_be_bytes(*checksum),
         "backup_file={path:?} is truncated or corrupt: its checksum does not match"
     );
-    decode(encoded_state).with_context(|| format!("cannot decode backup_file={path:?}"))
+    decode(encoded_backup).with_context(|| format!("cannot decode backup_file={path:?}"))
 }
 
 /// Reads the state of a stopped replica. It cannot know which of its last entries were

@@ -7,10 +7,12 @@ use anyhow::{Context, ensure};
 use axum::http::uri::Authority;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::keys::{Secret, SecretHash};
+use trackmesh_support::tls::{KeyPin, TlsIdentity};
 use trackmesh_support::{
     generate_secret, load_or_create_secret, read_text_file, write_secret_file,
 };
 
+use crate::backup::Backup;
 use crate::consensus::storage::Disk;
 use crate::consensus::{ReplicaId, ReplicatedState};
 
@@ -28,6 +30,8 @@ pub struct GroupFile {
     administrator_token_sha256: [u8; 32],
     /// The first membership. Later it only tells a replica or a command whom to contact first.
     pub replicas: Vec<String>,
+    /// Shared by all replicas. Invitations and director URLs pin its public key.
+    pub tls: TlsIdentity,
 }
 
 impl GroupFile {
@@ -43,12 +47,22 @@ impl GroupFile {
         let version = group.version;
         ensure!(version == GROUP_FILE_VERSION, "version={version} must be {GROUP_FILE_VERSION}");
         group.replicas = parse_replica_addresses(&group.replicas)?;
+        group.tls.create_server_config()?;
         Ok(group)
+    }
+
+    pub fn list_director_urls(&self) -> anyhow::Result<Vec<String>> {
+        let pin = self.tls.compute_pin()?;
+        Ok(self.replicas.iter().map(|address| format_director_url(address, pin)).collect())
     }
 
     pub fn administrator_token_hash(&self) -> SecretHash {
         SecretHash(self.administrator_token_sha256)
     }
+}
+
+pub(crate) fn format_director_url(address: &str, pin: KeyPin) -> String {
+    format!("https://{address}#{pin}")
 }
 
 /// Validates `HOST:PORT` and returns the form in which addresses are compared.
@@ -87,6 +101,22 @@ pub struct NewGroup {
 impl NewGroup {
     /// Writes the files of a group that starts from `initial_state`. Overwrites nothing.
     pub fn create_files<S: ReplicatedState>(&self, initial_state: &S) -> anyhow::Result<()> {
+        let addresses = parse_replica_addresses(&self.replicas)?;
+        let host_names = (addresses.iter().filter_map(|address| address.rsplit_once(':')))
+            .map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
+        self.write_files(initial_state, TlsIdentity::generate_self_signed(host_names.collect())?)
+    }
+
+    /// Keeps the TLS identity of `backup`, so that its invitations remain valid.
+    pub fn restore_backup<S: ReplicatedState>(&self, backup: Backup<S>) -> anyhow::Result<()> {
+        self.write_files(&backup.state, backup.tls)
+    }
+
+    fn write_files(
+        &self,
+        initial_state: &impl ReplicatedState,
+        tls: TlsIdentity,
+    ) -> anyhow::Result<()> {
         let Self { group_file, token_file, data_directory, replicas } = self;
         let replicas = parse_replica_addresses(replicas)?;
         ensure!(
@@ -103,6 +133,7 @@ impl NewGroup {
             group_key: generate_secret(),
             administrator_token_sha256: load_or_create_secret(token_file)?.compute_hash().0,
             replicas,
+            tls,
         };
         write_secret_file(group_file, &toml::to_string(&group)?)?;
         let result = Disk::open_directory(data_directory).and_then(|disk| {

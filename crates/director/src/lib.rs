@@ -21,6 +21,11 @@ pub async fn run_director(
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
     let driver = Driver::start(server.consensus.clone(), messages);
     let token_hash = config.group.administrator_token_hash();
-    let router = api::create_router(server.consensus.clone(), driver, token_hash);
+    let router = api::create_router(
+        server.consensus.clone(),
+        driver,
+        token_hash,
+        config.group.tls.compute_pin()?,
+    );
     server.serve(router, shutdown).await
 }

@@ -10,7 +10,7 @@ use axum::Router;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
-use trackmesh_support::bind_tcp_listener;
+use trackmesh_support::{HttpServer, bind_tcp_listener};
 
 use crate::consensus::connection::{ConnectionPool, GroupKey, create_replica_router};
 use crate::consensus::storage::Disk;
@@ -32,6 +32,7 @@ pub struct ServerConfig {
 pub struct ReplicaServer<S: ReplicatedState> {
     pub consensus: Consensus<S>,
     listener: TcpListener,
+    http_server: HttpServer,
     key: GroupKey,
 }
 
@@ -45,14 +46,15 @@ impl<S: ReplicatedState> ReplicaServer<S> {
                 .with_context(|| format!("--listen {listen_address} requires --advertise"))?,
         };
         let listener = bind_tcp_listener(*listen_address)?;
+        let http_server = HttpServer::new(Some(group.tls.create_server_config()?))?;
         let disk = Disk::open_directory(data_directory)?;
         let key = GroupKey::new(&group.group_key);
-        let transport = Arc::new(ConnectionPool::new(key.clone())?);
+        let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?)?);
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
         let (consensus, messages) = Consensus::open(replica, disk, transport)
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
         tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");
-        Ok((Self { consensus, listener, key }, messages))
+        Ok((Self { consensus, listener, http_server, key }, messages))
     }
 
     /// Serves the other replicas and `application` until `shutdown` completes or storage fails.
@@ -61,12 +63,10 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         application: Router,
         shutdown: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        let Self { consensus, listener, key } = self;
+        let Self { consensus, listener, http_server, key } = self;
         let router = application.merge(create_replica_router(consensus.clone(), key));
         let stop_accepting = CancellationToken::new();
-        let http_server =
-            axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>())
-                .with_graceful_shutdown(stop_accepting.clone().cancelled_owned());
+        let http_server = http_server.serve(listener, router, stop_accepting.clone());
         let drain = async {
             shutdown.await;
             consensus.transfer_leadership().await;
@@ -75,7 +75,7 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         };
         let result = tokio::select! {
             result = consensus.run() => result.map(drop).context("the replica stopped"),
-            result = http_server => result.context("the HTTP server stopped"),
+            () = http_server => Ok(()),
             () = drain => Ok(()),
         };
         consensus.shut_down().await;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tokio::net::TcpSocket;
 use tokio::sync::{mpsc, oneshot};
-use trackmesh_director::backup::{read_backup_file, read_data_directory, write_backup_file};
+use trackmesh_director::backup::{
+    Backup, read_backup_file, read_data_directory, write_backup_file,
+};
 use trackmesh_director::consensus::{Consensus, ReplicaMessage, ReplicatedState};
 use trackmesh_director::group::{GroupFile, NewGroup};
 use trackmesh_director::operator::OperatorClient;
@@ -39,18 +41,22 @@ struct Group {
 }
 
 impl Group {
-    /// Creates a group of 3 replicas and reserves a fourth address.
-    fn create_files(initial_state: &ValueList) -> Self {
+    /// Reserves the addresses of 3 replicas and of one replacement.
+    fn reserve_addresses() -> Self {
         let reserve_port = |_| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
             socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
             socket
         };
-        let group = Self {
+        Self {
             directory: tempfile::tempdir().unwrap(),
             reserved_ports: (0..4).map(reserve_port).collect(),
-        };
+        }
+    }
+
+    fn create_files(initial_state: &ValueList) -> Self {
+        let group = Self::reserve_addresses();
         group.describe_files().create_files(initial_state).unwrap();
         group
     }
@@ -233,8 +239,15 @@ async fn online_and_offline_backups_restore_the_state() {
     );
 
     let backup_file = group.directory.path().join("backup");
-    write_backup_file(&backup_file, &state).unwrap();
-    let restored = Group::create_files(&read_backup_file(&backup_file).unwrap());
+    write_backup_file(&backup_file, &Backup { tls: config.group.tls.clone(), state }).unwrap();
+    let restored = Group::reserve_addresses();
+    restored
+        .describe_files()
+        .restore_backup::<ValueList>(read_backup_file(&backup_file).unwrap())
+        .unwrap();
+    let restored_group = restored.create_config(0).group;
+    assert_eq!(restored_group.tls.compute_pin().unwrap(), config.group.tls.compute_pin().unwrap());
+    assert_ne!(restored_group.group_key, config.group.group_key);
     assert_eq!(restored.start_replicas().await[2].read_values().await, [1, 2]);
 
     let contents = std::fs::read(&backup_file).unwrap();

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use futures_util::{SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
+use tokio_tungstenite::{
+    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
+};
 use tokio_util::task::AbortOnDropHandle;
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
-use url::Url;
+use trackmesh_support::DirectorUrls;
+use trackmesh_support::tls::create_client_config;
 
 /// Doubles after each timeout, so that a slow path eventually connects.
 const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,23 +55,18 @@ pub struct DirectorLink {
 }
 
 /// Converts the replicas' base URLs to the URLs of their control WebSockets.
-pub fn parse_control_urls(base_urls: &[String]) -> anyhow::Result<Vec<Url>> {
-    ensure!(!base_urls.is_empty(), "director_urls is empty");
-    let parse_url = |text: &String| {
-        let mut url = Url::parse(text).ok().filter(|url| url.scheme() == "http")?;
-        url.set_scheme("ws").ok()?;
+pub fn parse_control_urls(base_urls: &[String]) -> anyhow::Result<DirectorUrls> {
+    let mut directors = DirectorUrls::parse_list(base_urls)?;
+    for url in &mut directors.urls {
+        let scheme = if url.scheme() == "https" { "wss" } else { "ws" };
+        url.set_scheme(scheme).expect("an HTTP URL can take a WebSocket scheme");
         url.set_path(&format!("{}{CONTROL_PATH}", url.path().trim_end_matches('/')));
-        Some(url)
-    };
-    let urls = base_urls.iter().map(|text| {
-        parse_url(text)
-            .with_context(|| format!("director_url={text:?} must have the form http://HOST:PORT"))
-    });
-    urls.collect()
+    }
+    Ok(directors)
 }
 
 impl DirectorLink {
-    pub fn start(urls: Vec<Url>) -> Self {
+    pub fn start(urls: DirectorUrls) -> Self {
         let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let task = tokio::spawn(maintain_connection(urls, sender));
         Self { events, outgoing: None, _task: AbortOnDropHandle::new(task) }
@@ -110,7 +108,11 @@ impl DirectorLink {
     }
 }
 
-async fn maintain_connection(urls: Vec<Url>, events: mpsc::Sender<TaskEvent>) {
+async fn maintain_connection(
+    DirectorUrls { urls, pin }: DirectorUrls,
+    events: mpsc::Sender<TaskEvent>,
+) {
+    let connector = Connector::Rustls(create_client_config(pin).into());
     let mut connect_timeout = MIN_CONNECT_TIMEOUT;
     let mut retry_limit = MIN_RETRY_LIMIT;
     let mut next_warning_at = Instant::now();
@@ -118,7 +120,12 @@ async fn maintain_connection(urls: Vec<Url>, events: mpsc::Sender<TaskEvent>) {
     for url in urls.iter().cycle().skip(first_index) {
         let started_at = Instant::now();
         let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-        let attempt = connect_async_with_config(url.as_str(), Some(config), true);
+        let attempt = connect_async_tls_with_config(
+            url.as_str(),
+            Some(config),
+            true,
+            Some(connector.clone()),
+        );
         let result = match timeout(connect_timeout, attempt).await {
             Ok(Ok((connection, _))) => {
                 connect_timeout = MIN_CONNECT_TIMEOUT + 2 * started_at.elapsed();

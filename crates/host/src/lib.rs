@@ -77,7 +77,7 @@ impl Host {
         let socket = MediaSocket::bind(listen_address)
             .with_context(|| format!("cannot listen on UDP address {listen_address}"))?;
         let addresses = socket
-            .resolve_advertised_addresses(options.advertised_addresses, &control_urls)
+            .resolve_advertised_addresses(options.advertised_addresses, &control_urls.urls)
             .await?;
         let trace = options.trace_file.as_deref().map(TraceWriter::open).transpose()?;
         let config = HostConfig {

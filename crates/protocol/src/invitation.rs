@@ -15,7 +15,7 @@ const PREFIX: &str = "trackmesh1_";
 /// `Display` includes the secret; `Debug` redacts it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
-    /// Base URLs of the replicas, such as `http://127.0.0.1:7400`.
+    /// Base URLs of the replicas, with the pin of their TLS key: `https://HOST:PORT#sha256//PIN`.
     pub director_urls: Vec<String>,
     pub session: String,
     pub host: String,
@@ -29,6 +29,21 @@ pub enum InvitationError {
     UnknownPrefix,
     #[error("invalid invitation: its {length} characters are incomplete or altered; copy it again")]
     Corrupt { length: usize },
+}
+
+impl Invitation {
+    /// Uses `urls`, unless it is empty. A URL without a key pin gets that of the invitation.
+    pub fn override_director_urls(&mut self, urls: &[String]) {
+        if urls.is_empty() {
+            return;
+        }
+        let pin = self.director_urls.iter().find_map(|url| url.split_once('#'));
+        let add_pin = |url: &String| match pin {
+            Some((_, pin)) if !url.contains('#') => format!("{url}#{pin}"),
+            _ => url.clone(),
+        };
+        self.director_urls = urls.iter().map(add_pin).collect();
+    }
 }
 
 impl fmt::Display for Invitation {

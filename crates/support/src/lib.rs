@@ -1,12 +1,19 @@
-//! Text files, secret files, listeners and signals for the processes.
+//! Files, secrets, TLS, HTTP serving and signals for the processes.
 
+mod director_urls;
+mod http_server;
+mod permit_pool;
 mod secret_file;
 mod service;
 mod text_file;
+pub mod tls;
 
 #[cfg(test)]
 mod tests;
 
+pub use director_urls::DirectorUrls;
+pub use http_server::{HttpServer, LocalIp};
+pub use permit_pool::{Permit, PermitPool};
 pub use secret_file::{
     generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };

@@ -8,7 +8,9 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use trackmesh_director::backup::{read_backup_file, read_data_directory, write_backup_file};
+use trackmesh_director::backup::{
+    Backup, read_backup_file, read_data_directory, write_backup_file,
+};
 use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
 use trackmesh_director::operator::OperatorClient;
 use trackmesh_director::server::ServerConfig;
@@ -65,6 +67,8 @@ enum DirectorCommand {
         #[arg(long, value_name = "DIRECTORY")]
         data_directory: Option<PathBuf>,
     },
+    /// Print the replicas' URLs with the pin of their TLS key, for `--director`.
+    Urls(GroupArguments),
     /// Show the role and log position of each replica. Exit status 1 if there is no leader.
     Members {
         #[command(flatten)]
@@ -160,20 +164,29 @@ async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<ExitCode> {
 async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCode> {
     match command {
         DirectorCommand::Init(new_group) => {
-            create_group(new_group.into(), &DirectorState::default())?
+            let new_group = NewGroup::from(new_group);
+            new_group.create_files(&DirectorState::default())?;
+            print_new_group(&new_group);
         }
         DirectorCommand::Restore { backup_file, new_group } => {
-            create_group(new_group.into(), &read_backup_file(&backup_file)?)?;
+            let new_group = NewGroup::from(new_group);
+            new_group.restore_backup::<DirectorState>(read_backup_file(&backup_file)?)?;
+            print_new_group(&new_group);
         }
         DirectorCommand::Backup { group, backup_file, data_directory } => {
+            let group = GroupFile::read_file(&group.group_file)?;
             let state: DirectorState = match data_directory {
-                Some(directory) => {
-                    read_data_directory(&GroupFile::read_file(&group.group_file)?, &directory)?
-                }
-                None => group.create_client()?.fetch_state().await?,
+                Some(directory) => read_data_directory(&group, &directory)?,
+                None => OperatorClient::new(&group)?.fetch_state().await?,
             };
-            write_backup_file(&backup_file, &state)?;
+            write_backup_file(&backup_file, &Backup { tls: group.tls, state })?;
             println!("Wrote the backup to {}.", backup_file.display());
+        }
+        DirectorCommand::Urls(group) => {
+            println!(
+                "{}",
+                GroupFile::read_file(&group.group_file)?.list_director_urls()?.join(",")
+            );
         }
         DirectorCommand::Members { group, json } => {
             return members::print_members(&group.create_client()?.fetch_statuses().await, json);
@@ -194,8 +207,7 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-fn create_group(new_group: NewGroup, initial_state: &DirectorState) -> anyhow::Result<()> {
-    new_group.create_files(initial_state)?;
+fn print_new_group(new_group: &NewGroup) {
     println!(
         "Group file: {}\nAdministrator token: {}\nInitial state: {}\n\
          The group forms once all its replicas run, one of them on that data directory.",
@@ -203,5 +215,4 @@ fn create_group(new_group: NewGroup, initial_state: &DirectorState) -> anyhow::R
         new_group.token_file.display(),
         new_group.data_directory.display(),
     );
-    Ok(())
 }

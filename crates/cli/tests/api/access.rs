@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 
-use crate::fixture::{Cluster, assert_contains, send_request};
+use crate::fixture::{Cluster, WAIT_TIMEOUT, assert_contains, send_request, wait_until};
 
 /// Requests each operation of the OpenAPI description with each kind of token.
 #[tokio::test]
@@ -59,4 +59,45 @@ async fn metrics_need_no_token_and_contain_no_names() {
     assert_contains(metrics, "trackmesh_director_subscriptions 10\n");
     assert_contains(metrics, "route=\"/v1/sessions/{session}/changes\",status=\"200\"");
     assert!(!metrics.contains("show") && !metrics.contains("host-00"), "metrics={metrics}");
+}
+
+#[tokio::test]
+async fn crew_commands_send_their_token_only_to_the_pinned_key() {
+    let cluster = Cluster::start().await;
+    let list_sessions = |url: &str, timeout| {
+        let arguments = ["session", "list", "--director", url, "--timeout", timeout];
+        let mut command = cluster.build_command(&arguments);
+        let output = command
+            .env_remove("TRACKMESH_CLUSTER")
+            .env("TRACKMESH_TOKEN", &cluster.description.token.0)
+            .output()
+            .unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let pinned_url = cluster.get_pinned_url();
+    assert_contains(&list_sessions(&pinned_url, "60s"), "show");
+    let (url, _) = pinned_url.split_once('#').unwrap();
+    assert_contains(&list_sessions(url, "60s"), "has no key pin");
+    let other_url = format!("{url}#sha256//{}=", "A".repeat(43));
+    wait_until(async || list_sessions(&other_url, "500ms").contains("does not match the pin"))
+        .await;
+}
+
+#[tokio::test]
+async fn event_feeds_are_limited_per_token_and_end_when_it_is_revoked() {
+    let cluster = Cluster::start().await;
+    let token = cluster.run_text(&["session", "tokens", "create", "v", "--role", "viewer"]);
+    let open_feed = async |token: &str| {
+        cluster.build_request(Method::GET, "events", token.trim()).send().await.unwrap()
+    };
+    let mut feeds = futures_util::future::join_all((0..128).map(|_| open_feed(&token))).await;
+    assert!(feeds.iter().all(|feed| feed.status() == 200));
+    assert_eq!(open_feed(&token).await.status(), 429);
+    assert_eq!(open_feed(&cluster.description.token.0).await.status(), 200);
+    let feed = feeds.pop().unwrap();
+    drop(feeds);
+    wait_until(async || open_feed(&token).await.status() == 200).await;
+
+    cluster.run_text(&["session", "tokens", "revoke", "v"]);
+    tokio::time::timeout(WAIT_TIMEOUT, feed.text()).await.unwrap().unwrap();
 }

@@ -36,7 +36,7 @@ async fn a_show_file_saved_on_windows_is_applied_once_and_listed_in_the_history(
     let invitation: Invitation =
         cluster.run_text(&["session", "invite", "さくら"]).parse().unwrap();
     assert_eq!((&*invitation.session, &*invitation.host), ("show", "さくら"));
-    assert_eq!(invitation.director_urls, [&*cluster.description.directors[0].api_url]);
+    assert_eq!(invitation.director_urls, [cluster.get_pinned_url()]);
 }
 
 #[tokio::test]

@@ -43,8 +43,7 @@ impl Cluster {
     pub fn build_request(&self, method: Method, path: &str, token: &str) -> RequestBuilder {
         let prefix = if path.starts_with('/') { "" } else { "/v1/sessions/show/" };
         let url = format!("{}{prefix}{path}", self.description.directors[0].api_url);
-        reqwest::Client::builder()
-            .no_proxy()
+        trackmesh_support::tls::create_http_client_builder(None)
             .build()
             .unwrap()
             .request(method, url)
@@ -70,6 +69,12 @@ impl Cluster {
     pub async fn read_saved_state(&self) -> Vec<Value> {
         let paths = ["manifest", "history", "edits", "/v1/sessions", "/v1/tokens"];
         futures_util::future::join_all(paths.map(|path| self.get_json(path))).await
+    }
+
+    pub fn get_pinned_url(&self) -> String {
+        let argv = &self.description.directors[0].argv;
+        let group_file = argv.iter().skip_while(|word| *word != "--group-file").nth(1).unwrap();
+        self.run_text(&["director", "urls", "--group-file", group_file]).trim().to_owned()
     }
 
     pub fn connect_to_host(&self, index: usize) -> HostClient {

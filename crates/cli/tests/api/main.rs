@@ -3,6 +3,8 @@
 mod access;
 mod crew_commands;
 mod fixture;
+#[cfg(target_os = "linux")]
+mod host_access;
 mod invalid_input;
 mod media;
 mod replicas;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use trackmesh_client::{FrameReader, FrameWriter, PublisherFeedback};
+use trackmesh_client::{FrameReader, FrameWriter, HostClient, PublisherFeedback};
 use trackmesh_protocol::frame::{FrameMetadata, PublishMetadata};
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 
@@ -11,8 +11,8 @@ use crate::fixture::{Cluster, assert_contains, wait_until};
 
 const KEYFRAME: PublishMetadata = PublishMetadata { keyframe: true, timestamp_us: None };
 
-/// The track `host-00/camera`, from its encoder to a reader on `host-01`.
-struct MediaPath {
+/// A host's track `camera`, from its encoder to a reader on another host.
+pub struct MediaPath {
     writer: FrameWriter,
     feedback: PublisherFeedback,
     reader: FrameReader,
@@ -20,14 +20,17 @@ struct MediaPath {
 
 impl MediaPath {
     async fn open(cluster: &Cluster) -> Self {
-        let (writer, feedback) =
-            cluster.connect_to_host(0).open_publisher("camera", None).await.unwrap();
-        let reader = cluster.connect_to_host(1).open_frame_reader().await.unwrap();
+        Self::connect_hosts(&cluster.connect_to_host(0), &cluster.connect_to_host(1)).await
+    }
+
+    pub async fn connect_hosts(publisher: &HostClient, subscriber: &HostClient) -> Self {
+        let (writer, feedback) = publisher.open_publisher("camera", None).await.unwrap();
+        let reader = subscriber.open_frame_reader().await.unwrap();
         Self { writer, feedback, reader }
     }
 
     /// Publishes `payload` repeatedly until a frame with it is delivered.
-    async fn transfer_frame(&mut self, payload: &[u8]) -> FrameMetadata {
+    pub async fn transfer_frame(&mut self, payload: &[u8]) -> FrameMetadata {
         let mut delivered = None;
         wait_until(async || {
             self.writer.write_frame(KEYFRAME, payload).await.unwrap();

@@ -83,7 +83,16 @@ impl DirectorState {
         }
     }
 
+    /// Fails if `token_hash` is present and belongs to no stored token.
+    pub fn check_token(&self, token_hash: Option<SecretHash>) -> Result<(), CommandError> {
+        match token_hash {
+            Some(hash) if self.find_token(&hash).is_none() => Err(CommandError::UnknownToken),
+            _ => Ok(()),
+        }
+    }
+
     fn apply_action(&mut self, now: SessionTimestamp, command: &Command) -> Outcome {
+        self.check_token(command.token_hash)?;
         match &command.action {
             Action::CreateSession { session } => self.create_session(now, session),
             Action::EndSession { session } => self.end_session(session),
@@ -98,7 +107,11 @@ impl DirectorState {
                     session.revoke_invitation(host)
                 }),
             Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
-                let command = Command { timestamp: command.timestamp, action: (**action).clone() };
+                let command = Command {
+                    timestamp: command.timestamp,
+                    token_hash: None,
+                    action: (**action).clone(),
+                };
                 let (mut table, mut session) = (self.idempotency.clone(), None);
                 let nonce = table.get_or_insert(now, idempotency_key, request_hash, || {
                     (_, session) = self.apply_action(now, &command)?;

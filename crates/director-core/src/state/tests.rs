@@ -152,3 +152,25 @@ fn rate_limiter_admits_a_burst_and_then_the_sustained_rate() {
     });
     assert_eq!(admitted_counts, [2000, 200]);
 }
+
+#[test]
+fn a_command_fails_if_its_token_was_revoked_earlier_in_the_log() {
+    let mut replica = Replica::new(1);
+    let hash = SecretHash([9; 32]);
+    let token = CrewToken { name: "mika".into(), role: Role::Administrator };
+    replica.apply_action(Action::CreateToken { hash, token }).unwrap();
+    let timestamp = replica.timestamp;
+    let create_command = |session: &str| Command {
+        timestamp,
+        token_hash: Some(hash),
+        action: Action::CreateSession { session: session.into() },
+    };
+    replica.state.apply_command(&create_command("first")).0.unwrap();
+
+    replica.apply_action(Action::RevokeToken { name: "mika".into() }).unwrap();
+    assert_eq!(
+        replica.state.apply_command(&create_command("second")).0,
+        Err(CommandError::UnknownToken)
+    );
+    assert!(replica.state.find_session("second").is_none());
+}

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use trackmesh_director_core::{CommandError, CrewToken, DirectorState, Role, Session};
 use trackmesh_protocol::api::{Problem, TokenRole};
 use trackmesh_protocol::http::{ApiPath, get_bearer_token};
-use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::keys::{Secret, SecretHash};
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -28,6 +28,8 @@ pub(super) struct SessionPath {
 pub(super) struct Caller {
     pub token: CrewToken,
     pub secret: Secret,
+    /// `None` for the token from `trackmesh director init`, which is not in the replicated state.
+    pub stored_hash: Option<SecretHash>,
     /// Whether authentication took a linearizable read, which then serves the whole request.
     is_state_current: bool,
 }
@@ -41,15 +43,19 @@ impl FromRequestParts<ApiState> for Caller {
         if hash == api.administrator_token_hash {
             let token =
                 CrewToken { name: ADMINISTRATOR_TOKEN_NAME.into(), role: Role::Administrator };
-            return Ok(Self { token, secret, is_state_current: false });
+            return Ok(Self { token, secret, stored_hash: None, is_state_current: false });
         }
-        // A local read could miss that the token was just created or revoked on another replica.
-        let token =
-            (api.consensus.read_linearizable(|state| state.find_token(&hash).cloned()).await?)
-                .ok_or_else(|| {
-                    Problem::new(401, "unauthorized", "the bearer token is unknown or revoked")
-                })?;
-        Ok(Self { token, secret, is_state_current: true })
+        // The local state may lack a revocation. That is harmless for a write, whose token the
+        // state machine checks again.
+        let find_token = |state: &DirectorState| state.find_token(&hash).cloned();
+        let local_token = api.consensus.read_local(find_token).filter(|_| !parts.method.is_safe());
+        let is_state_current = local_token.is_none();
+        let token = match local_token {
+            Some(token) => token,
+            None => (api.consensus.read_linearizable(find_token).await?)
+                .ok_or_else(|| convert_error(CommandError::UnknownToken))?,
+        };
+        Ok(Self { token, secret, stored_hash: Some(hash), is_state_current })
     }
 }
 
@@ -70,9 +76,7 @@ impl Caller {
 
     /// Checks the local state, for responses that outlast their authentication.
     pub fn is_revoked(&self, api: &ApiState) -> bool {
-        let hash = self.secret.compute_hash();
-        hash != api.administrator_token_hash
-            && api.consensus.read_local(|state| state.find_token(&hash).is_none())
+        api.consensus.read_local(|state| state.check_token(self.stored_hash).is_err())
     }
 
     /// Returns a state that includes every write acknowledged before the request.
@@ -80,7 +84,14 @@ impl Caller {
         if self.is_state_current {
             return Ok(api.consensus.read_local(DirectorState::clone));
         }
-        Ok(api.consensus.read_linearizable(DirectorState::clone).await?)
+        self.confirm_token(api).await
+    }
+
+    /// Reads the state linearizably, and fails if the token has been revoked in it.
+    pub async fn confirm_token(&self, api: &ApiState) -> Result<DirectorState, Problem> {
+        let state = api.consensus.read_linearizable(DirectorState::clone).await?;
+        state.check_token(self.stored_hash).map_err(convert_error)?;
+        Ok(state)
     }
 }
 

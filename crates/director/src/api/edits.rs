@@ -34,13 +34,14 @@ pub(super) async fn submit_edit(
     key: IdempotencyKey,
     ApiJson(edit): ApiJson<EditRequest>,
 ) -> Result<(StatusCode, Json<EditView>), Problem> {
+    let token_hash = access.caller.stored_hash;
     let action = Action::SubmitEdit {
         request: key.into_crew_request(access),
         target: parse_target(&edit).map_err(convert_error)?,
         track: edit.track,
         operation: edit.operation,
     };
-    let record = match api.driver.submit_action(action).await? {
+    let record = match api.driver.submit_with_token(action, token_hash).await? {
         Response::Edit { session, record } => {
             wait_for_verdict(&api, session, record.edit.id).await.unwrap_or(record)
         }

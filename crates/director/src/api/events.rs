@@ -11,8 +11,9 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
 use tokio::sync::watch;
-use trackmesh_director_core::Session;
+use trackmesh_director_core::{Role, Session};
 use trackmesh_protocol::api::{Problem, SessionEvent};
+use trackmesh_support::Permit;
 
 use super::ApiState;
 use super::access::{Caller, SessionAccess, SessionPath};
@@ -21,10 +22,15 @@ use super::manifest::describe_change;
 use super::plan::describe_degradations;
 use super::status::get_host_state;
 
-/// How often an idle feed confirms that its replica still reaches a leader.
+/// How often an idle feed confirms its token, and that its replica still reaches a leader.
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+pub(super) const MAX_FEEDS: usize = 8192;
+/// Does not apply to administrators, who may follow every session.
+const MAX_FEEDS_PER_TOKEN: usize = 128;
+
 struct EventFeed {
+    _permit: Permit<[u8; 32]>,
     api: ApiState,
     caller: Caller,
     updates: watch::Receiver<Option<Arc<Session>>>,
@@ -39,11 +45,12 @@ pub(super) async fn watch_events(
     State(api): State<ApiState>,
     access: SessionAccess,
 ) -> Result<impl IntoResponse, Problem> {
+    let _permit = acquire_feed_permit(&api, &access.caller)?;
     let session = access.read_session(&api).await?;
     let first_event = create_synchronized_event(&session);
     let mut updates = api.driver.watch_session(session.id);
     updates.mark_changed();
-    let feed = EventFeed { api, caller: access.caller, updates, reported: Some(session) };
+    let feed = EventFeed { _permit, api, caller: access.caller, updates, reported: Some(session) };
     let batches = stream::unfold(feed, |mut feed| async move {
         Some((stream::iter(feed.wait_for_events().await?), feed))
     });
@@ -52,13 +59,25 @@ pub(super) async fn watch_events(
         .keep_alive(KeepAlive::default()))
 }
 
+fn acquire_feed_permit(api: &ApiState, caller: &Caller) -> Result<Permit<[u8; 32]>, Problem> {
+    let token_limit =
+        if caller.token.role == Role::Administrator { MAX_FEEDS } else { MAX_FEEDS_PER_TOKEN };
+    api.feed_permits.try_acquire(caller.secret.compute_hash().0, token_limit).ok_or_else(|| {
+        let detail = format!(
+            "a replica serves at most {token_limit} event feeds to token={:?}, and {MAX_FEEDS} in total",
+            caller.token.name
+        );
+        Problem::new(429, "too_many_feeds", detail)
+    })
+}
+
 impl EventFeed {
     /// Returns `None` at the end of the feed.
     async fn wait_for_events(&mut self) -> Option<Vec<SessionEvent>> {
         let previous = self.reported.take()?;
         tokio::select! {
             result = self.updates.changed() => result.ok()?,
-            () = wait_for_isolation(&self.api) => return None,
+            () = wait_for_interruption(&self.api, &self.caller) => return None,
         }
         self.reported = self.updates.borrow_and_update().clone();
         let is_revoked = self.caller.is_revoked(&self.api);
@@ -74,12 +93,12 @@ impl EventFeed {
     }
 }
 
-/// Completes when the replica has lost its leader and finds no other, so that the reader
+/// Completes when the token is revoked, or when the replica has no leader, so that the reader
 /// reconnects instead of following a stale state.
-async fn wait_for_isolation(api: &ApiState) {
+async fn wait_for_interruption(api: &ApiState, caller: &Caller) {
     loop {
         tokio::time::sleep(ISOLATION_CHECK_INTERVAL).await;
-        if api.consensus.read_linearizable(|_| ()).await.is_err() {
+        if caller.confirm_token(api).await.is_err() {
             return;
         }
     }

@@ -68,7 +68,7 @@ impl IdempotencyKey {
     ) -> Result<Secret, Problem> {
         let Some(idempotency_key) = self.0 else {
             let secret = generate_secret();
-            api.driver.submit_action(build_action(&secret)).await?;
+            api.driver.submit_with_token(build_action(&secret), caller.stored_hash).await?;
             return Ok(secret);
         };
         let nonce: [u64; 2] = rand::random();
@@ -78,7 +78,7 @@ impl IdempotencyKey {
             nonce,
             action: Box::new(build_action(&derive_secret(caller, &nonce))),
         };
-        match api.driver.submit_action(action).await? {
+        match api.driver.submit_with_token(action, caller.stored_hash).await? {
             Response::AppliedOnce { nonce } => Ok(derive_secret(caller, &nonce)),
             response => unreachable!("ApplyOnce returned response={response:?}"),
         }

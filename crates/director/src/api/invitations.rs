@@ -15,6 +15,7 @@ use super::ApiState;
 use super::access::{CrewAccess, SessionPath};
 use super::idempotency::IdempotencyKey;
 use super::problem::convert_error;
+use crate::group::format_director_url;
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const DEFAULT_LIFETIME_SECONDS: u64 = 7 * SECONDS_PER_DAY;
@@ -43,7 +44,8 @@ pub(super) async fn create_invitation(
     let parameters = (&session, &host, expires_in_seconds);
     let secret = key.issue_secret(&api, &access.caller, &parameters, build_action).await?;
     let members = api.consensus.get_status().members;
-    let director_urls = members.iter().map(|member| format!("http://{}", member.address)).collect();
+    let director_urls =
+        members.iter().map(|member| format_director_url(&member.address, api.key_pin)).collect();
     let invitation = Invitation { director_urls, session, host: host.clone(), secret };
     let invitation = Secret(invitation.to_string());
     Ok((StatusCode::CREATED, Json(InvitationResponse { host, invitation, expires_in_seconds })))

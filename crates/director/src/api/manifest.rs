@@ -61,12 +61,13 @@ pub(super) async fn submit_change(
     if query.dry_run {
         return preview_change(&api, &access, change).await.map(Json);
     }
+    let token_hash = access.caller.stored_hash;
     let action = Action::ChangeManifest {
         request: key.into_crew_request(access),
         operations: change.operations.into(),
         expected_version: change.expected_version,
     };
-    match api.driver.submit_action(action).await? {
+    match api.driver.submit_with_token(action, token_hash).await? {
         Response::Changed { version } => {
             Ok(Json(ChangeResponse { version, fits: None, plan: None }))
         }

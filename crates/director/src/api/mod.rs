@@ -24,6 +24,8 @@ use trackmesh_director_core::DirectorState;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{add_openapi_route, add_problem_responses};
 use trackmesh_protocol::keys::SecretHash;
+use trackmesh_support::PermitPool;
+use trackmesh_support::tls::KeyPin;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -45,6 +47,9 @@ struct ApiState {
     driver: Driver,
     /// The token from `trackmesh director init`, which is not in the replicated state.
     administrator_token_hash: SecretHash,
+    key_pin: KeyPin,
+    /// The open event feeds, by token.
+    feed_permits: PermitPool<[u8; 32]>,
     metrics: Arc<metrics::RequestMetrics>,
 }
 
@@ -53,8 +58,16 @@ pub fn create_router(
     consensus: Consensus<DirectorState>,
     driver: Driver,
     administrator_token_hash: SecretHash,
+    key_pin: KeyPin,
 ) -> Router {
-    let state = ApiState { consensus, driver, administrator_token_hash, metrics: Arc::default() };
+    let state = ApiState {
+        consensus,
+        driver,
+        administrator_token_hash,
+        key_pin,
+        feed_permits: PermitPool::new(events::MAX_FEEDS),
+        metrics: Arc::default(),
+    };
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(sessions::create_session, sessions::list_sessions))
         .routes(routes!(sessions::get_session, sessions::end_session))

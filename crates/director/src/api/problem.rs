@@ -11,6 +11,7 @@ use crate::driver::SubmitError;
 pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
     let error = error.into();
     let (status, code) = match &error {
+        CommandError::UnknownToken => (401, "unauthorized"),
         CommandError::NotFound { .. } => (404, "not_found"),
         CommandError::AlreadyExists { .. } => (409, "already_exists"),
         CommandError::VersionConflict { .. } => (409, "version_conflict"),

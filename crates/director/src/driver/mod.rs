@@ -17,6 +17,7 @@ use trackmesh_director_core::{
     RateLimiter, Response, Session, SessionClock, SessionId, preview_change,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
+use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::Plan;
@@ -92,10 +93,21 @@ impl Driver {
 
     /// Commits `action` through the leader. On success the local state has applied it.
     pub async fn submit_action(&self, action: Action) -> Result<Response, SubmitError> {
+        self.submit_with_token(action, None).await
+    }
+
+    /// Commits `action` unless the stored token with `token_hash` is revoked earlier in the log.
+    pub async fn submit_with_token(
+        &self,
+        action: Action,
+        token_hash: Option<SecretHash>,
+    ) -> Result<Response, SubmitError> {
         let Shared { consensus, rate_limiter, .. } = &*self.inner;
         let now = self.get_monotonic_time();
         consensus.read_local(|state| rate_limiter.lock().admit_action(now, state, &action))?;
-        Ok(consensus.propose(&Command { timestamp: self.get_timestamp(), action }).await??)
+        Ok(consensus
+            .propose(&Command { timestamp: self.get_timestamp(), token_hash, action })
+            .await??)
     }
 
     /// Reads this replica's session clock.

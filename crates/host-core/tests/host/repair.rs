@@ -1,4 +1,6 @@
 use trackmesh_host_core::HostEvent;
+use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::operation::Operation;
 
 use crate::network::Network;
 
@@ -23,6 +25,38 @@ fn a_silent_relay_costs_no_frame_and_grandchildren_stay() {
     network.publish_frames(90);
     network.assert_all_delivered(&[1, 3, 4, 5]);
     assert_eq!(network.get_counters(5).repair_requests, 0);
+}
+
+/// The relay is never told. It either exits or continues to request the track.
+#[test]
+fn a_removed_relay_loses_its_media_and_its_children_lose_no_frame() {
+    for order in [[0, 1, 3, 4, 5], [5, 4, 3, 1, 0], [4, 0, 1, 5, 3]] {
+        for (is_revocation, does_exit) in [(false, false), (false, true), (true, false)] {
+            let mut network = start_tree();
+            let update = if is_revocation {
+                SessionUpdate::PeerChanged {
+                    host: network.manifest.find_host("h2").unwrap(),
+                    peer: None,
+                }
+            } else {
+                let operations = [Operation::RemoveHost { host: "h2".into() }].into();
+                SessionUpdate::ManifestChanged { version: 2, operations }
+            };
+            if does_exit {
+                network.isolate_hosts(&[2]);
+            }
+            println!("order={order:?} is_revocation={is_revocation} does_exit={does_exit}");
+            // The hosts receive the update 100 ms apart.
+            for index in order {
+                network.publish_frames(3);
+                network.send_update(index, update.clone());
+            }
+            let first_withheld_sequence = network.published_count;
+            network.publish_frames(60);
+            network.assert_all_delivered(&[1, 3, 4, 5]);
+            assert!(network.get_sequences(2).last() < Some(&first_withheld_sequence));
+        }
+    }
 }
 
 #[test]

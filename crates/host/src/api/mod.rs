@@ -16,9 +16,11 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use axum::routing::options;
 use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
 use trackmesh_host_core::PublishError;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{add_openapi_route, add_problem_responses};
+use trackmesh_support::HttpServer;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -44,7 +46,8 @@ pub async fn serve_api(
 ) -> io::Result<()> {
     crate::socket::limit_unsent_bytes(&listener)?;
     let router = build_router(host, Arc::new(policy));
-    axum::serve(listener, router.into_make_service_with_connect_info::<whip::LocalIp>()).await
+    HttpServer::new(None)?.serve(listener, router, CancellationToken::new()).await;
+    Ok(())
 }
 
 fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {

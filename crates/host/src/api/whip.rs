@@ -1,32 +1,17 @@
 //! The HTTP side of WHIP (RFC 9725).
 
-use std::net::{IpAddr, Ipv4Addr};
-
-use axum::extract::connect_info::Connected;
 use axum::extract::{ConnectInfo, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
-use axum::serve::IncomingStream;
-use tokio::net::TcpListener;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::ApiPath;
+use trackmesh_support::LocalIp;
 
 use super::media::MappingQuery;
 use crate::handle::HostHandle;
 use crate::ingest::start_whip_connection;
 
 const SDP_CONTENT_TYPE: &str = "application/sdp";
-
-/// The address at which the client reached this host, and can therefore reach it over UDP too.
-#[derive(Clone, Copy)]
-pub struct LocalIp(IpAddr);
-
-impl Connected<IncomingStream<'_, TcpListener>> for LocalIp {
-    fn connect_info(stream: IncomingStream<'_, TcpListener>) -> Self {
-        let address = stream.io().local_addr();
-        Self(address.map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip().to_canonical()))
-    }
-}
 
 /// WHIP: answers an SDP offer of H.264 and Opus, and publishes in place of earlier encoders.
 #[utoipa::path(

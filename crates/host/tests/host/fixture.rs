@@ -171,7 +171,7 @@ impl TestHost {
 
     /// Builds a GET request without a token.
     pub fn build_request(&self, path: &str) -> reqwest::RequestBuilder {
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
         client.get(format!("http://{}{path}", self.api_address))
     }
 

@@ -83,9 +83,7 @@ impl<'a> Driver<'a> {
         host: &'a RosterHost,
     ) -> Result<Self> {
         let mut invitation: Invitation = host.invitation.0.parse()?;
-        if !environment.roster.director_urls.is_empty() {
-            invitation.director_urls.clone_from(&environment.roster.director_urls);
-        }
+        invitation.override_director_urls(&environment.roster.director_urls);
         let director = DirectorLink::start(parse_control_urls(&invitation.director_urls)?);
         let config = HostConfig {
             session: invitation.session,

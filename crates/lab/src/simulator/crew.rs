@@ -91,8 +91,9 @@ impl<'a> Crew<'a> {
     pub fn set_up_sessions(world: &mut World<'a>, group: &mut DirectorGroup) -> Result<Self> {
         let mut crew = Self::default();
         let timestamp = read_unix_time(world.now_us);
-        let mut commit =
-            |world: &mut World, action| group.commit_command(world, &Command { timestamp, action });
+        let mut commit = |world: &mut World, action| {
+            group.commit_command(world, &Command { timestamp, token_hash: None, action })
+        };
         for (session, index) in world.workload.sessions.iter().zip(0..) {
             crew.sessions.push(SessionClient::default());
             crew.session_indices.insert(&session.name, index);

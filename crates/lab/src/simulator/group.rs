@@ -146,8 +146,11 @@ impl DirectorGroup {
     }
 
     fn append_entry(&mut self, world: &mut World, action: Action, proposer: Proposer) {
-        let command =
-            Command { timestamp: self.replicas[self.last_leader].get_timestamp(world), action };
+        let command = Command {
+            timestamp: self.replicas[self.last_leader].get_timestamp(world),
+            token_hash: None,
+            action,
+        };
         world.schedule_after(
             COMMIT_DELAY_US,
             GroupInput::Commit { term: self.term, command, proposer },

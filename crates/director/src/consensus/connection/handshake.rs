@@ -19,10 +19,6 @@ pub(super) enum Role {
     Responder,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("the peer has a different group key")]
-pub(super) struct KeyMismatchError;
-
 impl GroupKey {
     pub fn new(secret: &Secret) -> Self {
         Self(hmac::Key::new(hmac::HMAC_SHA256, secret.0.as_bytes()))
@@ -43,7 +39,7 @@ impl GroupKey {
         let own_proof = hmac::sign(&self.0, &create_transcript(role));
         let peer_proof = exchange_values(stream, own_proof.as_ref()).await?;
         let verification = hmac::verify(&self.0, &create_transcript(peer_role), &peer_proof);
-        Ok(verification.or(Err(KeyMismatchError))?)
+        verification.ok().context("the peer has a different group key")
     }
 }
 

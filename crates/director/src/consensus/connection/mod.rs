@@ -1,6 +1,6 @@
 //! Persistent, mutually authenticated connections between replicas.
 //!
-//! A connection starts as an HTTP upgrade on the director's only port. After the handshake it
+//! A connection starts as an HTTP upgrade over TLS with a pinned key. After the handshake it
 //! carries length-prefixed MessagePack frames, with any number of requests in flight.
 
 mod handshake;

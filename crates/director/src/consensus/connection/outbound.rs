@@ -11,8 +11,9 @@ use reqwest::{StatusCode, Upgraded, header};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use trackmesh_protocol::codec::decode;
+use trackmesh_support::tls::{KeyPin, create_http_client_builder};
 
-use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, KeyMismatchError, Role};
+use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
     QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, split_stream,
     write_frames,
@@ -42,9 +43,8 @@ pub(crate) struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    pub fn new(key: GroupKey) -> anyhow::Result<Self> {
-        let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
-        let http_client = builder.no_proxy().tcp_nodelay(true).build()?;
+    pub fn new(key: GroupKey, pin: KeyPin) -> anyhow::Result<Self> {
+        let http_client = create_http_client_builder(Some(pin)).build()?;
         Ok(Self { connector: Connector { http_client, key }, queues: Mutex::default() })
     }
 
@@ -84,7 +84,7 @@ impl Transport for ConnectionPool {
 impl Connector {
     /// The only place where a connection to a replica is opened.
     async fn open_connection(&self, address: &str) -> anyhow::Result<Upgraded> {
-        let response = (self.http_client.get(format!("http://{address}{REPLICA_PATH}")))
+        let response = (self.http_client.get(format!("https://{address}{REPLICA_PATH}")))
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, UPGRADE_PROTOCOL)
             .send()
@@ -100,12 +100,13 @@ impl Connector {
     }
 
     async fn serve_queue(self, address: String, mut queue: mpsc::Receiver<QueuedRequest>) {
-        let mut is_key_mismatch_logged = false;
+        let mut last_failure = None;
         while let Some(first) = queue.recv().await {
             let connection =
                 tokio::time::timeout(HANDSHAKE_TIMEOUT, self.open_connection(&address));
             match connection.await.context("the handshake timed out").flatten() {
                 Ok(stream) => {
+                    last_failure = None;
                     if let Err(error) = exchange_frames(stream, first, &mut queue).await {
                         tracing::debug!(replica = address, %error, "the connection ended");
                     }
@@ -113,9 +114,8 @@ impl Connector {
                 Err(error) => {
                     let cause =
                         format!("cannot connect to replica={address}: {}", error.root_cause());
-                    if error.is::<KeyMismatchError>() && !is_key_mismatch_logged {
+                    if last_failure.replace(cause.clone()).as_ref() != Some(&cause) {
                         tracing::warn!("{cause}");
-                        is_key_mismatch_logged = true;
                     }
                     let unsent =
                         [first].into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()));

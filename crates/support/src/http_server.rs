@@ -1,0 +1,178 @@
+//! Serves a router with the TLS, timeouts and connection limits that `axum::serve` lacks.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{ConnectInfo, Request};
+use axum::serve::Listener;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use trackmesh_protocol::api::Problem;
+
+use crate::{Permit, PermitPool};
+
+const MAX_CONNECTIONS: u64 = 65_536;
+/// File descriptors left for storage and outbound connections.
+const RESERVED_DESCRIPTORS: u64 = 128;
+pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_HEADER_BYTES: usize = 64 << 10;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The first byte of a TLS connection. No HTTP request starts with it.
+const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
+
+type Stream = Either<Box<TlsStream<TcpStream>>, TcpStream>;
+
+/// The address at which the client reached this server, available as `ConnectInfo<LocalIp>`.
+#[derive(Clone, Copy)]
+pub struct LocalIp(pub IpAddr);
+
+pub struct HttpServer {
+    /// With TLS, plain HTTP is served only to loopback peers.
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// Limits the TLS handshake, the headers of each request, and the idle time before them.
+    pub header_timeout: Duration,
+    pub max_connections: usize,
+    /// Per IPv4 address or IPv6 /64 prefix. Loopback is exempt, for a local reverse proxy.
+    pub max_connections_per_source: usize,
+    /// Separate from `IpAddr::is_loopback` so that tests can play a remote peer.
+    pub(crate) is_local_peer: fn(&IpAddr) -> bool,
+}
+
+impl HttpServer {
+    /// Raises the process's limit on open files, which also bounds `max_connections`.
+    pub fn new(tls: Option<Arc<rustls::ServerConfig>>) -> std::io::Result<Self> {
+        let descriptor_limit =
+            rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_DESCRIPTORS)?;
+        let max_connections =
+            descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS).min(MAX_CONNECTIONS);
+        Ok(Self {
+            tls,
+            header_timeout: HEADER_TIMEOUT,
+            max_connections: max_connections as usize,
+            max_connections_per_source: 4096,
+            is_local_peer: IpAddr::is_loopback,
+        })
+    }
+
+    /// Serves until `shutdown` is cancelled and the requests in progress have completed.
+    pub async fn serve(
+        self,
+        mut listener: TcpListener,
+        router: Router,
+        shutdown: CancellationToken,
+    ) {
+        let permits = PermitPool::new(self.max_connections);
+        let (server, connections) = (Arc::new(self), TaskTracker::new());
+        // This converts the handlers to services once, instead of for each request.
+        let router: Router = router.with_state(());
+        let mut next_warning_time = Instant::now();
+        while let Some((stream, peer)) =
+            shutdown.run_until_cancelled(Listener::accept(&mut listener)).await
+        {
+            let source_limit =
+                if server.is_local(peer) { usize::MAX } else { server.max_connections_per_source };
+            let Some(permit) = permits.try_acquire(derive_source(peer), source_limit) else {
+                if Instant::now() >= next_warning_time {
+                    next_warning_time = Instant::now() + WARNING_INTERVAL;
+                    tracing::warn!(
+                        server.max_connections,
+                        server.max_connections_per_source,
+                        "refused a connection above the limit"
+                    );
+                }
+                continue;
+            };
+            let connection = server.clone().serve_connection(
+                stream,
+                peer,
+                permit,
+                router.clone(),
+                shutdown.child_token(),
+            );
+            connections.spawn(async {
+                if let Err(error) = connection.await {
+                    tracing::debug!("an HTTP connection failed: {error:#}");
+                }
+            });
+        }
+        drop(listener);
+        connections.close();
+        connections.wait().await;
+    }
+
+    fn is_local(&self, peer: SocketAddr) -> bool {
+        (self.is_local_peer)(&peer.ip().to_canonical())
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        peer: SocketAddr,
+        permit: Permit<IpAddr>,
+        mut router: Router,
+        shutdown: CancellationToken,
+    ) -> anyhow::Result<()> {
+        let local_ip = LocalIp(stream.local_addr()?.ip().to_canonical());
+        let stream = timeout(self.header_timeout, self.negotiate_tls(stream)).await??;
+        if self.tls.is_some() && matches!(stream, Either::Right(_)) && !self.is_local(peer) {
+            let detail = "this server accepts plain HTTP only from loopback; use https://";
+            router =
+                Router::new().fallback(async move || Problem::new(403, "tls_required", detail));
+        }
+        // The stream owns `permit`, because after an upgrade the stream outlives this task.
+        let stream = InspectReader::new(stream, move |_: &[u8]| {
+            let _permit = &permit;
+        });
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
+            request.extensions_mut().insert(ConnectInfo(peer));
+            request.extensions_mut().insert(ConnectInfo(local_ip));
+            router.call(request)
+        });
+        let connection = hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(self.header_timeout)
+            .max_buf_size(MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = pin!(connection.with_upgrades());
+        if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {
+            return Ok(result?);
+        }
+        connection.as_mut().graceful_shutdown();
+        Ok(connection.await?)
+    }
+
+    async fn negotiate_tls(&self, stream: TcpStream) -> std::io::Result<Stream> {
+        if let Some(config) = &self.tls {
+            let mut first_byte = [0];
+            stream.peek(&mut first_byte).await?;
+            if first_byte == [TLS_HANDSHAKE_RECORD_TYPE] {
+                let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
+                return Ok(Either::Left(Box::new(stream)));
+            }
+        }
+        Ok(Either::Right(stream))
+    }
+}
+
+fn derive_source(peer: SocketAddr) -> IpAddr {
+    match peer.ip().to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & (u128::MAX << 64)).into(),
+        address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests;
