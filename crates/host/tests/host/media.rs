@@ -213,9 +213,11 @@ async fn readers_of_subscribed_and_published_frames_can_request_a_keyframe() {
     let session = TestSession::start(|_| {}).await;
     for (host, path) in [(&session.alice, "/v1/published-frames"), (&session.bob, "/v1/frames")] {
         let mut reader = host.open_socket(path).await;
-        // Every frame is a keyframe, so no gap causes a request.
-        let mut replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, true);
+        // The reader starts at a keyframe, so the host has no reason of its own to request one.
+        let _replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, true);
         assert_eq!(&*read_frame(&mut reader).await.track, "alice/camera");
+        let mut replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, false);
+        while read_frame(&mut reader).await.keyframe {}
         let request = r#"{"type": "keyframe_request", "track": "alice/camera"}"#;
         reader.send(Message::text(request)).await.unwrap();
         while read_reply(&mut replies).await != PublisherMessage::KeyframeRequest {}
