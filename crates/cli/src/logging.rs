@@ -7,8 +7,10 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 /// Omits openraft's warnings for each retry to an unreachable replica, which its heartbeat log
-/// summarizes, and its errors for requests that a shutdown interrupts.
-const DEFAULT_FILTER: &str = "warn,trackmesh=info,openraft::replication=error,\
+/// summarizes, and its errors for requests that a shutdown interrupts. Also omits the media
+/// parsers' messages for each corrupt packet, which the host reports at a limited rate.
+const DEFAULT_FILTER: &str = "warn,trackmesh=info,mpeg2ts_reader=off,h264_reader=off,\
+    openraft::replication=error,\
     openraft::engine::handler::replication_handler=error,openraft::raft::raft_inner=off";
 
 #[derive(Args)]

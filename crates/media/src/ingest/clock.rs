@@ -90,9 +90,11 @@ impl EncoderClock {
         Ok(timestamp)
     }
 
-    /// Returns the delay that the slowest stream adds to the timestamps of all streams.
+    /// Returns the delay that the slowest stream adds to the timestamps of all streams, or 0 while
+    /// transit is unsteady, because an overloaded encoder then looks the same.
     pub fn get_skew_delay_us(&self) -> i64 {
-        self.timeline.as_ref().map_or(0, Timeline::compute_skew_delay_us)
+        let steady_timeline = self.timeline.as_ref().filter(|timeline| timeline.is_steady());
+        steady_timeline.map_or(0, Timeline::compute_skew_delay_us)
     }
 }
 
@@ -120,6 +122,11 @@ impl Timeline {
 
     fn is_settled(&self) -> bool {
         self.windows.len() > CLOSED_WINDOW_COUNT
+    }
+
+    fn is_steady(&self) -> bool {
+        let limit_us = self.find_min_transit_us() + STEP_THRESHOLD_US;
+        self.windows.iter().all(|window| window.min_us <= limit_us)
     }
 
     fn is_discontinuous(&self, arrival: Point) -> bool {

@@ -93,6 +93,10 @@ pub enum IngestWarning {
         "the encoder buffers one stream, which adds delay_ms={delay_ms} to the others (ffmpeg: -pes_payload_size 0 -flush_packets 1)"
     )]
     StreamSkew { delay_ms: i64 },
+    #[error(
+        "a frame arrived age_ms={age_ms} late, past its deadline, because the encoder or this host stalled or is overloaded; try a faster preset or a smaller picture"
+    )]
+    LateFrame { age_ms: u128 },
 }
 
 #[cfg(test)]

@@ -1,6 +1,9 @@
 //! Gives an encoder's frames session timestamps and self-describing payloads.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -82,7 +85,10 @@ impl IngestPipeline {
         let SourceFrame { stream_index, presentation_time_us, decode_time_us, payload } = frame;
         let timestamp = self.clock.map_frame(now, decode_time_us, presentation_time_us)?;
         let delay_ms = self.clock.get_skew_delay_us() / 1000;
-        if delay_ms > SKEW_DELAY_WARNING_MS {
+        let age = Duration::from_micros(now.0.saturating_sub(timestamp.0));
+        if age > DELIVERY_DEADLINE {
+            self.warning = Some(IngestWarning::LateFrame { age_ms: age.as_millis() });
+        } else if delay_ms > SKEW_DELAY_WARNING_MS {
             self.warning = Some(IngestWarning::StreamSkew { delay_ms });
         }
         let Some(video) = &mut self.video_streams[stream_index] else {

@@ -226,3 +226,17 @@ fn timestamps_exceed_those_of_the_replaced_encoder() {
     }
     assert_eq!(previous.0, now.0 + SECOND_US.cast_unsigned());
 }
+
+#[test]
+fn encoder_at_half_speed_is_reported_as_late_and_not_as_buffering() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    let mut warnings = Vec::new();
+    for time_us in (0..10 * SECOND_US).step_by(20_000) {
+        let now = SessionTimestamp((SESSION_START_US + 2 * time_us).cast_unsigned());
+        pipeline.handle_frame(now, build_frame(0, time_us, build_payload(Codec::Opus, 1))).unwrap();
+        warnings.extend(pipeline.take_warning());
+    }
+    assert!(!warnings.is_empty());
+    assert!(warnings.iter().all(|warning| matches!(warning, IngestWarning::LateFrame { .. })));
+}
