@@ -10,14 +10,21 @@ async fn every_documented_route_but_the_health_checks_needs_the_token() {
     let description: Value = description.json().await.unwrap();
     let paths = description["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/publish/{track}") && paths.contains_key("/v1/frames"));
-    for path in paths.keys() {
+    let operations = paths.iter().flat_map(|(path, methods)| {
+        methods.as_object().unwrap().keys().map(move |method| (path, method.to_uppercase()))
+    });
+    for (path, method) in operations {
         let expected_status = if ["/healthz", "/readyz"].contains(&&**path) { 200 } else { 401 };
         for request in [
             host.build_request(path),
             host.build_request(path).bearer_auth("wrong"),
             host.build_request(path).query(&[("token", "wrong")]),
         ] {
-            assert_eq!(request.send().await.unwrap().status(), expected_status, "path={path}");
+            let (client, request) = request.build_split();
+            let mut request = request.unwrap();
+            *request.method_mut() = method.parse().unwrap();
+            let status = client.execute(request).await.unwrap().status();
+            assert_eq!(status, expected_status, "method={method} path={path}");
         }
     }
 }
