@@ -3,6 +3,8 @@
 //! A message starts with a varint: 0 for a signal, 1 for a segment, and otherwise the stream of a
 //! fragment. Segments are MessagePack; everything else is postcard.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec;
@@ -85,6 +87,8 @@ pub enum Signal {
         edit: EditId,
         verdict: Verdict,
     },
+    /// The source address of the receiver's datagrams. The stream is ignored.
+    AddressObserved(SocketAddr),
 }
 
 /// The fields of a pending [`Edit`] from which a subscriber infers its verdict.

@@ -108,7 +108,10 @@ impl LinkClock {
     /// clock step and raise the minimum, so the packet's own transit time bounds the result.
     pub fn to_local_time(&self, peer_time: i64) -> MonotonicTime {
         let transit = self.inbound.value.min(self.latest_inbound_transit);
-        MonotonicTime(peer_time + transit - self.sum_minimums() / 2)
+        // A handshake can span a pause of this process, so until the first feedback its whole
+        // round trip counts as inbound delay.
+        let divisor = if self.smoothed_round_trip.is_some() { 2 } else { 1 };
+        MonotonicTime(peer_time + transit - self.sum_minimums() / divisor)
     }
 
     /// Returns the earliest arrival time of a packet sent at `now`.

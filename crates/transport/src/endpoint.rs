@@ -202,6 +202,13 @@ impl Endpoint {
         self.find_connection(*self.link_indexes.get(&peer)?).map(Connection::get_status)
     }
 
+    /// Lists the peers whose datagrams come from an address that their `Peer` entry lacks.
+    pub fn list_learned_addresses(&self) -> Vec<(HostId, SocketAddr)> {
+        let find_address = |index: usize| self.links[index].as_ref()?.find_learned_address();
+        let links = self.link_indexes.iter();
+        links.filter_map(|(host, index)| Some((*host, find_address(*index)?))).collect()
+    }
+
     /// Returns the IP rate that the uplink sustains: the configured limit, or less if measured.
     pub fn uplink_estimate_bps(&self) -> u64 {
         self.context.estimator.estimate_bps

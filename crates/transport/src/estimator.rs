@@ -16,6 +16,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use self::episode::{EpisodeMeasurement, measure_episode};
 use self::loss_monitor::{LossMonitor, LossVerdict};
+use crate::packet::MAX_IP_PACKET_BYTES;
 use crate::send_history::DeliveryInterval;
 
 /// A smaller queueing delay counts as an empty queue.
@@ -109,6 +110,8 @@ pub struct UplinkEstimator {
     loss_monitor: LossMonitor,
     /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
     is_loss_limited: bool,
+    /// Whether the latest probe raised the estimate. The next one then doubles the rate.
+    is_increasing: bool,
 }
 
 impl UplinkEstimator {
@@ -127,6 +130,7 @@ impl UplinkEstimator {
             probe_interval: MIN_PROBE_INTERVAL,
             loss_monitor: LossMonitor::new(),
             is_loss_limited: false,
+            is_increasing: false,
         }
     }
 
@@ -190,14 +194,18 @@ impl UplinkEstimator {
         }
         if let Some(probe) = self.probe.as_mut().filter(|probe| probe.sending) {
             probe.sending = false;
-            self.probe_at = now + self.probe_interval;
-            self.probe_interval = MAX_PROBE_INTERVAL.min(self.probe_interval * 2);
+            self.probe_at = now + MIN_PROBE_INTERVAL;
             return Evaluation::FeedbackNeeded;
         }
         if let Some(probe) = self.probe.take() {
             let probe_bytes = probe.rate_bps as f64 / 8.0 * PROBE_DURATION.as_secs_f64();
             if probe.lost_bytes as f64 <= MAX_PROBE_LOSS * probe_bytes {
                 self.increase_estimate(probe.estimate_bps, probe.started_at);
+            }
+            if !self.is_increasing {
+                self.probe_at = probe.started_at + PROBE_DURATION + self.probe_interval;
+                self.probe_interval = MAX_PROBE_INTERVAL.min(self.probe_interval * 2);
+                return Evaluation::Unchanged;
             }
         }
         self.start_probe(now, uplink_bytes, peer_count);
@@ -210,7 +218,8 @@ impl UplinkEstimator {
         } else if peer_count == 0 || self.get_episode_duration() >= MIN_EPISODE_DURATION * 3 {
             self.probe_at = now + MIN_PROBE_INTERVAL;
         } else {
-            let rate_bps = self.limit_bps.min(self.estimate_bps + self.estimate_bps / 2);
+            let divisor = if std::mem::take(&mut self.is_increasing) { 1 } else { 2 };
+            let rate_bps = self.limit_bps.min(self.estimate_bps + self.estimate_bps / divisor);
             self.probe = Some(CapacityProbe {
                 started_at: now,
                 initial_uplink_bytes,
@@ -231,7 +240,10 @@ impl UplinkEstimator {
         if !elapsed.is_zero() && report.interval.started_at < probe.started_at + PROBE_DURATION {
             probe.lost_bytes += report.interval.lost_bytes;
         }
-        if elapsed.abs_diff(PROBE_DURATION) > PROBE_TOLERANCE {
+        // At a low rate, the pacer spaces packets by more than the tolerance.
+        let packet_time =
+            Duration::from_micros(MAX_IP_PACKET_BYTES as u64 * 8_000_000 / self.estimate_bps);
+        if elapsed.abs_diff(PROBE_DURATION) > PROBE_TOLERANCE + packet_time {
             return;
         }
         let sent_bytes = report.interval.last_packet.uplink_bytes - probe.initial_uplink_bytes;
@@ -255,6 +267,7 @@ impl UplinkEstimator {
         // A smaller increase is measurement noise, and would only cause replanning.
         if estimate_bps >= self.limit_bps.min(self.estimate_bps + self.estimate_bps / 16) {
             self.estimate_bps = estimate_bps;
+            self.is_increasing = true;
             self.probe_interval = MIN_PROBE_INTERVAL;
             self.probe_at = self.probe_at.min(probed_at + MIN_PROBE_INTERVAL);
         }
@@ -337,6 +350,7 @@ impl UplinkEstimator {
         self.estimate_bps = self.estimate_bps.min(estimate_bps);
         self.drain_until = now + MAX_DRAIN_DURATION;
         self.probe = None;
+        self.is_increasing = false;
         self.queue_history = QueueHistory::Decreased;
         self.probe_interval = MIN_PROBE_INTERVAL;
         self.probe_at = self.drain_until + MIN_PROBE_INTERVAL;

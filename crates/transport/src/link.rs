@@ -152,13 +152,17 @@ impl Link {
             .map_or(timeout, |connection| timeout.min(connection.liveness.poll_timeout()))
     }
 
+    /// Returns the address of the connection, if the director does not list it.
+    pub fn find_learned_address(&self) -> Option<SocketAddr> {
+        Some(self.connection.as_ref()?.address).filter(|address| !self.addresses.contains(address))
+    }
+
     fn send_initiation(&mut self, now: MonotonicTime, context: &mut Context) {
         let backoff_factor = 2_u32.saturating_pow(self.attempt_count / 4);
         self.retry_at = now + MAX_RETRY_INTERVAL.min(MIN_RETRY_INTERVAL * backoff_factor);
         self.rekey_at = self.rekey_at.max(self.retry_at);
         self.attempt_count = self.attempt_count.saturating_add(1);
-        let learned_address = (self.connection.as_ref().map(|connection| connection.address))
-            .filter(|address| !self.addresses.contains(address));
+        let learned_address = self.find_learned_address();
         if self.addresses.is_empty() && learned_address.is_none() {
             return;
         }

@@ -10,7 +10,7 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
         member.status.is_joined() && session.is_in_audience(host, Audience::NeighborsOf(**id))
     });
     let is_own_track = |track| session.find_publisher(track) == Some(host);
-    let streams = session.plan.streams.iter().filter(|(stream, _)| is_own_track(stream.track));
+    let routes = session.plan.streams.values().map(|routes| &routes.current);
     let tracks = session.manifest.tracks.keys().filter(|track| is_own_track(**track));
     let mut edits: Vec<_> =
         tracks.flat_map(|track| session.edits.list_active(*track)).copied().collect();
@@ -19,7 +19,7 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
         revision: session.revision,
         manifest: session.manifest.clone(),
         peers: peers.map(|(id, member)| (*id, member.peer.clone())).collect(),
-        routes: streams.map(|(_, routes)| routes.current.clone()).collect(),
+        routes: routes.filter(|route| route.publisher() == host).cloned().collect(),
         edits,
     }
 }

@@ -176,10 +176,9 @@ impl Session {
             }
         }
         let mut by_publisher = BTreeMap::<HostId, (Vec<Arc<Route>>, Vec<StreamId>)>::new();
+        // The last route of a removed track also retires its predecessor only once it is adopted.
         for route in &delta.routes {
-            if let Some(publisher) = self.find_publisher(route.stream.track) {
-                by_publisher.entry(publisher).or_default().0.push(route.clone());
-            }
+            by_publisher.entry(route.publisher()).or_default().0.push(route.clone());
         }
         for stream in &delta.removed {
             if let Some(publisher) = self.find_publisher(stream.track) {

@@ -1,9 +1,11 @@
 //! The host's side of the director protocol.
 
 mod connection;
+mod observed_addresses;
 mod reporter;
 mod session_clock;
 
 pub(crate) use connection::DirectorConnection;
+pub(crate) use observed_addresses::ObservedAddresses;
 pub(crate) use reporter::Reporter;
 pub(crate) use session_clock::SessionClock;

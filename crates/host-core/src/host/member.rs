@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
-use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
 
 use super::HostConfig;
-use crate::control::{DirectorConnection, Reporter, SessionClock};
+use crate::control::{DirectorConnection, ObservedAddresses, Reporter, SessionClock};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{PeerMessage, Signal, decode_message};
@@ -22,6 +22,7 @@ use crate::status::{HostStatus, PeerStatus};
 
 /// How long a leaving host keeps forwarding, so that its children reach their backups.
 const HANDOVER_TIME: Duration = Duration::from_millis(400);
+const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The queues that the driver drains.
 pub(super) struct Outputs {
@@ -41,8 +42,10 @@ pub(super) struct Member {
     pub publisher: Publisher,
     pub clock: SessionClock,
     pub reporter: Reporter,
+    pub addresses: ObservedAddresses,
     uplink_limit_bps: u64,
     reported_route_id: Option<RouteId>,
+    next_address_report_at: MonotonicTime,
     leave_at: MonotonicTime,
 }
 
@@ -73,8 +76,10 @@ impl Member {
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
+            addresses: ObservedAddresses::new(config.addresses.clone()),
             uplink_limit_bps: config.uplink_limit_bps,
             reported_route_id: None,
+            next_address_report_at: now,
             leave_at: MonotonicTime::MAX,
         }
     }
@@ -146,6 +151,9 @@ impl Member {
                 let peer = message.peer;
                 outputs.director.send_report(HostReport::PeerEditObserved { peer, edit, verdict });
             }
+            Some(PeerMessage::Signal(_, Signal::AddressObserved(address))) => {
+                self.addresses.by_peer.insert(message.peer, address);
+            }
             Some(decoded) => relay.handle_message(&mut links, decoded, message),
         }
     }
@@ -178,6 +186,7 @@ impl Member {
         if now >= self.reporter.poll_timeout() {
             self.send_reports(outputs, now);
             self.query_inherited_edits(outputs, now);
+            self.report_addresses(outputs, now);
         }
         if now >= self.leave_at {
             self.leave_at = MonotonicTime::MAX;
@@ -210,6 +219,21 @@ impl Member {
             for peer in peers {
                 links.send_signal(peer, stream, &Signal::EditQuery(edit.into()));
             }
+        }
+    }
+
+    fn report_addresses(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        if now < self.next_address_report_at {
+            return;
+        }
+        self.next_address_report_at = now + ADDRESS_REPORT_INTERVAL;
+        if let Some(addresses) = self.addresses.find_change(self.peers.len()) {
+            outputs.director.send_report(HostReport::AddressesChanged(addresses));
+        }
+        let (mut links, ..) = self.split_media_path(outputs, now);
+        for (peer, address) in links.endpoint.list_learned_addresses() {
+            let stream = StreamId { track: TrackId(0), rendition: 0 };
+            links.send_signal(peer, stream, &Signal::AddressObserved(address));
         }
     }
 

@@ -122,6 +122,7 @@ impl Member {
                 self.retain_peers(outputs, now, |other| other != host)
             }
             SessionUpdate::RoutesChanged { routes, removed } => {
+                self.validate_routes(&routes)?;
                 self.publisher.apply_routes(now, &routes, |stream| removed.contains(&stream));
                 self.report_adopted_routes(outputs);
             }
@@ -153,6 +154,8 @@ impl Member {
         if host != self.host {
             self.peers.insert(host);
             self.endpoint.upsert_peer(now, host, peer);
+        } else {
+            self.addresses.committed.clone_from(&peer.addresses);
         }
     }
 
@@ -165,6 +168,7 @@ impl Member {
         let removed: Vec<HostId> = self.peers.extract_if(.., |host| !is_retained(*host)).collect();
         for host in &removed {
             self.endpoint.remove_peer(*host);
+            self.addresses.by_peer.remove(host);
         }
         if !removed.is_empty() {
             self.handle_link_change(outputs, now);

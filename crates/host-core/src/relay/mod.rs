@@ -145,8 +145,8 @@ impl Relay {
                     &Signal::EditObserved { edit: query.id, verdict },
                 );
             }
-            // `Member` forwards those that concern this host's tracks.
-            Signal::EditObserved { .. } => {}
+            // `Member` handles these.
+            Signal::EditObserved { .. } | Signal::AddressObserved(_) => {}
         }
     }
 

@@ -51,6 +51,8 @@ pub(super) struct Stream {
     pub missing_since: Option<(u64, MonotonicTime)>,
     /// Until this time, a repair that this host requested may cause duplicates.
     pub repair_active_until: MonotonicTime,
+    /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
+    first_live_segment: u32,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -66,6 +68,7 @@ impl Stream {
             last_message_at: now,
             missing_since: None,
             repair_active_until: MonotonicTime::MIN,
+            first_live_segment: 0,
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -95,7 +98,10 @@ impl Stream {
         segment: Segment,
         message: &InboundMessage,
     ) -> bool {
-        if self.segments.contains_key(&segment.number) || self.segments.len() >= MAX_LIVE_SEGMENTS {
+        if segment.number < self.first_live_segment
+            || self.segments.contains_key(&segment.number)
+            || self.segments.len() >= MAX_LIVE_SEGMENTS
+        {
             return false;
         }
         let route = segment.route.clone();
@@ -228,7 +234,8 @@ impl Stream {
         source: HostId,
     ) -> Option<RouteId> {
         let route_id = self.segments.get(&number).map(|live| live.segment.route.id);
-        if route_id.is_none() && self.unknown_segment.is_none() {
+        if route_id.is_none() && number >= self.first_live_segment && self.unknown_segment.is_none()
+        {
             let request_at = self.next_segment_request_at.max(now + SEGMENT_REQUEST_DELAY);
             self.unknown_segment = Some(UnknownSegment { number, source, request_at });
         }
@@ -255,8 +262,9 @@ impl Stream {
             .values()
             .nth(1)
             .is_some_and(|successor| now - successor.started_at > DELIVERY_DEADLINE)
+            && let Some((number, _)) = self.segments.pop_first()
         {
-            self.segments.pop_first();
+            self.first_live_segment = number + 1;
             self.positions.retain(|route_id, _| {
                 self.segments.values().any(|live| live.segment.route.id == *route_id)
             });

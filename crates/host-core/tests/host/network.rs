@@ -83,7 +83,7 @@ impl Network {
         };
         network.hosts =
             (0..host_count).map(|index| network.start_host(index, 1, Vec::new())).collect();
-        network.advance_time(1000);
+        network.advance_time(if cfg!(fuzzing) { 100 } else { 1000 });
         network
     }
 

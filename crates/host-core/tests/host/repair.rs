@@ -139,3 +139,17 @@ fn a_full_backup_declines_and_keeps_its_own_children() {
     assert!(network.get_counters(1).declined_outputs > 0);
     network.assert_all_delivered(&[1, 3, 4, 5]);
 }
+
+#[test]
+fn a_host_that_loses_only_its_link_to_the_publisher_repairs_from_its_child() {
+    let mut network = Network::new(3);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(30);
+    network.drop_rule = Box::new(|source, destination, _| source + destination == 1);
+    network.publish_frames(120);
+    network.advance_time(500);
+    for index in [1, 2] {
+        let sequences = network.get_sequences(index);
+        assert!(sequences.ends_with(&Vec::from_iter(70..150)), "sequences={sequences:?}");
+    }
+}

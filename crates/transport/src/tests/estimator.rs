@@ -143,3 +143,14 @@ fn decrease_for_heavy_random_loss_is_reverted() {
     println!("reduced_ms={reduced_ms}");
     assert!(reduced_ms <= 1000);
 }
+
+#[test]
+fn estimate_recovers_from_its_minimum() {
+    let mut network = create_loaded_network(8, 0);
+    network.nodes[0].capacity_bps = 500_000;
+    run_load(&mut network, 8000, |_| {});
+    assert!(get_estimate(&network) < 1_000_000, "estimate_bps={}", get_estimate(&network));
+    network.nodes[0].capacity_bps = LIMIT_BPS;
+    let recovery_ms = network.wait_until(10_000, |network| get_estimate(network) == LIMIT_BPS);
+    println!("recovery_ms={recovery_ms}");
+}
