@@ -19,6 +19,8 @@ pub struct Criteria {
     /// A delivery this long after the 400 ms deadline is a late replay, which breaks P2. The
     /// default allows for a harness on a loaded machine.
     pub late_delivery_tolerance_ms: u32,
+    /// Added to that tolerance, for faults that keep hosts from measuring their clock offsets.
+    pub clock_offset_error_ms: u32,
     pub recovery: Option<Recovery>,
     /// A run that misses one of these fails.
     pub gates: Vec<Threshold>,
@@ -32,6 +34,7 @@ impl Default for Criteria {
             subscription_grace_ms: 1000,
             exclude_shed: false,
             late_delivery_tolerance_ms: 600,
+            clock_offset_error_ms: 0,
             recovery: None,
             gates: vec![],
             goals: vec![],
@@ -47,7 +50,7 @@ pub struct Recovery {
     /// Expects no frame from the first fault until that time, for faults beyond P3 and P5.
     #[serde(default)]
     pub exclude_fault_period: bool,
-    /// Whether subscriptions may stay shed, for a demand that does not fit.
+    /// Whether subscriptions may stay shed, or be staged for a time, as when demand does not fit.
     #[serde(default)]
     pub allow_shedding: bool,
 }

@@ -115,6 +115,12 @@ pub enum Event {
         replica: u32,
         term: u64,
     },
+    /// From the simulator: a host's measurement reached the leader.
+    HostReported {
+        host: HostIndex,
+        uplink_estimate_bps: u64,
+        reachable_peer_count: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -270,6 +276,8 @@ pub struct PlanObservation {
     pub shed: Vec<Subscription>,
     pub downgraded: Vec<Subscription>,
     pub unprotected: Vec<Subscription>,
+    /// Unserved until a route retires.
+    pub staged: Vec<Subscription>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -308,6 +316,9 @@ pub enum FaultScope {
     /// The host's director connection is slow. Excludes no frame, and extends the time in which
     /// the host must apply a change.
     DirectorLink(HostIndex),
+    /// No media passes between two hosts. With [`crate::Recovery`] criteria, it excludes their
+    /// subscriptions to each other's tracks, which may have no other path.
+    Link(HostIndex, HostIndex),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

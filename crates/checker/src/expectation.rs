@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::changes::{ChangeHistory, Lifetime, UnresolvedEffects};
-use crate::criteria::Criteria;
-use crate::event::{FaultScope, SessionIndex, Subscription};
+use crate::criteria::{Criteria, Recovery};
+use crate::event::{FaultScope, PlanObservation, SessionIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, RECOVERY_US, SECOND_US};
 use crate::run::Run;
 
@@ -16,6 +16,7 @@ pub struct Expectation {
     pub lifetimes: Vec<Lifetime>,
     /// From each plan that first listed the subscription as shed to the next that did not.
     pub shed_periods: Vec<Interval>,
+    pub staged_periods: Vec<Interval>,
     /// Capture times that faults, and shedding if the criteria say so, exclude.
     pub exclusions: Vec<Interval>,
     /// The capture times of the expected frames, in order.
@@ -45,7 +46,8 @@ pub fn compute_expectations(
     changes: &ChangeHistory,
     criteria: &Criteria,
 ) -> Vec<Expectation> {
-    let mut all_shed_periods = collect_shed_periods(run);
+    let mut all_shed_periods = collect_periods(run, |plan| &plan.shed);
+    let mut all_staged_periods = collect_periods(run, |plan| &plan.staged);
     let recovery = criteria.recovery.filter(|recovery| recovery.exclude_fault_period);
     let fault_period = recovery.map(|recovery| recovery.compute_fault_period(run));
     let mut expectations = Vec::new();
@@ -71,27 +73,67 @@ pub fn compute_expectations(
             exclusions
                 .extend(shed_periods.iter().map(|shed| shed.extend(SHED_REPORT_US, grace_us)));
         }
-        let windows = lifetimes
-            .iter()
-            .flat_map(|lifetime| lifetime.compute_window(run, criteria).subtract(&exclusions))
-            .collect();
-        expectations.push(Expectation {
+        let staged_periods = all_staged_periods.remove(&subscription).unwrap_or_default();
+        let mut expectation = Expectation {
             subscription,
             lifetimes,
             shed_periods,
+            staged_periods,
             exclusions,
-            windows,
-        });
+            windows: Vec::new(),
+        };
+        if let Some(recovery) = criteria.recovery {
+            expectation.exclude_unservable_periods(run, criteria, recovery);
+        }
+        expectation.windows = (expectation.lifetimes.iter())
+            .flat_map(|lifetime| {
+                lifetime.compute_window(run, criteria).subtract(&expectation.exclusions)
+            })
+            .collect();
+        expectations.push(expectation);
     }
     expectations
 }
 
-fn collect_shed_periods(run: &Run) -> BTreeMap<Subscription, Vec<Interval>> {
+impl Expectation {
+    /// Excludes what a random schedule can make impossible, although both hosts are up.
+    fn exclude_unservable_periods(&mut self, run: &Run, criteria: &Criteria, recovery: Recovery) {
+        let Subscription { host, track } = self.subscription;
+        let publisher = run.get_track_declaration(track).publisher;
+        for scope in [FaultScope::Link(publisher, host), FaultScope::Link(host, publisher)] {
+            self.exclusions
+                .extend(run.find_faults(scope).map(|fault| fault.extend(DEADLINE_US, 0)));
+        }
+        // Only a director can complete a transition, or plan a subscription that was just saved.
+        let outages = || run.find_faults(FaultScope::Director);
+        for staged in &self.staged_periods {
+            if recovery.allow_shedding || outages().any(|outage| outage.overlaps(*staged)) {
+                self.exclusions.push(staged.extend(0, DEADLINE_US));
+            }
+        }
+        for saved_us in self.lifetimes.iter().map(|lifetime| lifetime.added.saved_us) {
+            let grace = Interval::new(saved_us, saved_us + criteria.subscription_grace_us());
+            for outage in outages().filter(|outage| grace.contains(outage.start_us)) {
+                let times = run.get_deliveries(self.subscription).iter().map(|entry| entry.time_us);
+                let end_us = times
+                    .filter(|time_us| *time_us > saved_us)
+                    .fold(outage.end_us + RECOVERY_US, i64::min);
+                self.exclusions.push(Interval::new(saved_us, end_us));
+            }
+        }
+    }
+}
+
+/// Returns the periods in which each subscription is in the plans' list that `select_list` returns.
+fn collect_periods(
+    run: &Run,
+    select_list: fn(&PlanObservation) -> &[Subscription],
+) -> BTreeMap<Subscription, Vec<Interval>> {
     let mut periods = BTreeMap::<_, Vec<Interval>>::new();
-    let mut shed_by_session = BTreeMap::<SessionIndex, BTreeSet<Subscription>>::new();
+    let mut listed_by_session = BTreeMap::<SessionIndex, BTreeSet<Subscription>>::new();
     for (time_us, plan) in run.plans() {
-        let current: BTreeSet<_> = plan.shed.iter().copied().collect();
-        let previous = shed_by_session.entry(plan.session).or_default();
+        let current: BTreeSet<_> = select_list(plan).iter().copied().collect();
+        let previous = listed_by_session.entry(plan.session).or_default();
         for subscription in current.symmetric_difference(previous) {
             let periods = periods.entry(*subscription).or_default();
             match periods.last_mut() {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use crate::event::{Event, Record};
 
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 const MAGIC: &[u8] = b"trackmesh-recording\n";
 const BINARY_EXTENSION: &str = "tmrec";
 const JSON_LINES_EXTENSION: &str = "jsonl";

@@ -159,9 +159,11 @@ impl<'a> Run<'a> {
                 FaultScope::Host(host)
                 | FaultScope::Reader(host)
                 | FaultScope::DirectorLink(host) => has_host(host),
+                FaultScope::Link(host, peer) => has_host(host) && has_host(peer),
                 FaultScope::Director | FaultScope::Network => true,
             },
-            Event::ManifestApplied { host, .. }
+            Event::HostReported { host, .. }
+            | Event::ManifestApplied { host, .. }
             | Event::RoutesReceived { host, .. }
             | Event::WireSent { host, .. } => has_host(host),
             _ => true,

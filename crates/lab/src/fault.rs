@@ -163,6 +163,10 @@ impl ActiveFault {
                 Crash | Hang | Pause | Leave | Cut | CutOutbound | CutInbound | DropMedia,
                 &FaultTarget::Host { host, peer: None },
             ) => FaultScope::Host(host),
+            (
+                Cut | CutOutbound | CutInbound | DropMedia,
+                &FaultTarget::Host { host, peer: Some(peer) },
+            ) => FaultScope::Link(host, peer),
             _ => FaultScope::Network,
         }
     }

@@ -41,7 +41,10 @@ fn find_frame_defect(analysis: &Analysis, track: &Track, delivery: &Delivery) ->
     if delay_us < -run.clock_error_us {
         return Some(format!("arrived {} ms before its capture", to_milliseconds(-delay_us)));
     }
-    let tolerance_us = i64::from(analysis.criteria.late_delivery_tolerance_ms) * MILLISECOND_US;
+    let criteria = analysis.criteria;
+    let tolerance_us = (i64::from(criteria.late_delivery_tolerance_ms)
+        + i64::from(criteria.clock_offset_error_ms))
+        * MILLISECOND_US;
     // A stalled reader first drains its own socket buffer, which the host filled on time.
     let is_from_socket_buffer = || {
         let mut stalls = run.find_faults(FaultScope::Reader(delivery.frame.host));

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Analysis;
 use crate::edits::EditResult;
-use crate::event::{DeliveredFrame, EditEffect, EditVerdict, Payload, PublishedFrame};
+use crate::event::{DeliveredFrame, EditEffect, EditVerdict, FaultScope, Payload, PublishedFrame};
 use crate::findings::Findings;
+use crate::interval::Interval;
 use crate::report::Rule;
-use crate::run::Run;
+use crate::run::{Delivery, Run};
 
 /// What the verdicts say about the frames from one timestamp on.
 #[derive(Clone, Default)]
@@ -40,14 +41,20 @@ pub fn check_edits(analysis: &Analysis, findings: &mut Findings) -> u64 {
     let mut tracks = BTreeMap::new();
     for (&subscription, deliveries) in &run.deliveries {
         let captures = &run.tracks[&subscription.track].captures;
-        let (timeline, first_edit_ids) = tracks.entry(subscription.track).or_insert_with(|| {
-            let results = results_by_track.remove(&subscription.track).unwrap_or_default();
-            (Timeline::new(&results), vec![None; captures.len()])
-        });
+        let results = results_by_track.get(&subscription.track).map_or(&[][..], Vec::as_slice);
+        let (timeline, first_edit_ids) = tracks
+            .entry(subscription.track)
+            .or_insert_with(|| (Timeline::new(results, |_| false), vec![None; captures.len()]));
         for delivery in deliveries {
             let (frame, Some(index)) = (delivery.frame, delivery.capture_index) else { continue };
             let first_ids = *first_edit_ids[index].get_or_insert(&frame.edit_ids);
-            let defect = timeline.find_defect(&captures[index].frame, frame).or_else(|| {
+            let published = &captures[index].frame;
+            let defect = timeline.find_defect(published, frame).filter(|_| {
+                let timeline =
+                    Timeline::new(results, |result| has_lost_evidence(run, delivery, result));
+                timeline.find_defect(published, frame).is_some()
+            });
+            let defect = defect.or_else(|| {
                 (*first_ids != frame.edit_ids)
                     .then(|| format!("another subscriber received edits={first_ids:?}"))
             });
@@ -107,6 +114,18 @@ fn check_replies(run: &Run, result: &EditResult, findings: &mut Findings) {
     }
 }
 
+/// Returns whether the verdict is `indeterminate` and the subscriber failed between `delivery`
+/// and that verdict, which states only that no survivor saw a deciding frame.
+fn has_lost_evidence(run: &Run, delivery: &Delivery, result: &EditResult) -> bool {
+    let mut replies = result.replies.iter();
+    let reply = replies.find(|reply| matches!(reply.verdict, EditVerdict::Indeterminate { .. }));
+    reply.is_some_and(|reply| {
+        let pending = Interval::new(delivery.time_us, reply.time_us);
+        let mut faults = run.find_faults(FaultScope::Host(delivery.frame.host));
+        !pending.is_empty() && faults.any(|fault| fault.overlaps(pending))
+    })
+}
+
 /// Returns the timestamp from which the command is or may be in force.
 fn get_effective_timestamp(result: &EditResult) -> Option<u64> {
     match result.verdict() {
@@ -118,7 +137,8 @@ fn get_effective_timestamp(result: &EditResult) -> Option<u64> {
 }
 
 impl Timeline {
-    fn new(results: &[&EditResult]) -> Self {
+    /// An edit for which `is_undecided` holds counts as pending.
+    fn new(results: &[&EditResult], is_undecided: impl Fn(&EditResult) -> bool) -> Self {
         let mut steps: Vec<_> = results
             .iter()
             .filter_map(|result| Some((get_effective_timestamp(result)?, *result)))
@@ -130,7 +150,7 @@ impl Timeline {
         // Whether the `clear` of each edit is settled. It may precede the edit's own target.
         let mut clears = BTreeMap::<u64, bool>::new();
         for (timestamp_us, result) in steps {
-            let is_settled = result.verdict() != EditVerdict::Pending;
+            let is_settled = result.verdict() != EditVerdict::Pending && !is_undecided(result);
             match (result.command.effect, result.edit_id()) {
                 (EditEffect::Clear { edit_id }, _) => {
                     *clears.entry(edit_id).or_default() |= is_settled

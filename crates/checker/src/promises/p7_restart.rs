@@ -11,7 +11,7 @@ pub fn check_restarts(run: &Run, observations: &Observations, findings: &mut Fin
         let host = match period.fault.scope {
             FaultScope::Host(host) => Some(host),
             FaultScope::Director => None,
-            FaultScope::Reader(_) | FaultScope::Network | FaultScope::DirectorLink(_) => continue,
+            _ => continue,
         };
         let Some(returned_us) = period.end_us() else { continue };
         for observations in observations.values() {

@@ -1,11 +1,14 @@
 //! After the last fault has ended, the session returns to full service within a set time.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use crate::Analysis;
 use crate::criteria::Recovery;
-use crate::event::EditVerdict;
+use crate::event::{EditVerdict, Event};
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, MILLISECOND_US, SECOND_US, to_milliseconds};
 use crate::report::Rule;
+use crate::run::Run;
 
 const MAX_FREEZE_US: i64 = 500 * MILLISECOND_US;
 /// A shorter recovered period is too little evidence.
@@ -26,6 +29,7 @@ pub fn check_recovery(analysis: &Analysis, findings: &mut Findings) {
     }
     check_subscriptions(analysis, recovery, period, findings);
     check_requests(analysis, period, findings);
+    check_measurements(run, period, findings);
 }
 
 fn check_subscriptions(
@@ -54,6 +58,34 @@ fn check_subscriptions(
             period.end_us,
             || format!("{} stayed shed after recovery", describe()),
         );
+        let mut staged_periods = outcome.expectation.staged_periods.iter();
+        let stays_staged = staged_periods.any(|staged| staged.intersect(period) == period);
+        findings.require(Rule::Recovery, !stays_staged, period.end_us, || {
+            format!("{} stayed staged after recovery", describe())
+        });
+    }
+}
+
+/// In `period`, each host reports as much uplink and as many peers as it ever did before.
+fn check_measurements(run: &Run, period: Interval, findings: &mut Findings) {
+    let (mut maxima, mut recovered_hosts) = (BTreeMap::<_, (u64, u32)>::new(), BTreeSet::new());
+    for (time_us, event) in run.events() {
+        let Event::HostReported { host, uplink_estimate_bps, reachable_peer_count } = *event else {
+            continue;
+        };
+        let (max_bps, max_count) = maxima.entry(host).or_default();
+        if time_us < period.start_us {
+            *max_bps = uplink_estimate_bps.max(*max_bps);
+            *max_count = reachable_peer_count.max(*max_count);
+        } else if uplink_estimate_bps >= *max_bps && reachable_peer_count >= *max_count {
+            recovered_hosts.insert(host);
+        }
+    }
+    for (host, (max_bps, max_count)) in maxima {
+        findings.require(Rule::Recovery, recovered_hosts.contains(&host), period.end_us, || {
+            let name = &run.hosts[&host].name;
+            format!("host={name:?} did not return to uplink_estimate_bps={max_bps} with reachable_peer_count={max_count}")
+        });
     }
 }
 

@@ -79,3 +79,31 @@ fn recovery_requires_a_period_without_faults() {
     run.add_fault(FaultScope::Network, 8000..9000);
     run.assert_violates(Rule::Recording, "recovery.time_ms=2000");
 }
+
+#[test]
+fn recovery_rejects_a_lasting_loss_of_uplink_or_peers() {
+    let mut run = build_recovering_run();
+    let build_event = |uplink_estimate_bps, reachable_peer_count| Event::HostReported {
+        host: LEAF,
+        uplink_estimate_bps,
+        reachable_peer_count,
+    };
+    run.add_event(1000, build_event(8000, 2));
+    run.add_event(9000, build_event(500, 2));
+    run.add_event(10_000, build_event(8000, 1));
+    run.assert_violates(Rule::Recovery, "did not return to uplink_estimate_bps=8000");
+    run.add_event(11_000, build_event(8000, 2));
+    run.assert_passes();
+}
+
+#[test]
+fn an_indeterminate_verdict_binds_the_earlier_frames_of_survivors_only() {
+    let mut run = Fixture::new();
+    let verdict = EditVerdict::Indeterminate { target_timestamp_us: to_timestamp(4000) };
+    run.add_edit(1, (6000, 4000), EditEffect::Annotate, verdict);
+    run.apply_edit(1, 4200..END_MS);
+    run.add_fault(FaultScope::Host(RELAY), 4500..5000);
+    run.assert_violates(Rule::P4, r#"host="leaf""#);
+    run.add_fault(FaultScope::Host(LEAF), 4500..5000);
+    run.assert_passes();
+}

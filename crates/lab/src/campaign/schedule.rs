@@ -18,6 +18,7 @@ const AUDIO_SUBSCRIPTION_COUNT: u64 = 2;
 const HOST_DEMAND_BPS: u64 = VIDEO_SUBSCRIPTION_COUNT * VIDEO_BITRATE_BPS * 106 / 100
     + AUDIO_SUBSCRIPTION_COUNT * (AUDIO_BITRATE_BPS + 24_000);
 const REFERENCE_DEMAND_RATIO: f64 = 0.67;
+const UPLINK_QUEUE_MS: u64 = 100;
 /// Every fault has ended by this time.
 const FAULT_PERIOD_MS: u64 = 8000;
 const RECOVERY_MS: u64 = 5000;
@@ -66,21 +67,36 @@ impl ScheduleGenerator {
             self.draw_overlapping_faults();
         }
         let demand_ratio = self.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
+        let session = self.draw_session(demand_ratio);
+        // Only the relay nodes can supply a private host, so its demand may not fit at any ratio.
+        let has_private_host = session["generator"]["private_host_count"] != 0;
         json!({
             "warm_up": "1s",
             "duration": format_duration(self.last_fault_end_ms + RECOVERY_MS + OBSERVATION_MS),
             "replica_count": self.replica_count,
-            "sessions": [self.draw_session(demand_ratio)],
+            "sessions": [session],
             "faults": self.faults,
             "criteria": {
                 "exclude_shed": true,
+                "clock_offset_error_ms": self.compute_clock_offset_error_ms(),
                 "recovery": {
                     "time_ms": RECOVERY_MS,
                     "exclude_fault_period": !has_single_failure,
-                    "allow_shedding": demand_ratio > REFERENCE_DEMAND_RATIO,
+                    "allow_shedding": demand_ratio > REFERENCE_DEMAND_RATIO || has_private_host,
                 },
             },
         })
+    }
+
+    /// A link measures its clock offset again after a step or a restart. It cannot distinguish a
+    /// step from the time that a datagram waited for a paused process, or in a full uplink queue.
+    fn compute_clock_offset_error_ms(&self) -> u64 {
+        let kinds = || self.faults.iter().map(|fault| &fault["kind"]);
+        let has_kind = |name: &str| kinds().any(|kind| kind == name || kind.get(name).is_some());
+        let step_ms: u64 = kinds().filter_map(|kind| kind["clock_step_ms"].as_u64()).sum();
+        let resets_offset = ["clock_step_ms", "crash", "hang", "leave"].into_iter().any(has_kind);
+        u64::from(has_kind("pause")) * step_ms
+            + u64::from(has_kind("uplink_factor") && resets_offset) * UPLINK_QUEUE_MS
     }
 
     fn draw_session(&mut self, demand_ratio: f64) -> Value {

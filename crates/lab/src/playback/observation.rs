@@ -102,6 +102,7 @@ pub(crate) fn describe_plan(
         session: index,
         routes,
         shed: convert_subscriptions(&plan.degradations.shed),
+        staged: convert_subscriptions(&plan.degradations.staged),
         downgraded: convert_subscriptions(&plan.degradations.downgraded),
         unprotected: convert_subscriptions(&plan.degradations.unprotected),
         unrouted_hosts: session

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_checker::HostIndex;
+use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
     CommandError, CommandResult, DirectorState, HostConnection, Notice, SessionClock, SessionId,
     prepare_hello,
 };
-use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, Rejection};
+use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::director_link::{ConnectionId, LinkInput};
@@ -132,6 +132,7 @@ impl Replica {
                 let gateway = connection.gateway.as_mut();
                 let report = gateway.and_then(|gateway| gateway.handle_message(message, timestamp));
                 if let Some(report) = report.filter(|_| is_current) {
+                    record_measurement(world, id.host, &report.report);
                     world.schedule_after(0, GroupInput::Report(report));
                 }
                 connection.send_messages(world, &self.state);
@@ -223,6 +224,16 @@ impl Replica {
         self.leader_contact_us = world.now_us;
         self.backlog.drain(..).for_each(|input| world.schedule_after(0, input));
     }
+}
+
+fn record_measurement(world: &mut World, host: HostIndex, report: &HostReport) {
+    let HostReport::Measurement(measurement) = report else { return };
+    let reachable_links = measurement.links.values().filter(|link| link.reachable);
+    world.record_event(Event::HostReported {
+        host,
+        uplink_estimate_bps: measurement.uplink_estimate_bps,
+        reachable_peer_count: reachable_links.count() as u32,
+    });
 }
 
 fn create_unavailable_rejection() -> Rejection {
