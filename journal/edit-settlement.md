@@ -20,5 +20,13 @@ seen" counts only if that revision includes the end of the incarnation, and the 
 one delivery deadline for frames in transit.
 
 The cost is time. On the tests' virtual clock a restarted publisher gets its verdict after 400 to 450 ms,
-and a crashed one within 3 s. While a subscriber is up but has no director connection, the edit stays
-pending and a restarted publisher withholds the track from the target on.
+and a crashed one within 3 s.
+
+**A subscriber without a director connection** could not be asked, so the edit stayed pending and the
+restarted publisher withheld the track for as long as that lasted. A timeout would risk a wrong verdict. Such
+a subscriber is up because peers reach it, so the restarted publisher now asks its peers over their links and
+forwards the answers. A peer that answers stops delivering the ended incarnation, which keeps "nothing seen" true.
+
+**The only witness can fail too.** Campaign seed 1529 delivered an unedited frame to a subscriber that then
+crashed during a director outage, and the verdict was `indeterminate`. Hosts keep nothing on disk, so no
+protocol recovers that evidence. The checker now binds this verdict to surviving subscribers only.

@@ -1,0 +1,93 @@
+//! Arbitrary control messages from a director to a host that is publishing.
+
+#![no_main]
+
+#[expect(dead_code, reason = "the module also serves the tests of host-core")]
+#[path = "../../crates/host-core/tests/host/network.rs"]
+mod network;
+
+use arbitrary::Arbitrary;
+use network::Network;
+use trackmesh_fuzz::MessageInput;
+use trackmesh_host_core::HostEvent;
+use trackmesh_protocol::codec;
+use trackmesh_protocol::control::*;
+use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
+use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::keys::PublicKey;
+use trackmesh_protocol::operation::Operation;
+
+#[derive(Arbitrary, Debug)]
+enum Step {
+    Message(MessageInput),
+    Reconnect,
+    Publish { keyframe: bool },
+    Advance { milliseconds: u8 },
+}
+
+fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
+    let routes = vec![network.build_route(0, &[]), network.build_route(1, &[(1, 0, None)])];
+    let (revision, timestamp, incarnation) =
+        (network.revision, network.get_timestamp(), Incarnation(1));
+    let edit = Edit {
+        id: EditId(1),
+        track: network.get_track_id(),
+        incarnation,
+        target: None,
+        operation: EditOperation::Blank,
+        verdict: Verdict::Pending,
+    };
+    let peer = Peer { incarnation, public_key: PublicKey([0; 32]), addresses: Vec::new() };
+    let operations = [Operation::RemoveTrack { track: "h0/camera".into() }].into();
+    let updates = [
+        SessionUpdate::ManifestChanged { version: 2, operations },
+        SessionUpdate::PeerChanged { host: network.get_host_id(1), peer: Some(peer) },
+        SessionUpdate::RoutesChanged { routes: routes.clone(), removed: Vec::new() },
+        SessionUpdate::EditChanged(edit),
+        SessionUpdate::EditChanged(Edit {
+            verdict: Verdict::Accepted { target: timestamp },
+            ..edit
+        }),
+    ];
+    let manifest = network.manifest.clone();
+    let snapshot =
+        HostSnapshot { revision, manifest, routes, edits: vec![edit], ..Default::default() };
+    let mut templates = vec![
+        DirectorMessage::Welcome { host: network.get_host_id(0), incarnation, timestamp },
+        DirectorMessage::Rejected(Rejection::Expired),
+        DirectorMessage::Snapshot(Box::new(snapshot)),
+        DirectorMessage::Pong { sent_at: network.now, timestamp },
+        DirectorMessage::EditQuery(Edit { target: Some(timestamp), ..edit }),
+    ];
+    templates.extend(updates.map(|update| DirectorMessage::Update { revision, update }));
+    templates
+}
+
+libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.verifies_timestamps = false;
+    network.drop_rule = Box::new(|_, destination, _| destination >= 2);
+    for step in steps {
+        match step {
+            Step::Message(input) => {
+                let bytes =
+                    input.encode_message(&build_templates(&mut network), codec::encode_wire);
+                if let Some(message) = bytes.and_then(|bytes| codec::decode(&bytes).ok()) {
+                    network.hosts[0].core.handle_director_message(network.now, message);
+                }
+            }
+            Step::Reconnect => network.hosts[0].core.handle_director_connected(network.now),
+            Step::Publish { keyframe } => _ = network.publish_frame(None, keyframe, &[0; 100]),
+            Step::Advance { milliseconds } => network.advance_time(milliseconds.into()),
+        }
+    }
+    let is_join = |event: &HostEvent| matches!(event, HostEvent::Joined { .. });
+    for events in network.hosts[0].events.split(is_join) {
+        let versions = events.iter().filter_map(|event| match event {
+            HostEvent::ManifestApplied(manifest) => Some(manifest.version),
+            _ => None,
+        });
+        assert!(versions.is_sorted(), "the manifest version decreased");
+    }
+});

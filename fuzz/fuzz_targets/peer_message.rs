@@ -1,0 +1,131 @@
+//! Arbitrary messages from authenticated peers to a publisher, a relay and a subscriber.
+
+#![no_main]
+
+#[expect(dead_code, reason = "the module also serves the tests of host-core")]
+#[path = "../../crates/host-core/tests/host/network.rs"]
+mod network;
+
+use arbitrary::Arbitrary;
+use network::Network;
+use serde::{Deserialize, Serialize};
+use trackmesh_fuzz::MessageInput;
+use trackmesh_host_core::message::*;
+use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
+use trackmesh_protocol::ids::{EditId, Incarnation, StreamId};
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_transport::InboundMessage;
+
+const HOST_COUNT: usize = 3;
+
+#[derive(Arbitrary, Debug)]
+enum Step {
+    Message { receiver: u8, from_successor: bool, age_ms: i16, message: MessageInput },
+    Publish,
+    Advance { milliseconds: u8 },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    /// The stream, incarnation, segment and frame, then the part to send and the payload length.
+    Fragment(StreamId, Incarnation, u32, u64, FrameHeader, u8, u16),
+    Segment(Segment),
+    Signal(StreamId, Signal),
+}
+
+fn encode_message(message: &Message) -> Vec<u8> {
+    match *message {
+        Message::Fragment(stream, incarnation, segment, frame, frame_header, index, length) => {
+            let (last, excess) = (false, index >= 128);
+            let header =
+                FragmentHeader { stream, incarnation, segment, frame, index: 0, last, excess };
+            let fragments = encode_fragments(header, &frame_header, &vec![0; length.into()]);
+            fragments[usize::from(index) % fragments.len()].1.to_vec()
+        }
+        Message::Segment(ref segment) => encode_segment(segment).into(),
+        Message::Signal(stream, ref signal) => encode_signal(stream, signal).into(),
+    }
+}
+
+/// Starts the stream, and returns a valid message of each kind for it.
+fn start_stream(network: &mut Network) -> Vec<Message> {
+    let route = network.build_route(0, &[(1, 0, None), (2, 1, Some(0))]);
+    let update = SessionUpdate::RoutesChanged { routes: vec![route.clone()], removed: Vec::new() };
+    network.send_update(0, update);
+    network.publish_frames(2);
+    let (stream, incarnation, base_timestamp) =
+        (route.stream, Incarnation(1), network.get_timestamp());
+    let signals = [
+        Signal::Advertisement { incarnation, segment: 0, frame: 3 },
+        Signal::SegmentRequest { segment: 0 },
+        Signal::RepairRelease { route: route.id },
+        Signal::Decline { route: route.id },
+        Signal::KeyframeRequest,
+    ];
+    let requests = [RepairCause::Hole, RepairCause::Silence].map(|cause| {
+        let holdings = vec![Holding::Partial(vec![1])];
+        Signal::RepairRequest(RepairRequest {
+            incarnation,
+            route: route.id,
+            cause,
+            first_frame: 0,
+            holdings,
+        })
+    });
+    let edit = AppliedEdit {
+        id: EditId(1),
+        target_timestamp_us: base_timestamp,
+        operation: EditOperation::Blank,
+    };
+    let segment = Segment {
+        route,
+        incarnation,
+        number: 1,
+        first_frame: 2,
+        base_timestamp,
+        edits: vec![edit],
+    };
+    let header = FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true };
+    let media =
+        [Message::Fragment(stream, incarnation, 0, 2, header, 0, 100), Message::Segment(segment)];
+    let signals = signals.into_iter().chain(requests).map(|signal| Message::Signal(stream, signal));
+    media.into_iter().chain(signals).collect()
+}
+
+libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
+    let mut network = Network::new(HOST_COUNT);
+    let templates = start_stream(&mut network);
+    network.verifies_timestamps = false;
+    for step in steps {
+        match step {
+            Step::Message { receiver, from_successor, age_ms, message } => {
+                let Some(body) = message.encode_message(&templates, encode_message) else {
+                    continue;
+                };
+                let receiver = usize::from(receiver) % HOST_COUNT;
+                let message = InboundMessage {
+                    peer: network
+                        .get_host_id((receiver + 2 - usize::from(from_successor)) % HOST_COUNT),
+                    body: body.into(),
+                    retransmitted: false,
+                    origin_time: MonotonicTime(network.now.0 - i64::from(age_ms) * 1000),
+                    sent_at: network.now,
+                };
+                network.hosts[receiver].core.inject_peer_message(network.now, &message);
+            }
+            Step::Publish => network.publish_frames(1),
+            Step::Advance { milliseconds } => network.advance_time(milliseconds.into()),
+        }
+    }
+    network.advance_time(100);
+    for host in &network.hosts {
+        let frames = host.frames.iter().map(|frame| &frame.metadata);
+        let camera_frames = frames.filter(|metadata| &*metadata.track == "h0/camera");
+        let positions = camera_frames.map(|metadata| (metadata.incarnation, metadata.sequence));
+        assert!(
+            positions.is_sorted_by(|earlier, later| earlier < later),
+            "frames are out of order"
+        );
+    }
+});
