@@ -110,7 +110,7 @@ pub struct UplinkEstimator {
     loss_monitor: LossMonitor,
     /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
     is_loss_limited: bool,
-    /// Whether the latest probe raised the estimate. The next one then doubles the rate.
+    /// Whether the latest probe raised the estimate by a quarter. The next one doubles the rate.
     is_increasing: bool,
 }
 
@@ -266,8 +266,8 @@ impl UplinkEstimator {
     fn increase_estimate(&mut self, estimate_bps: u64, probed_at: MonotonicTime) {
         // A smaller increase is measurement noise, and would only cause replanning.
         if estimate_bps >= self.limit_bps.min(self.estimate_bps + self.estimate_bps / 16) {
+            self.is_increasing |= estimate_bps >= self.estimate_bps + self.estimate_bps / 4;
             self.estimate_bps = estimate_bps;
-            self.is_increasing = true;
             self.probe_interval = MIN_PROBE_INTERVAL;
             self.probe_at = self.probe_at.min(probed_at + MIN_PROBE_INTERVAL);
         }

@@ -53,7 +53,7 @@ fn missing_truncated_and_newer_files_are_refused() {
         (&bytes[..0], "header is missing"),
         (&bytes[..bytes.len() / 2], "truncated"),
         (&bytes[..bytes.len() - 1], "truncated"),
-        (b"trackmesh-recording\n\x02\x00", "format_version=2"),
+        (b"trackmesh-recording\n\x63\x00", "format_version=99"),
     ] {
         fs::write(&path, contents).unwrap();
         assert!(read_error().contains(expected_text), "{}", read_error());
