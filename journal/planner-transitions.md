@@ -17,7 +17,6 @@ Two relaxations were chosen by reasoning, without measuring the strict alternati
 
 - A stream with two unretired routes may gain leaves. The extended route contains every edge of the one it replaces, so no
   load goes uncounted. Otherwise two subscriptions to one track within a retirement period would always stage the second.
-  Each new route restarts the wait, so appends stop once a removal is waiting; otherwise that removal could starve.
 - An orphan may take capacity that its new parent reserves as a backup. The alternative interrupts a running subscription
   with certainty, to protect another against a failure within the next retirement period.
 
@@ -34,3 +33,18 @@ Two relaxations were chosen by reasoning, without measuring the strict alternati
 
 In `heavy` the 80 new video copies equal two copies on every uplink, and there is no spare one beside the reserve. Only a copy
 that replaces another of the same stream on the same uplink fits at once, so most need one retirement.
+
+## Retirement with a slow publisher
+
+At first a route retired only after the adoption of the stream's newest route, and appends stopped once a removal was waiting.
+Each unsubscription still issued a route, so a publisher that hears the director later than the next change never retired
+one: former subscribers kept their capacity and kept receiving. The retirement now waits only for the first successor, because
+each later route contains its edges.
+
+`lab run version-skew`, 40 host processes, seed 1, one run each:
+
+| Version | Missed frames | Longest freeze | Subscriptions reported as shed |
+|---|---|---|---|
+| Wait for the newest route | 13,341 | 14.2 s | 211 |
+| Wait for the first successor | 101 | 0.77 s | 14 |
+| Also append while a removal waits | 0 | 0 | 18 |

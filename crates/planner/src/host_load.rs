@@ -47,7 +47,7 @@ pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
 pub(crate) fn compute_failure_loads(plan: &Plan, is_up: &dyn Fn(HostId) -> bool) -> FailureLoads {
     let mut loads = FailureLoads::new();
     let mut copies = Vec::new();
-    for StreamRoutes { current, previous } in plan.streams.values() {
+    for StreamRoutes { current, previous, .. } in plan.streams.values() {
         copies.clear();
         for (route_index, route) in std::iter::once(current).chain(previous).enumerate() {
             collect_copies(route, route_index, is_up, &mut copies);

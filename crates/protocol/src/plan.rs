@@ -28,6 +28,9 @@ pub struct StreamRoutes {
     pub current: Arc<Route>,
     /// The predecessor of `current`, while frames may still follow it.
     pub previous: Option<Arc<Route>>,
+    /// The route that replaced `previous`: `current`, or a route that `current` replaced in turn.
+    /// Its adoption ends the use of `previous`, so later routes do not postpone the retirement.
+    pub successor_id: RouteId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -95,9 +98,14 @@ impl Plan {
         }
         for route in &delta.routes {
             self.next_route_id = self.next_route_id.max(RouteId(route.id.0 + 1));
-            let previous =
-                self.streams.remove(&route.stream).map(|old| old.previous.unwrap_or(old.current));
-            self.streams.insert(route.stream, StreamRoutes { current: route.clone(), previous });
+            let (previous, successor_id) = match self.streams.remove(&route.stream) {
+                Some(old) if old.previous.is_some() => (old.previous, old.successor_id),
+                old => (old.map(|old| old.current), route.id),
+            };
+            self.streams.insert(
+                route.stream,
+                StreamRoutes { current: route.clone(), previous, successor_id },
+            );
         }
         for stream in &delta.removed {
             self.streams.remove(stream);

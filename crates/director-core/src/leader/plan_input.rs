@@ -125,11 +125,11 @@ pub(super) fn list_retirable_streams<'a>(
     hosts: &'a HostTrackers,
 ) -> impl Iterator<Item = StreamId> + 'a {
     let in_transition = plan.streams.values().filter(|routes| routes.previous.is_some());
-    in_transition.map(|routes| &routes.current).filter_map(|route| {
-        let publisher = hosts.get(&route.publisher()).filter(|host| host.is_up);
+    in_transition.filter_map(|routes| {
+        let publisher = hosts.get(&routes.current.publisher()).filter(|host| host.is_up);
         publisher
-            .is_none_or(|host| host.retirable_through >= Some(route.id))
-            .then_some(route.stream)
+            .is_none_or(|host| host.retirable_through >= Some(routes.successor_id))
+            .then_some(routes.current.stream)
     })
 }
 

@@ -41,9 +41,6 @@ pub struct Stream<'a> {
     /// Whether the stream has two unretired routes. A new route then drops the current one from the
     /// plan, so it must contain all its edges to account for their load.
     pub is_append_only: bool,
-    /// Whether an earlier append already postponed the removal of a node. Each new route restarts
-    /// the wait for retirement, so further subscribers are staged.
-    pub is_closed: bool,
     pub tree: Tree,
     pub usage: StreamUsage,
 }

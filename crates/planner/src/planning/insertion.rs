@@ -45,8 +45,7 @@ impl Draft<'_> {
     }
 
     fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
-        let state = &self.streams[stream];
-        state.tree.find_index(node.host).is_none() && (node.is_staged || !state.is_closed)
+        self.streams[stream].tree.find_index(node.host).is_none()
     }
 
     /// Runs `attach`, and again after adding each relay node that has a link to `node`, nearest

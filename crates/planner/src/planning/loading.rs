@@ -55,8 +55,6 @@ impl<'a> Draft<'a> {
                         && node.parent.is_none_or(|parent| !overloaded_hosts.contains(&parent))
                 })
         });
-        let has_former_subscriber = (committed_nodes.iter().skip(1))
-            .any(|node| !node.is_subscriber && !network.hosts[node.host].is_relay);
         let (track_name, kind, bitrate_bps) = match track.filter(|_| !is_append_only) {
             Some(track) => (&track.name, track.kind, get_bitrate_bps(track, id.rendition)),
             None => {
@@ -74,7 +72,6 @@ impl<'a> Draft<'a> {
             bitrate_bps,
             committed_nodes,
             is_append_only,
-            is_closed: is_append_only && has_former_subscriber,
             tree: Tree::new(network.hosts.len()),
             usage: StreamUsage::new(network.hosts.len(), copy_bps),
         }

@@ -46,19 +46,20 @@ fn publisher_only_route_precedes_removal() {
 }
 
 #[test]
-fn unretired_stream_accepts_subscribers_until_a_removal_waits() {
+fn unretired_stream_accepts_subscribers_while_a_removal_waits() {
     let mut session = create_settled_session(IDLE);
     for host in 1..=4 {
         session.add_subscription(HostId(host), TRACK, 0);
         assert_eq!(session.run_planner().unwrap().routes[0].nodes.len(), 1 + host as usize);
     }
+    let successor_id = session.plan.streams[&StreamId::primary(TRACK)].successor_id;
     session.get_track_mut(TRACK).subscriptions.remove(&HostId(1));
     session.run_planner();
     session.add_subscription(HostId(5), TRACK, 0);
     session.add_subscription(HostId(5), TrackId(4), 0);
     session.run_planner();
-    let [entry] = session.plan.degradations[..] else { panic!("expected one degradation") };
-    assert_eq!((entry.track, entry.host, entry.state), (TRACK, HostId(5), Staged));
+    assert_eq!(session.plan.degradations, []);
+    assert_eq!(session.plan.streams[&StreamId::primary(TRACK)].successor_id, successor_id);
     session.settle_plan();
     assert_eq!(session.plan.degradations, []);
     assert!(!session.collect_parents().contains_key(&(StreamId::primary(TRACK), HostId(1))));
