@@ -103,9 +103,10 @@ impl Deployment {
     ) -> anyhow::Result<Vec<String>> {
         let site = workload.network.access_links[host].site;
         let delays_us = &workload.network.site_delays_us;
+        let director_delay_us = workload.hosts[host].director_delay_us;
         let link = watch::Sender::new(LinkCondition {
             delay_to_server: Duration::from_micros(delays_us[site][0] as u64),
-            delay_to_client: Duration::from_micros(delays_us[0][site] as u64),
+            delay_to_client: Duration::from_micros((delays_us[0][site] + director_delay_us) as u64),
             blocked: false,
         });
         let mut urls = Vec::new();
@@ -121,7 +122,10 @@ impl Deployment {
     }
 
     pub async fn wait_for_plans(&self, workload: &Workload) -> anyhow::Result<()> {
-        let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
+        let max_delay_us = workload.hosts.iter().map(|host| host.director_delay_us).max();
+        // A host must hear of its peers, and then of its routes.
+        let propagation_time = 2 * Duration::from_micros(max_delay_us.unwrap_or(0) as u64);
+        let deadline = Instant::now() + propagation_time + CONVERGENCE_TIMEOUT;
         let mut previous_versions = Vec::new();
         while Instant::now() < deadline {
             let mut versions = Vec::new();

@@ -45,12 +45,8 @@ pub(super) fn list_unsupported_conditions(workload: &Workload) -> Vec<String> {
 }
 
 impl Deployment {
-    /// Applies the hosts' director delays and saves the data directories for a later rollback.
+    /// Saves the data directories for a later rollback.
     pub(super) fn prepare_faults(&self, workload: &Workload) -> anyhow::Result<()> {
-        for (link, host) in self.director_links.iter().zip(&workload.hosts) {
-            let delay = Duration::from_micros(host.director_delay_us as u64);
-            link.send_modify(|link| link.delay_to_client += delay);
-        }
         if list_fault_kinds(workload).any(|kind| kind == FaultKind::DirectorDiskRollback) {
             for replica in &self.directors.replicas {
                 replica.node.send_signal(Signal::Stop)?;
