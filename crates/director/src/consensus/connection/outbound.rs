@@ -114,7 +114,11 @@ impl Connector {
                 Err(error) => {
                     let cause =
                         format!("cannot connect to replica={address}: {}", error.root_cause());
-                    if last_failure.replace(cause.clone()).as_ref() != Some(&cause) {
+                    // Callers report a replica that is down, but a polling one ignores a wrong key.
+                    let io_error = error.root_cause().downcast_ref::<std::io::Error>();
+                    if io_error.and_then(std::io::Error::raw_os_error).is_none()
+                        && last_failure.replace(cause.clone()).as_ref() != Some(&cause)
+                    {
                         tracing::warn!("{cause}");
                     }
                     let unsent =
