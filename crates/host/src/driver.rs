@@ -12,6 +12,7 @@ use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::batching::{BATCH_INTERVAL, BatchSchedule};
 use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
 use crate::handle::HostHandle;
@@ -22,9 +23,6 @@ use crate::trace::TraceWriter;
 const CALL_QUEUE_LENGTH: usize = 64;
 /// More than the socket buffer holds, and finite so that a flood cannot starve the timers.
 const MAX_DATAGRAMS_PER_ITERATION: usize = 8192;
-/// A timer this late indicates a stall, after which the runtime's socket readiness is outdated.
-const STALL_THRESHOLD: Duration = Duration::from_millis(5);
-
 /// A timer this late indicates a pause, during which encoders' frames aged in their sockets.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
@@ -66,6 +64,7 @@ pub struct Driver {
     state: HostState,
     clock: Clock,
     socket: MediaSocket,
+    schedule: BatchSchedule,
     director: DirectorLink,
     calls: mpsc::Receiver<Call>,
     trace: Option<TraceWriter>,
@@ -97,7 +96,17 @@ impl Driver {
             publishers: PublisherRegistry::default(),
         };
         let (sender, calls) = mpsc::channel(CALL_QUEUE_LENGTH);
-        let driver = Self { state, clock, socket, director, calls, trace, transmit_buffer: vec![] };
+        let schedule = BatchSchedule::new(BATCH_INTERVAL, clock.now());
+        let driver = Self {
+            state,
+            clock,
+            socket,
+            schedule,
+            director,
+            calls,
+            trace,
+            transmit_buffer: vec![],
+        };
         (driver, HostHandle::new(sender, clock))
     }
 
@@ -106,7 +115,7 @@ impl Driver {
         let mut timer = pin!(sleep_until(self.clock.to_instant(MonotonicTime::MAX)));
         loop {
             let timeout = self.state.core.poll_timeout();
-            let deadline = self.clock.to_instant(timeout);
+            let deadline = self.clock.to_instant(self.schedule.get_wake_time(timeout));
             if timer.deadline() != deadline {
                 timer.as_mut().reset(deadline);
             }
@@ -117,7 +126,7 @@ impl Driver {
                 () = self.socket.wait_readable() => Input::DatagramOrTimeout,
                 () = &mut timer => Input::DatagramOrTimeout,
             };
-            self.receive_datagrams(timeout);
+            self.receive_datagrams();
             self.handle_input(input, timeout);
             if let ControlFlow::Break(exit) = self.flush_outputs() {
                 self.director.close().await;
@@ -126,17 +135,18 @@ impl Driver {
         }
     }
 
-    fn receive_datagrams(&mut self, timeout: MonotonicTime) {
+    fn receive_datagrams(&mut self) {
         let now = self.clock.now();
-        let handle_datagram = |source, datagram: &[u8]| {
+        let mut datagram_count = 0;
+        self.socket.receive_datagrams(MAX_DATAGRAMS_PER_ITERATION, |source, datagram| {
+            datagram_count += 1;
             if let Err(error) = self.state.core.handle_datagram(now, source, datagram) {
                 tracing::trace!(%source, %error, "datagram discarded");
             }
-        };
-        if now - timeout > STALL_THRESHOLD {
-            self.socket.receive_datagrams(MAX_DATAGRAMS_PER_ITERATION, handle_datagram);
-        } else {
-            self.socket.receive_ready_datagrams(MAX_DATAGRAMS_PER_ITERATION, handle_datagram);
+        });
+        self.schedule.record_read(now, datagram_count);
+        if let Err(error) = self.socket.set_notifications(!self.schedule.is_polling()) {
+            tracing::debug!(%error, "cannot register the UDP socket; reading it on timeouts");
         }
     }
 

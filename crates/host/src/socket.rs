@@ -2,13 +2,13 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use anyhow::{bail, ensure};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::Interest;
-use tokio::net::{TcpListener, UdpSocket};
+use tokio::net::TcpListener;
 use url::{Position, Url};
 
 /// Holds more than one delivery deadline of traffic. The system may grant less.
@@ -26,6 +26,9 @@ thread_local! {
 /// A UDP socket that batches datagrams where the platform can.
 pub struct MediaSocket {
     socket: UdpSocket,
+    /// A duplicate of `socket` that is registered with the runtime. While it exists, each
+    /// datagram wakes the thread, even if no task waits for one.
+    notifier: Option<tokio::net::UdpSocket>,
     state: UdpSocketState,
     local_address: SocketAddr,
 }
@@ -40,8 +43,8 @@ impl MediaSocket {
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
-        let socket = UdpSocket::from_std(socket.into())?;
-        Ok(Self { local_address: socket.local_addr()?, socket, state })
+        let socket = UdpSocket::from(socket);
+        Ok(Self { local_address: socket.local_addr()?, socket, notifier: None, state })
     }
 
     /// Validates `configured` or, if it is empty, finds the address that reaches a director.
@@ -78,7 +81,7 @@ impl MediaSocket {
         let destinations = tokio::net::lookup_host(format!("{host}:{port}")).await?;
         let destinations: Vec<_> = destinations.map(|address| self.map_address(address)).collect();
         let probe = Self::bind(SocketAddr::new(self.local_address.ip(), 0))?.socket;
-        probe.connect(&destinations[..]).await?;
+        probe.connect(&destinations[..])?;
         Ok(probe.local_addr()?.ip().to_canonical())
     }
 
@@ -91,30 +94,49 @@ impl MediaSocket {
         }
     }
 
+    /// Sets whether an arriving datagram wakes the thread and completes [`Self::wait_readable`].
+    pub fn set_notifications(&mut self, enabled: bool) -> io::Result<()> {
+        if !enabled {
+            self.notifier = None;
+        } else if self.notifier.is_none() {
+            self.notifier = Some(tokio::net::UdpSocket::from_std(self.socket.try_clone()?)?);
+        }
+        Ok(())
+    }
+
+    /// Stays pending while notifications are disabled or the runtime is shutting down.
     pub async fn wait_readable(&self) {
-        let readiness = std::future::poll_fn(|context| self.socket.poll_recv_ready(context));
-        if readiness.await.is_err() {
-            // The runtime is shutting down and will drop this task.
-            std::future::pending().await
+        if let Some(notifier) = &self.notifier
+            && std::future::poll_fn(|context| notifier.poll_recv_ready(context)).await.is_ok()
+        {
+            return;
+        }
+        std::future::pending().await
+    }
+
+    /// Handles up to about `max_count` queued messages. Ignores the runtime's readiness, which is
+    /// outdated after a stall.
+    pub fn receive_datagrams(
+        &self,
+        max_count: usize,
+        mut handle_datagram: impl FnMut(SocketAddr, &[u8]),
+    ) {
+        let mut was_ready = false;
+        if let Some(notifier) = &self.notifier {
+            // `WouldBlock` clears the readiness, and is the only possible error.
+            let _ = notifier.try_io(Interest::READABLE, || {
+                was_ready = true;
+                let is_drained = self.drain_socket(max_count, &mut handle_datagram);
+                if is_drained { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+        }
+        if !was_ready {
+            self.drain_socket(max_count, handle_datagram);
         }
     }
 
-    /// Like [`Self::receive_datagrams`], but makes no system call unless the runtime has seen
-    /// the socket become readable.
-    pub fn receive_ready_datagrams(
-        &self,
-        max_count: usize,
-        handle_datagram: impl FnMut(SocketAddr, &[u8]),
-    ) {
-        // `WouldBlock` clears the readiness, and is the only possible error.
-        let _ = self.socket.try_io(Interest::READABLE, || {
-            let is_drained = self.receive_datagrams(max_count, handle_datagram);
-            if is_drained { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-        });
-    }
-
-    /// Handles up to about `max_count` queued messages. Returns true if none is left.
-    pub fn receive_datagrams(
+    /// Returns true if no message is left.
+    fn drain_socket(
         &self,
         max_count: usize,
         mut handle_datagram: impl FnMut(SocketAddr, &[u8]),
