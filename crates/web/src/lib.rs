@@ -7,6 +7,12 @@ use include_dir::{Dir, DirEntry, File, include_dir};
 
 static SHARED: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/shared");
 static COMPOSITOR: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/compositor");
+static CONSOLE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/console");
+
+/// Serves the crew console at `/`, and the files that it loads.
+pub fn create_console_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    create_page_router(&["/"], "console", &CONSOLE)
+}
 
 /// Serves the compositor page at `/compositor`, and the files that it loads.
 pub fn create_compositor_router<S: Clone + Send + Sync + 'static>() -> Router<S> {

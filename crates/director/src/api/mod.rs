@@ -94,5 +94,7 @@ pub fn create_router(
     problem::describe_problem_responses(&mut description);
     let control_router = state.driver.create_control_router();
     let router = add_openapi_route(router, description).with_state(state);
-    add_problem_responses(router.merge(control_router))
+    add_problem_responses(
+        router.merge(control_router).merge(trackmesh_web::create_console_router()),
+    )
 }

@@ -1,0 +1,90 @@
+// Facts that several views derive from the session state.
+
+/** @import { DegradationState, Edit, Manifest, Route, Status } from "./types.js" */
+
+/** @type {DegradationState[]} In order of decreasing severity. */
+export const DEGRADATION_STATES = ["shed", "downgraded", "unprotected", "staged", "inactive"];
+
+/** @param {string} track */
+export function getPublisher(track) {
+  return track.slice(0, track.indexOf("/"));
+}
+
+/** @param {string} track */
+export function getLocalName(track) {
+  return track.slice(track.indexOf("/") + 1);
+}
+
+/** @param {Manifest} manifest */
+export function listPerformers(manifest) {
+  return manifest.hosts.filter(({ role }) => role === "performer").map(({ host }) => host);
+}
+
+/**
+ * Returns the tracks of each host that has any.
+ *
+ * @param {Manifest} manifest
+ */
+export function groupTracks(manifest) {
+  return listPerformers(manifest)
+    .map((host) => ({
+      host,
+      tracks: manifest.tracks.filter(({ track }) => getPublisher(track) === host),
+    }))
+    .filter(({ tracks }) => tracks.length > 0);
+}
+
+/**
+ * Returns, for each track, the hosts that draw or mix it.
+ *
+ * @param {Manifest} manifest
+ */
+export function computeTally(manifest) {
+  const tally = new Map(
+    manifest.tracks.map(({ track }) => [track, /** @type {Set<string>} */ (new Set())]),
+  );
+  for (const { host, layout } of manifest.hosts) {
+    for (const { source } of layout.slots) tally.get(source ?? "")?.add(host);
+  }
+  const audioTracks = new Set(
+    manifest.tracks.filter(({ kind }) => kind === "audio").map(({ track }) => track),
+  );
+  for (const { host, track, standby } of manifest.subscriptions) {
+    if (!standby && audioTracks.has(track)) tally.get(track)?.add(host);
+  }
+  return tally;
+}
+
+/**
+ * Returns the edits that are in force or scheduled, and that no `clear` ends.
+ *
+ * @param {Edit[]} edits
+ */
+export function listEditsInForce(edits) {
+  const effective = edits.filter(
+    ({ verdict }) => verdict === "accepted" || verdict === "indeterminate",
+  );
+  const ended = new Set(
+    effective.flatMap(({ id, operation }) =>
+      operation.type === "clear" ? [id, operation.edit_id] : [],
+    ),
+  );
+  return effective.filter(({ id }) => !ended.has(id));
+}
+
+/**
+ * Returns each host's propagation delay from the publisher of `route`, in milliseconds.
+ *
+ * @param {Route} route
+ * @param {Status} status
+ */
+export function computePathDelays(route, status) {
+  /** @type {Map<string | null, number>} */
+  const delays = new Map();
+  for (const { host, parent } of route.nodes) {
+    const links = status.hosts.find((other) => other.host === host)?.measurement?.links;
+    const roundTripUs = links?.find(({ peer }) => peer === parent)?.round_trip_us ?? 0;
+    delays.set(host, (delays.get(parent) ?? 0) + Math.round(roundTripUs / 2000));
+  }
+  return delays;
+}

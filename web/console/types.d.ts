@@ -1,0 +1,114 @@
+// The director API bodies that the console uses, and the interface of its views.
+
+import type { EditOperation, Layout, TrackKind } from "../shared/protocol.js";
+
+export interface SessionSummary {
+  name: string;
+  manifest_version: number;
+  host_count: number;
+  track_count: number;
+  subscription_count: number;
+}
+export interface Subscription {
+  host: string;
+  track: string;
+  priority: number;
+  standby: boolean;
+}
+export interface Scene {
+  hosts: Record<string, { subscriptions: Omit<Subscription, "host">[]; layout: Layout }>;
+}
+
+export interface Manifest {
+  version: number;
+  hosts: { host: string; role: "performer" | "relay"; private: boolean; layout: Layout }[];
+  tracks: { track: string; kind: TrackKind; bitrate_bps: number }[];
+  subscriptions: Subscription[];
+  scenes: Record<string, Scene>;
+  current_scene: string | null;
+}
+
+export type DegradationState = "shed" | "downgraded" | "unprotected" | "staged" | "inactive";
+export type Degradations = Record<
+  DegradationState,
+  { host: string; track: string; cause: string }[]
+>;
+
+export interface Link {
+  peer: string;
+  reachable: boolean;
+  round_trip_us: number;
+  loss_permille: number;
+}
+
+export interface HostStatus {
+  host: string;
+  state: string;
+  planned_bps: number;
+  reserve_bps: number;
+  measurement: {
+    uplink_limit_bps: number;
+    uplink_estimate_bps: number;
+    send_rate_bps: number;
+    links: Link[];
+    tracks_over_bitrate: string[];
+  } | null;
+}
+
+export interface Status extends Degradations {
+  manifest_version: number;
+  plan_version: number;
+  hosts: HostStatus[];
+}
+export interface RouteNode {
+  host: string;
+  parent: string | null;
+  backup: string | null;
+  subscriber: boolean;
+}
+export interface Route {
+  id: number;
+  track: string;
+  rendition: number;
+  bitrate_bps: number;
+  nodes: RouteNode[];
+}
+export interface Plan extends Degradations {
+  version: number;
+  routes: Route[];
+}
+
+export interface Edit {
+  id: number;
+  verdict: "pending" | "accepted" | "refused" | "indeterminate";
+  reason?: string;
+  late_by_us?: number;
+  track: string;
+  target_timestamp_us: number | null;
+  operation: EditOperation;
+  author: string;
+}
+
+export type Operation = { op: string; host?: string; track?: string; name?: string } & Record<
+  string,
+  unknown
+>;
+export interface HistoryEntry {
+  version: number;
+  timestamp_us: number;
+  author: string;
+  operations: Operation[];
+}
+export interface SessionState {
+  manifest: Manifest;
+  status: Status;
+  plan: Plan;
+  edits: Edit[];
+  history: HistoryEntry[];
+}
+
+/** One tab. `update` runs after each refresh and must keep what the user is editing. */
+export interface View {
+  element: HTMLElement;
+  update(): void;
+}

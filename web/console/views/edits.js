@@ -1,0 +1,117 @@
+// Submits timed edits, and lists them with their verdicts.
+
+import { createElement } from "../../shared/dom.js";
+import { listEditsInForce } from "../analysis.js";
+import {
+  createBadge,
+  createBox,
+  createButton,
+  createField,
+  createForm,
+  createRegionFields,
+  createTable,
+  renderChildren,
+  setOptions,
+} from "../elements.js";
+import { describeVerdict, formatTime } from "../format.js";
+
+/** @import { EditOperation } from "../../shared/protocol.js" */
+
+const OPERATION_TYPES = { video: ["mask", "crop", "blank"], audio: ["gain", "mute"] };
+/** Edits in force are always listed. */
+const RECENT_EDIT_COUNT = 100;
+
+/**
+ * @param {import("../session.js").Session} session
+ * @returns {import("../types.js").View}
+ */
+export function createEditsView(session) {
+  const track = createElement("select", { onchange: updateForm });
+  const type = createElement("select", { onchange: updateForm });
+  const region = { x: 0.25, y: 0.25, width: 0.5, height: 0.5 };
+  const gain = createElement("input", { type: "number", step: "any", required: true, value: "-6" });
+  const delay = createElement("input", {
+    type: "number",
+    step: "any",
+    placeholder: "next frame",
+    className: "wide",
+  });
+  const parameters = createBox("fields");
+  const list = createBox("");
+  const hasRegion = () => ["mask", "crop"].includes(type.value);
+
+  function updateForm() {
+    const { tracks } = session.state.manifest;
+    setOptions(track, tracks.map((entry) => entry.track).sort());
+    setOptions(
+      type,
+      OPERATION_TYPES[tracks.find((entry) => entry.track === track.value)?.kind ?? "video"],
+    );
+    renderChildren(parameters, type.value, () => {
+      if (hasRegion()) return createRegionFields("", region);
+      return type.value === "gain" ? [createField("dB", gain)] : [];
+    });
+  }
+
+  function submitEdit() {
+    const operation = {
+      type: type.value,
+      ...(hasRegion() && region),
+      ...(type.value === "gain" && { gain_db: gain.valueAsNumber }),
+    };
+    const offsetUs = delay.value === "" ? undefined : Math.round(delay.valueAsNumber * 1e6);
+    return session.submitEdit(track.value, /** @type {EditOperation} */ (operation), offsetUs);
+  }
+
+  function update() {
+    updateForm();
+    const { edits } = session.state;
+    renderChildren(list, edits, () => {
+      const inForce = new Set(listEditsInForce(edits));
+      const rows = edits
+        .toReversed()
+        .filter((edit, index) => index < RECENT_EDIT_COUNT || inForce.has(edit))
+        .map((edit) => [
+          edit.id,
+          edit.track,
+          describeOperation(edit.operation),
+          edit.target_timestamp_us === null ? "next frame" : formatTime(edit.target_timestamp_us),
+          createBadge(describeVerdict(edit), edit.verdict),
+          edit.author,
+          inForce.has(edit)
+            ? createButton("Clear", () =>
+                session.submitEdit(edit.track, { type: "clear", edit_id: edit.id }),
+              )
+            : "",
+        ]);
+      return [
+        createTable(
+          ["ID", "Track", "Operation", "From", "Verdict", "Author", ""],
+          rows,
+          "No edit has been submitted.",
+        ),
+      ];
+    });
+  }
+
+  const form = createForm(
+    "Submit edit",
+    submitEdit,
+    createField("Track", track),
+    createField("Operation", type),
+    parameters,
+    createField("Seconds from now", delay),
+  );
+  return { element: createBox("", form, list), update };
+}
+
+/** @param {EditOperation} operation */
+function describeOperation(operation) {
+  if (operation.type === "gain") return `gain ${operation.gain_db} dB`;
+  if (operation.type === "clear") return `clear edit ${operation.edit_id}`;
+  if (!("x" in operation)) return operation.type;
+  const [x, y, width, height] = [operation.x, operation.y, operation.width, operation.height].map(
+    (value) => Math.round(value * 100),
+  );
+  return `${operation.type} ${width}×${height}% at ${x}%, ${y}%`;
+}

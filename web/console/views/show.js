@@ -1,0 +1,95 @@
+// The scenes, and every source with its tally and its cut button.
+
+import { createElement } from "../../shared/dom.js";
+import { computeTally, getLocalName, groupTracks, listEditsInForce } from "../analysis.js";
+import { createBadge, createBox, createButton, renderChildren } from "../elements.js";
+import { formatIdentifier, formatList } from "../format.js";
+import { createScenesPanel } from "./scenes.js";
+
+/** @import { Session } from "../session.js" */
+
+/**
+ * @param {Session} session
+ * @returns {import("../types.js").View}
+ */
+export function createShowView(session) {
+  const scenes = createScenesPanel(session);
+  const cards = createBox("cards");
+  const hint =
+    "Red is on air, with the number of broadcasts that use the source. Cut removes its picture or sound at the publisher, from the next frame.";
+
+  function update() {
+    scenes.update();
+    const { manifest, status, edits } = session.state;
+    const tally = computeTally(manifest);
+    const cuts = listEditsInForce(edits).filter(({ operation }) =>
+      ["blank", "mute"].includes(operation.type),
+    );
+    const groups = groupTracks(manifest);
+    renderChildren(
+      cards,
+      groups.map(({ host }) => host),
+      () => groups.map(() => createBox("card")),
+    );
+    groups.forEach(({ host, tracks }, index) => {
+      const state = status.hosts.find((other) => other.host === host)?.state ?? "not_joined";
+      const sources = tracks.map(({ track, kind }) => ({
+        track,
+        kind,
+        onAirAt: [...(tally.get(track) ?? [])],
+        cutId: cuts.find((edit) => edit.track === track)?.id,
+      }));
+      renderChildren(cards.children[index], [state, sources], () => [
+        createBox(
+          "row",
+          createElement("strong", {}, host),
+          state === "up" ? "" : createBadge(formatIdentifier(state), state),
+        ),
+        ...sources.map((source) => createSourceRow(session, source)),
+      ]);
+    });
+  }
+
+  return {
+    element: createBox(
+      "",
+      scenes.element,
+      createElement("h2", {}, "Sources"),
+      createBox("hint", hint),
+      cards,
+    ),
+    update,
+  };
+}
+
+/**
+ * @param {Session} session
+ * @param {{track: string, kind: string, onAirAt: string[], cutId?: number}} source
+ */
+function createSourceRow(session, { track, kind, onAirAt, cutId }) {
+  const isOnAir = onAirAt.length > 0 && cutId === undefined;
+  const title = isOnAir ? `On air at ${formatList(onAirAt, 10)}` : "Not on air";
+  const tally = createElement(
+    "span",
+    { className: isOnAir ? "tally on-air" : "tally", title },
+    isOnAir ? String(onAirAt.length) : "",
+  );
+  const button =
+    cutId === undefined
+      ? createButton(
+          "Cut",
+          () => session.submitEdit(track, { type: kind === "video" ? "blank" : "mute" }),
+          { ariaLabel: `Cut ${track}` },
+        )
+      : createButton(
+          "Restore",
+          () => session.submitEdit(track, { type: "clear", edit_id: cutId }),
+          { ariaLabel: `Restore ${track}`, className: "warning" },
+        );
+  return createBox(
+    "row",
+    tally,
+    createElement("span", { className: "name", title: track }, getLocalName(track)),
+    button,
+  );
+}

@@ -1,0 +1,54 @@
+// One slot in the layout editor's canvas. Dragging moves it, and dragging its corner resizes it.
+
+import { createElement, positionElement } from "../../shared/dom.js";
+import { createBox } from "../elements.js";
+
+const GRID_STEPS = 100;
+const MIN_SIZE = 0.03;
+
+/**
+ * @param {import("../../shared/protocol.js").Slot} slot Its region is changed in place.
+ * @param {boolean} isSelected
+ * @param {() => void} handleRelease
+ */
+export function createSlotBox(slot, isSelected, handleRelease) {
+  const corner = createBox("corner");
+  const box = createBox(
+    isSelected ? "slot selected" : "slot",
+    createElement("strong", {}, slot.label ?? slot.name),
+    slot.source ?? "no source",
+    corner,
+  );
+  positionElement(box, slot.region);
+  box.onpointerdown = (press) => {
+    const start = { ...slot.region };
+    const canvas = /** @type {HTMLElement} */ (box.parentElement).getBoundingClientRect();
+    box.setPointerCapture(press.pointerId);
+    box.onlostpointercapture = handleRelease;
+    box.onpointermove = (move) => {
+      const deltaX = (move.clientX - press.clientX) / canvas.width;
+      const deltaY = (move.clientY - press.clientY) / canvas.height;
+      const change =
+        press.target === corner
+          ? {
+              width: snapToGrid(start.width + deltaX, MIN_SIZE, 1 - start.x),
+              height: snapToGrid(start.height + deltaY, MIN_SIZE, 1 - start.y),
+            }
+          : {
+              x: snapToGrid(start.x + deltaX, 0, 1 - start.width),
+              y: snapToGrid(start.y + deltaY, 0, 1 - start.height),
+            };
+      positionElement(box, Object.assign(slot.region, change));
+    };
+  };
+  return box;
+}
+
+/**
+ * @param {number} value
+ * @param {number} minimum
+ * @param {number} maximum
+ */
+function snapToGrid(value, minimum, maximum) {
+  return Math.max(minimum, Math.min(maximum, Math.round(value * GRID_STEPS) / GRID_STEPS));
+}
