@@ -58,6 +58,7 @@ async fn supervise_cluster(arguments: UpArguments) -> anyhow::Result<ExitCode> {
     for host in &description.hosts {
         eprintln!("{:10}  {}", host.name, host.api_url);
     }
+    eprintln!("Crew console: {}", cluster.directors.format_console_url());
     eprintln!(
         "Session {:?} is ready. Tokens and log files are listed in {}. Press Ctrl-C to stop.",
         description.session,

@@ -24,6 +24,9 @@ pub struct DemoArguments {
     /// Seed of the show and the network
     #[arg(long, default_value_t = 1, value_name = "N")]
     seed: u64,
+    /// Continue the show until Ctrl-C, to try the crew console
+    #[arg(long, conflicts_with = "trace")]
+    keep_running: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -40,5 +43,11 @@ pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<ExitCode> {
         "Each host publishes 2 video and 2 audio tracks through an emulated 25 Mbit/s uplink.\n\
          The crew edits the show, and halfway through the busiest relay is killed.\n"
     );
-    run_and_check(&workload, Engine::Process, &arguments.output, print_progress)
+    run_and_check(
+        &workload,
+        Engine::Process,
+        &arguments.output,
+        arguments.keep_running,
+        print_progress,
+    )
 }

@@ -50,13 +50,14 @@ pub(super) fn run_scenario(arguments: RunArguments) -> anyhow::Result<ExitCode> 
     if let Engine::Sim = arguments.engine {
         workload.criteria.late_delivery_tolerance_ms = simulator::LATE_DELIVERY_TOLERANCE_MS;
     }
-    run_and_check(&workload, arguments.engine, &arguments.output, print_brief_progress)
+    run_and_check(&workload, arguments.engine, &arguments.output, false, print_brief_progress)
 }
 
 pub(super) fn run_and_check(
     workload: &Workload,
     engine: Engine,
     output: &OutputArguments,
+    keep_running: bool,
     on_progress: ProgressCallback,
 ) -> anyhow::Result<ExitCode> {
     if let Some(directory) = &output.record {
@@ -68,7 +69,7 @@ pub(super) fn run_and_check(
             (simulator::simulate(workload, trace_directory)?, None)
         }
         Engine::Process => {
-            let (recording, harness) = run_processes(workload, output, on_progress)?;
+            let (recording, harness) = run_processes(workload, output, keep_running, on_progress)?;
             (recording, Some(harness))
         }
     };
@@ -82,6 +83,7 @@ pub(super) fn run_and_check(
 fn run_processes(
     workload: &Workload,
     output: &OutputArguments,
+    keep_running: bool,
     on_progress: ProgressCallback,
 ) -> anyhow::Result<(Recording, HarnessReport)> {
     let temporary_directory;
@@ -95,6 +97,6 @@ fn run_processes(
     let executable = std::env::current_exe()?;
     process::run_workload(
         workload,
-        &ProcessOptions { executable, directory, trace: output.trace, on_progress },
+        &ProcessOptions { executable, directory, trace: output.trace, keep_running, on_progress },
     )
 }

@@ -72,6 +72,11 @@ impl DirectorGroup {
         Ok(Self { replicas, token, client })
     }
 
+    /// Returns a URL that opens the crew console with the administrator token.
+    pub fn format_console_url(&self) -> String {
+        format!("{}/#token={}", self.replicas[0].api_url, self.token.0)
+    }
+
     pub fn list_urls(&self) -> Vec<String> {
         self.replicas.iter().map(|replica| replica.api_url.clone()).collect()
     }

@@ -23,7 +23,7 @@ pub struct IdleClusterOptions {
 pub struct IdleCluster {
     pub description_path: PathBuf,
     hosts: Vec<HostNode>,
-    directors: DirectorGroup,
+    pub directors: DirectorGroup,
     session: String,
     _directory_lock: File,
 }

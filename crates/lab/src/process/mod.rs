@@ -9,8 +9,11 @@ mod report;
 mod supervisor;
 mod trace_import;
 
+use std::cell::Cell;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tokio::task::JoinSet;
 use trackmesh_checker::Recording;
@@ -40,6 +43,8 @@ pub struct ProcessOptions {
     pub directory: PathBuf,
     /// Whether hosts write traces. Implied by a gate or goal on duplicates, which only traces show.
     pub trace: bool,
+    /// Whether the hosts keep publishing, unrecorded, from the end of the workload until a signal.
+    pub keep_running: bool,
     pub on_progress: ProgressCallback,
 }
 
@@ -53,9 +58,11 @@ pub fn run_workload(
         .enable_all()
         .build()?;
     runtime.block_on(async {
+        let expects_signal = Cell::new(false);
+        let signal = trackmesh_support::wait_for_shutdown_signal()?;
         tokio::select! {
-            () = trackmesh_support::wait_for_shutdown_signal()? => anyhow::bail!("the run was interrupted"),
-            result = play_workload(workload, options) => result,
+            false = async { signal.await; expects_signal.get() } => anyhow::bail!("the run was interrupted"),
+            result = play_workload(workload, options, &expects_signal) => result,
         }
     })
 }
@@ -63,6 +70,7 @@ pub fn run_workload(
 async fn play_workload(
     workload: &Workload,
     options: &ProcessOptions,
+    expects_signal: &Cell<bool>,
 ) -> anyhow::Result<(Recording, HarnessReport)> {
     let report_setup =
         |message| (options.on_progress)(Progress { time_us: None, verbose: false, message });
@@ -83,6 +91,7 @@ async fn play_workload(
     deployment.prepare_faults(workload)?;
     let (track_count, duration_s) = (workload.tracks.len(), workload.end_us / 1_000_000);
     report_setup(format!("all hosts joined; playing {track_count} tracks for {duration_s} s"));
+    report_setup(format!("crew console: {}", deployment.directors.format_console_url()));
 
     let start_us = recorder.clock.now_us() + START_DELAY_US;
     deployment.control_shards.announce_start_time(&recorder, start_us)?;
@@ -93,6 +102,12 @@ async fn play_workload(
         spawn_host_clients(&mut clients, &playback, index, &host.client);
     }
     Supervisor::new(&playback, &mut deployment).run_timeline().await?;
+    let mut recording = None;
+    if options.keep_running {
+        report_setup("the show continues; press Ctrl-C to end it and see the verdict".to_owned());
+        expects_signal.set(true);
+        recording = Some(continue_unrecorded(&deployment.media_network, &recorder).await?);
+    }
     clients.shutdown().await;
 
     let emulator = deployment.udp_proxy.stop_forwarding()?;
@@ -100,7 +115,7 @@ async fn play_workload(
     deployment.control_shards.import_recordings(&recorder).await?;
     deployment.media_network.record_wire_bytes(&recorder);
     trace_import::import_traces(workload, &deployment.hosts, &recorder)?;
-    let mut recording = recorder.take_recording();
+    let mut recording = recording.unwrap_or_else(|| recorder.take_recording());
     recording.records.iter_mut().for_each(|record| record.time_us -= start_us);
     recording.records.sort_by_key(|record| record.time_us);
     let capture_lateness_max_ms =
@@ -109,6 +124,20 @@ async fn play_workload(
         recording,
         HarnessReport { emulator, capture_lateness_max_ms, traced, unsupported_conditions },
     ))
+}
+
+/// Discards new records until SIGINT or SIGTERM, so that memory stays bounded.
+async fn continue_unrecorded(
+    network: &MediaNetwork,
+    recorder: &Recorder,
+) -> anyhow::Result<Recording> {
+    network.record_wire_bytes(recorder);
+    let recording = recorder.take_recording();
+    let mut signal = pin!(trackmesh_support::wait_for_shutdown_signal()?);
+    while tokio::time::timeout(Duration::from_secs(1), &mut signal).await.is_err() {
+        recorder.take_recording();
+    }
+    Ok(recording)
 }
 
 pub fn count_worker_threads(workload: &Workload, hosts_per_thread: usize) -> usize {
