@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import { CompositorPage } from "../tests/compositor/compositor-page.js";
-import { launchBrowser } from "../tests/support/browser.js";
+import { launchBrowser, listBrowserProcesses } from "../tests/support/browser.js";
 import { Cluster } from "../tests/support/cluster.js";
 import {
   BARCODE_BIT_COUNT,
@@ -65,15 +65,22 @@ function buildOperations(viewer, publishers) {
   ];
 }
 
+async function getCpuSeconds(browser) {
+  return (await listBrowserProcesses(browser)).reduce((sum, { cpuTime }) => sum + cpuTime, 0);
+}
+
 async function measurePage(browser, viewer, initScript) {
   const compositor = await CompositorPage.open(browser, viewer, {
     parameters: options["delay-ms"] ? { delay_ms: options["delay-ms"] } : {},
     viewport: { width: 1920, height: 1080 },
     initScript,
   });
-  const startMs = Date.now() + WARM_UP_MS;
+  await sleep(WARM_UP_MS);
+  const startCpuSeconds = await getCpuSeconds(browser);
+  const startMs = Date.now();
   const endMs = startMs + options.seconds * 1000;
   await sleep(endMs - Date.now());
+  const cpuSeconds = (await getCpuSeconds(browser)) - startCpuSeconds;
   const delaysMs = (await compositor.listPictures())
     .filter(({ unixTimeMs }) => unixTimeMs >= startMs && unixTimeMs < endMs)
     .map(({ unixTimeMs, barcode }) => (unixTimeMs - barcode) % BARCODE_PERIOD_MS)
@@ -82,6 +89,7 @@ async function measurePage(browser, viewer, initScript) {
   const getPercentile = (percent) => delaysMs[Math.floor(((delaysMs.length - 1) * percent) / 100)];
   return {
     framesPerSecond: delaysMs.length / options.seconds,
+    browserCores: Number((cpuSeconds / options.seconds).toFixed(1)),
     delayP50Ms: getPercentile(50),
     delayP99Ms: getPercentile(99),
     delayMaxMs: getPercentile(100),

@@ -73,14 +73,16 @@ export class PlayoutBuffer {
       Math.min(MAX_CORRECTION, errorSeconds * CORRECTION_GAIN),
     );
     const step = (this.#sampleRate / outputSampleRate) * (1 + correction);
-    for (let index = 0; index < outputs[0].length; index++) {
-      const bufferedCount = this.#writePosition - this.#readPosition;
+    const [left, right] = outputs;
+    for (let index = 0; index < left.length; index++) {
+      const position = this.#readPosition + index * step;
+      const bufferedCount = this.#writePosition - position;
       if (bufferedCount > 2 && bufferedCount < CAPACITY - 2) {
-        outputs[0][index] += interpolateSample(this.#rings[0], this.#readPosition);
-        outputs[1][index] += interpolateSample(this.#rings[1], this.#readPosition);
+        left[index] += interpolateSample(this.#rings[0], position);
+        right[index] += interpolateSample(this.#rings[1], position);
       }
-      this.#readPosition += step;
     }
+    this.#readPosition += left.length * step;
   }
 
   /**

@@ -45,6 +45,15 @@ export class FrameQueue {
     return this.#decodedFrames.at(0)?.timestampUs;
   }
 
+  /**
+   * Returns whether a frame up to `timestampUs` still waits for the decoder.
+   *
+   * @param {number} timestampUs
+   */
+  hasBacklog(timestampUs) {
+    return (this.#encodedFrames.at(0)?.timestamp_us ?? Infinity) <= timestampUs;
+  }
+
   /** @param {EncodedFrame} frame */
   pushFrame(frame) {
     if (this.#encodedFrames.push(frame) > MAX_ENCODED_FRAMES) this.#skipFrames(MAX_ENCODED_FRAMES);

@@ -21,21 +21,23 @@ export class Renderer {
   /**
    * Returns the visible part of `image`, reduced to fit the view, or null if no part is visible.
    *
-   * @param {import("./frame-queue.js").DecodedFrame} frame
+   * @param {import("./image-converter.js").DrawableImage | null} image
+   * @param {AppliedEdit[]} edits
    */
-  renderFrame({ image, edits }) {
+  renderFrame(image, edits) {
     const { crop, chromaKey } = this.view;
     const visible = intersectRegions([...listRegions(edits, "crop"), ...(crop ? [crop] : [])]);
     if (!image || !visible) return null;
 
-    const source = scaleRegion(visible, image.displayWidth, image.displayHeight);
-    const scale = Math.min(1, this.view.width / source.width, this.view.height / source.height);
-    const [width, height] = [source.width, source.height].map((size) =>
+    const natural = scaleRegion(visible, image.displayWidth, image.displayHeight);
+    const scale = Math.min(1, this.view.width / natural.width, this.view.height / natural.height);
+    const [width, height] = [natural.width, natural.height].map((size) =>
       Math.max(1, Math.round(size * scale)),
     );
     resizeCanvas(this.#canvas, { width, height });
+    const source = scaleRegion(visible, image.width, image.height);
     this.#context.drawImage(
-      image,
+      image.pixels,
       source.x,
       source.y,
       source.width,

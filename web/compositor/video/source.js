@@ -2,12 +2,15 @@
 import { PlayoutClock } from "../playout-clock.js";
 import { TrackReader } from "../track-reader.js";
 import { FrameQueue } from "./frame-queue.js";
+import { ImageConverter } from "./image-converter.js";
 import { Renderer } from "./renderer.js";
 
 /** A frame is rendered this long before it is due, so that the page has it in time. */
 const RENDER_LEAD_US = 50_000;
 /** A frame this far behind both the clock and the newest frame is backlog, and is not shown. */
 const MAX_LATENESS_US = 250_000;
+/** An overloaded source lowers its frame rate as far as this before it lets its delay grow. */
+const BACKLOG_FRAME_INTERVAL_US = 150_000;
 /** Bounds the pictures that wait for a stalled main thread. */
 const MAX_UNACKNOWLEDGED_MESSAGES = 4;
 
@@ -41,8 +44,12 @@ class VideoSource {
   #currentFrame;
   #isCurrentFrameUnsent = false;
   #newestTimestampUs = -Infinity;
+  #sentTimestampUs = -Infinity;
   #unacknowledgedCount = 0;
   #timer = 0;
+  #converter = new ImageConverter();
+  /** Keeps the replies in order, and the converter to one image at a time. */
+  #renderTasks = Promise.resolve();
 
   /**
    * @param {TrackAddress} address
@@ -92,7 +99,7 @@ class VideoSource {
       this.#renderers.filter((renderer) => !previous.includes(renderer)),
       -Infinity,
     );
-    this.#sendReply({ type: "views_applied" });
+    this.#enqueueRenderTask(() => this.#sendReply({ type: "views_applied" }));
   }
 
   #advancePlayback() {
@@ -101,8 +108,7 @@ class VideoSource {
     if (frame) {
       this.#currentFrame?.image?.close();
       this.#currentFrame = frame;
-      const latenessUs = Math.min(playoutUs, this.#newestTimestampUs) - frame.timestampUs;
-      this.#isCurrentFrameUnsent = latenessUs <= MAX_LATENESS_US;
+      this.#isCurrentFrameUnsent = this.#shouldShowFrame(frame.timestampUs, playoutUs);
     }
     if (
       this.#currentFrame &&
@@ -110,7 +116,8 @@ class VideoSource {
       this.#unacknowledgedCount < MAX_UNACKNOWLEDGED_MESSAGES
     ) {
       this.#isCurrentFrameUnsent = false;
-      this.#sendPictures(this.#renderers, this.#currentFrame.timestampUs);
+      this.#sentTimestampUs = this.#currentFrame.timestampUs;
+      this.#sendPictures(this.#renderers, this.#sentTimestampUs);
     }
     clearTimeout(this.#timer);
     const waitUs =
@@ -121,22 +128,44 @@ class VideoSource {
   }
 
   /**
+   * @param {number} timestampUs
+   * @param {number} playoutUs
+   */
+  #shouldShowFrame(timestampUs, playoutUs) {
+    if (Math.min(playoutUs, this.#newestTimestampUs) - timestampUs > MAX_LATENESS_US) return false;
+    return (
+      !this.#queue.hasBacklog(playoutUs + RENDER_LEAD_US) ||
+      timestampUs - this.#sentTimestampUs >= BACKLOG_FRAME_INTERVAL_US
+    );
+  }
+
+  /**
    * @param {Renderer[]} renderers
    * @param {number} dueUs
    */
   #sendPictures(renderers, dueUs) {
-    const frame = this.#currentFrame;
-    if (!frame || renderers.length === 0) return;
-    const pictures = renderers.map((renderer) => ({
-      slot: renderer.view.slot,
-      track: this.#track,
-      dueUs,
-      bitmap: renderer.renderFrame(frame),
-    }));
+    if (!this.#currentFrame || renderers.length === 0) return;
+    const { edits } = this.#currentFrame;
+    const image = this.#currentFrame.image?.clone();
     this.#unacknowledgedCount += 1;
-    this.#sendReply(
-      { type: "pictures", pictures },
-      pictures.flatMap(({ bitmap }) => bitmap ?? []),
-    );
+    this.#enqueueRenderTask(async () => {
+      const drawable = image ? await this.#converter.convertImage(image) : null;
+      const pictures = renderers.map((renderer) => ({
+        slot: renderer.view.slot,
+        track: this.#track,
+        dueUs,
+        bitmap: renderer.renderFrame(drawable, edits),
+      }));
+      image?.close();
+      this.#sendReply(
+        { type: "pictures", pictures },
+        pictures.flatMap(({ bitmap }) => bitmap ?? []),
+      );
+    });
+  }
+
+  /** @param {() => void | Promise<void>} task */
+  #enqueueRenderTask(task) {
+    this.#renderTasks = this.#renderTasks.then(task).catch(reportError);
   }
 }

@@ -4,6 +4,7 @@ import { test } from "node:test";
 
 import WebSocket from "ws";
 
+import { listBrowserProcesses } from "../support/browser.js";
 import { buildTestPicture } from "../support/encoder.js";
 import { startProcess } from "../support/process.js";
 import { waitUntil } from "../support/wait.js";
@@ -51,9 +52,9 @@ test("a stalled page returns to live without replaying its backlog", async (cont
   await compositor.waitForPicture(() => true);
 
   const stallFrameCount = 90;
-  const session = await show.browser.newBrowserCDPSession();
-  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
-  const renderers = processInfo.filter(({ type }) => type === "renderer");
+  const renderers = (await listBrowserProcesses(show.browser)).filter(
+    ({ type }) => type === "renderer",
+  );
   const frameLog = show.openFrameLog("host-02", TRACK, compositor);
   for (const { id } of renderers) process.kill(id, "SIGSTOP");
   await frameLog.waitForFrames(stallFrameCount).finally(() => {

@@ -38,3 +38,9 @@ export async function createPage(browser, viewport = { width: 1280, height: 720 
   page.on("pageerror", (error) => errors.push(error));
   return { page, errors };
 }
+
+/** Returns the `id`, `type` and `cpuTime` in seconds of each process of `browser`. */
+export async function listBrowserProcesses(browser) {
+  const session = await browser.newBrowserCDPSession();
+  return (await session.send("SystemInfo.getProcessInfo")).processInfo;
+}
