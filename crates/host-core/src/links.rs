@@ -19,6 +19,17 @@ pub(crate) const FRAME_LIFETIME: Duration =
 /// How long an advertisement waits for a datagram that it can share.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
 
+/// Orders a fragment among those of its kind, which otherwise leave oldest first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// The fragment counts as this much older.
+    Lead(Duration),
+    /// The frame exceeds its track's declared bitrate, and yields to all others.
+    Excess,
+    /// An unrequested second copy, which yields to all others.
+    Repetition,
+}
+
 pub(crate) struct Links<'a> {
     pub now: MonotonicTime,
     pub local_host: HostId,
@@ -32,13 +43,26 @@ impl Links<'_> {
         peer: HostId,
         kind: TrackKind,
         captured_at: MonotonicTime,
+        urgency: Urgency,
         body: &Bytes,
     ) {
         let class = match kind {
             TrackKind::Audio => MessageClass::Audio,
             TrackKind::Video => MessageClass::Video,
         };
-        self.send_message(peer, class, captured_at, captured_at + FRAME_LIFETIME, body.clone());
+        let expires_at = captured_at + FRAME_LIFETIME;
+        let message = OutboundMessage {
+            class,
+            origin_time: captured_at,
+            expires_at,
+            send_by: match urgency {
+                Urgency::Lead(lead) => captured_at - lead,
+                Urgency::Excess | Urgency::Repetition => expires_at,
+            },
+            retransmitted: urgency == Urgency::Repetition,
+            body: body.clone(),
+        };
+        self.endpoint.send_message(self.now, peer, message);
     }
 
     /// `started_at` is the capture time of the segment's first frame.
@@ -85,7 +109,14 @@ impl Links<'_> {
         self.endpoint.send_message(
             self.now,
             peer,
-            OutboundMessage { class, origin_time, expires_at, body },
+            OutboundMessage {
+                class,
+                origin_time,
+                expires_at,
+                send_by: origin_time,
+                retransmitted: false,
+                body,
+            },
         );
     }
 

@@ -39,6 +39,17 @@ pub struct Degradation {
     pub host: HostId,
     pub state: DegradationState,
     pub cause: DegradationCause,
+    /// Present if `state` is `Staged`.
+    #[serde(default)]
+    pub reservation: Option<Reservation>,
+}
+
+/// The edges whose capacity is held for a staged subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reservation {
+    pub rendition: u8,
+    pub parent: HostId,
+    pub backup: Option<HostId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

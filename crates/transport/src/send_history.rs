@@ -79,7 +79,7 @@ impl SendHistory {
 
     /// Caches a message of the packet that `record_packet` records next.
     pub fn record_message(&mut self, queued: QueuedMessage) {
-        if !queued.retransmitted {
+        if !queued.message.retransmitted {
             let earned_bytes = queued.estimate_ip_bytes() / RETRANSMISSION_DIVISOR;
             self.retransmission_budget_bytes = MAX_RETRANSMISSION_BUDGET_BYTES
                 .min(self.retransmission_budget_bytes + earned_bytes);
@@ -106,11 +106,12 @@ impl SendHistory {
         expand_truncated(truncated_number, COUNTER_BITS, self.next_number)
     }
 
-    /// Moves the messages of the packets `numbers` to `queue`, unless they expire before
-    /// `arrival_time` or exceed the budget.
+    /// Moves the messages up to `max_class` of the packets `numbers` to `queue`, unless they expire
+    /// before `arrival_time` or exceed the budget.
     pub fn requeue_messages(
         &mut self,
         numbers: Range<i64>,
+        max_class: MessageClass,
         arrival_time: MonotonicTime,
         queue: &mut SendQueue,
         counters: &mut TransportCounters,
@@ -118,7 +119,9 @@ impl SendHistory {
         for cache in &mut self.caches {
             let start = cache.partition_point(|cached| cached.packet_number < numbers.start);
             let end = cache.partition_point(|cached| cached.packet_number < numbers.end);
-            for queued in cache.range_mut(start..end).filter_map(|cached| cached.queued.take()) {
+            let slots = cache.range_mut(start..end).map(|cached| &mut cached.queued);
+            let is_selected = |queued: &mut QueuedMessage| queued.message.class <= max_class;
+            for mut queued in slots.filter_map(|slot| slot.take_if(is_selected)) {
                 let is_control = queued.message.class == MessageClass::Control;
                 let cost_bytes = if is_control { 0 } else { queued.estimate_ip_bytes() };
                 if queued.message.expires_at < arrival_time {
@@ -128,7 +131,8 @@ impl SendHistory {
                 } else {
                     self.retransmission_budget_bytes -= cost_bytes;
                     counters.retransmitted_messages += 1;
-                    queue.push_message(QueuedMessage { retransmitted: true, ..queued });
+                    queued.message.retransmitted = true;
+                    queue.push_message(queued);
                 }
             }
         }

@@ -26,7 +26,6 @@ pub struct QueuedMessage {
     pub message: OutboundMessage,
     pub fragment: Option<Fragment>,
     pub sequence: u64,
-    pub retransmitted: bool,
 }
 
 impl QueuedMessage {
@@ -41,7 +40,7 @@ impl QueuedMessage {
             return false;
         }
         let frame = MessageFrame {
-            retransmitted: self.retransmitted,
+            retransmitted: self.message.retransmitted,
             age_ticks: to_ticks(now) - to_ticks(self.message.origin_time),
             fragment: self.fragment,
             body: &self.message.body,
@@ -51,7 +50,7 @@ impl QueuedMessage {
     }
 
     pub fn get_priority(&self) -> Priority {
-        (self.message.class, self.message.origin_time, self.sequence)
+        (self.message.class, self.message.send_by, self.sequence)
     }
 }
 

@@ -22,7 +22,7 @@ pub struct EndpointConfig {
     pub seed: [u8; 32],
 }
 
-/// `Control`, `Audio` and `Video` are sent in that strict priority, oldest `origin_time` first
+/// `Control`, `Audio` and `Video` are sent in that strict priority, earliest `send_by` first
 /// within a class, and are retransmitted until `expires_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MessageClass {
@@ -39,6 +39,10 @@ pub struct OutboundMessage {
     pub origin_time: MonotonicTime,
     /// The latest useful arrival time at the peer.
     pub expires_at: MonotonicTime,
+    /// Orders the messages of one class, earliest first.
+    pub send_by: MonotonicTime,
+    /// Whether the peer may also receive another copy.
+    pub retransmitted: bool,
     pub body: Bytes,
 }
 

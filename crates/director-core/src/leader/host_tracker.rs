@@ -13,6 +13,8 @@ use crate::{Member, MemberStatus};
 
 /// A measurement is stale after this time, which spans two periodic reports.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The planner does not see a shorter outage of a link, which hosts repair by themselves.
+const MIN_LINK_OUTAGE: Duration = Duration::from_millis(500);
 
 /// The hosts that are up or down.
 pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
@@ -38,6 +40,8 @@ pub(super) struct HostTracker {
     pub retirable_through: Option<RouteId>,
     /// Adopted routes, each with the time at which frames on their predecessors have expired.
     adoptions: VecDeque<(RouteId, MonotonicTime)>,
+    /// When each peer in `measurement` changed from reachable to unreachable.
+    link_outages: BTreeMap<HostId, MonotonicTime>,
 }
 
 impl HostTracker {
@@ -56,6 +60,7 @@ impl HostTracker {
             reporting_since: now,
             retirable_through: None,
             adoptions: VecDeque::new(),
+            link_outages: BTreeMap::new(),
         }
     }
 
@@ -75,6 +80,23 @@ impl HostTracker {
         self.measurement.as_ref().filter(|_| now < self.measured_at + REPORT_TIMEOUT)
     }
 
+    /// Returns the fresh measurement without the outages that are shorter than `MIN_LINK_OUTAGE`.
+    pub fn get_debounced_measurement(&self, now: MonotonicTime) -> Option<Arc<HostMeasurement>> {
+        let mut measurement = self.get_fresh_measurement(now)?.clone();
+        for peer in self.iter_recent_outages(now) {
+            Arc::make_mut(&mut measurement)
+                .links
+                .entry(peer)
+                .and_modify(|link| link.reachable = true);
+        }
+        Some(measurement)
+    }
+
+    pub fn iter_recent_outages(&self, now: MonotonicTime) -> impl Iterator<Item = HostId> {
+        let outages = self.link_outages.iter();
+        outages.filter(move |(_, since)| now - **since < MIN_LINK_OUTAGE).map(|(peer, _)| *peer)
+    }
+
     pub fn is_reporting(&self, now: MonotonicTime) -> bool {
         self.get_fresh_measurement(now).is_some()
     }
@@ -91,6 +113,12 @@ impl HostTracker {
         if !self.is_reporting(now) {
             self.reporting_since = now;
         }
+        let lost_links = measurement.links.iter().filter(|(_, link)| !link.reachable);
+        let outages = lost_links.filter_map(|(peer, _)| {
+            let started_at = self.link_outages.get(peer).copied();
+            Some((*peer, started_at.or(self.reaches_peer(now, *peer).then_some(now))?))
+        });
+        self.link_outages = outages.collect();
         self.measurement = Some(Arc::new(measurement));
         self.measured_at = now;
     }

@@ -67,7 +67,7 @@ pub(super) fn collect_measurements(
         hosts.iter().filter(|(_, host)| host.is_up && (host.is_planned || !host.is_connecting));
     usable_hosts
         .filter_map(|(id, host)| {
-            let reported = host.get_fresh_measurement(now).cloned();
+            let reported = host.get_debounced_measurement(now);
             let estimate = || estimate_measurement(now, session, hosts, *id).map(Arc::new);
             Some((*id, reported.or_else(estimate)?))
         })

@@ -125,6 +125,9 @@ impl SessionLeader {
             return None;
         }
         self.schedule.start_run();
+        if self.hosts.values().any(|host| host.iter_recent_outages(now).next().is_some()) {
+            self.schedule.request_run(now, PlanCause::LinkLost);
+        }
         let measurements = self.get_measurements(now);
         for (id, host) in &mut self.hosts {
             host.is_planned = measurements.contains_key(id);

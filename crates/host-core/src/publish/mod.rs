@@ -3,6 +3,7 @@
 mod bitrate_meter;
 mod edit_ledger;
 mod error;
+mod keyframe_schedule;
 mod local_frame;
 mod stream;
 mod track;
@@ -21,6 +22,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use self::edit_ledger::EditLedger;
 pub use self::error::PublishError;
+use self::keyframe_schedule::assign_keyframe_delays;
 pub use self::local_frame::LocalFrame;
 use self::stream::OutgoingFrame;
 use self::track::PublishedTrack;
@@ -116,6 +118,12 @@ impl Publisher {
             payload,
         };
         stream.send_frame(links, relay, &outgoing);
+        if stream.keyframes.record_frame(links.now, frame.metadata.keyframe) {
+            links.events.push_event(HostEvent::KeyframeRequested {
+                track: frame.track.to_owned(),
+                rendition: frame.rendition.map(str::to_owned),
+            });
+        }
         if frame.metadata.keyframe {
             track.adopt_deferred_routes(links.now, Some(rendition as u8));
         }
@@ -141,6 +149,9 @@ impl Publisher {
                         self.first_sequence,
                     )
                 });
+        }
+        for (id, delay) in assign_keyframe_delays(manifest) {
+            self.tracks.entry(id).and_modify(|track| track.keyframe_delay = delay);
         }
     }
 
@@ -222,7 +233,7 @@ impl Publisher {
             Some(lower_index) => Some(track.descriptor.renditions.get(lower_index)?.name.clone()),
             None => None,
         };
-        let is_admitted = track.streams.get_mut(index)?.admit_keyframe_request(now);
+        let is_admitted = track.streams.get_mut(index)?.keyframes.admit_request(now);
         is_admitted.then(|| HostEvent::KeyframeRequested {
             track: track.descriptor.local_name().to_owned(),
             rendition,

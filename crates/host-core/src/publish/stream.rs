@@ -12,6 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
 use super::bitrate_meter::BitrateMeter;
+use super::keyframe_schedule::KeyframeSchedule;
 use crate::event::TraceEvent;
 use crate::links::Links;
 use crate::message::{FragmentHeader, FrameHeader, PeerMessage, encode_fragments, encode_segment};
@@ -20,8 +21,6 @@ use crate::segment::Segment;
 
 /// After this long without a frame, the next one starts a segment, which peers may have forgotten.
 const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
-/// Requests are coalesced, because each keyframe is a burst on every relay of the track.
-const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct OutgoingFrame<'a> {
     pub incarnation: Incarnation,
@@ -48,12 +47,12 @@ pub(super) struct PublishedStream {
     pub route: Option<Arc<Route>>,
     pub deferred: Option<DeferredRoute>,
     pub meter: BitrateMeter,
+    pub keyframes: KeyframeSchedule,
     pub last_sequence: Option<u64>,
     /// The open segment and the time of its latest frame.
     segment: Option<(Segment, MonotonicTime)>,
     next_segment: u32,
     next_frame: u64,
-    last_keyframe_request_at: Option<MonotonicTime>,
 }
 
 impl PublishedStream {
@@ -124,16 +123,5 @@ impl PublishedStream {
         for (header, body) in encode_fragments(header, &frame_header, frame.payload) {
             send_message(PeerMessage::Fragment(header), body);
         }
-    }
-
-    /// Returns whether a keyframe request may be passed to the encoder now.
-    pub fn admit_keyframe_request(&mut self, now: MonotonicTime) -> bool {
-        let is_admitted = self
-            .last_keyframe_request_at
-            .is_none_or(|last| now - last >= KEYFRAME_REQUEST_INTERVAL);
-        if is_admitted {
-            self.last_keyframe_request_at = Some(now);
-        }
-        is_admitted
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
-use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -24,6 +24,8 @@ pub(super) struct PublishedTrack {
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
+    /// How long the newest subscribers wait before the encoder is asked for a keyframe.
+    pub keyframe_delay: Duration,
     recent_frames: VecDeque<(SessionTimestamp, u64)>,
 }
 
@@ -34,6 +36,7 @@ impl PublishedTrack {
             edits,
             streams: Default::default(),
             next_sequence: first_sequence,
+            keyframe_delay: Duration::ZERO,
             recent_frames: VecDeque::new(),
         }
     }
@@ -74,10 +77,14 @@ impl PublishedTrack {
         if stream.route.as_ref().is_some_and(|current| current.id >= route.id) {
             return;
         }
-        let is_dropped = |host: HostId| {
-            stream.route.as_ref().is_some_and(|current| has_subscriber(current, host))
-                && !has_subscriber(route, host)
-        };
+        let was_subscriber =
+            |host| stream.route.as_ref().is_some_and(|current| has_subscriber(current, host));
+        if route.kind == TrackKind::Video
+            && route.nodes.iter().any(|node| node.subscriber && !was_subscriber(node.host))
+        {
+            stream.keyframes.schedule_request(now + self.keyframe_delay);
+        }
+        let is_dropped = |host: HostId| was_subscriber(host) && !has_subscriber(route, host);
         let other_renditions = batch.iter().filter(|other| {
             other.stream.track == route.stream.track && other.stream != route.stream
         });

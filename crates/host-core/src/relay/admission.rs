@@ -68,6 +68,7 @@ pub(super) fn admit_outputs(
                 }
                 output.declined = declined;
                 output.sending = !is_shed && !links.is_absent(output.host);
+                output.one_way_delay = links.get_round_trip(output.host) / 2;
                 if output.sending && is_active {
                     supplied_hosts.insert(output.host);
                 }
@@ -114,7 +115,7 @@ fn find_copies_over_budget(
     for candidate in candidates {
         if candidate.bitrate_bps <= remaining_bps {
             remaining_bps -= candidate.bitrate_bps;
-        } else {
+        } else if trackmesh_protocol::experiment!(ADMISSION, 1.0) > 0.0 {
             over_budget.insert((candidate.stream, candidate.host));
         }
     }

@@ -4,6 +4,7 @@ mod admission;
 mod frame_window;
 mod position;
 mod repair;
+mod repetition;
 mod stream;
 mod upstream;
 
@@ -191,6 +192,9 @@ impl Relay {
     /// Reacts at once to a peer that became reachable or unreachable.
     pub fn handle_link_change(&mut self, links: &mut Links) {
         for stream in self.streams.values_mut() {
+            if trackmesh_protocol::experiment!(PUSH, 0.0) > 0.0 {
+                stream.push_repairs(links);
+            }
             stream.review_upstreams(links);
         }
         self.admit_outputs(links);

@@ -1,6 +1,7 @@
 //! This host's position in one route: where it gets the stream and whom it supplies.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::route::{Route, RouteNode};
@@ -27,6 +28,23 @@ pub(crate) struct Output {
     pub sending: bool,
     /// Whether the receiver has been told to find another supplier.
     pub declined: bool,
+    /// Of the link to `host`, as of the last admission.
+    pub one_way_delay: Duration,
+    /// The hops from `host` to its farthest descendant.
+    pub subtree_height: u32,
+}
+
+impl Output {
+    pub fn new(host: HostId, lease: Option<Lease>, subtree_height: u32) -> Self {
+        let one_way_delay = Duration::ZERO;
+        Self { host, lease, sending: true, declined: false, one_way_delay, subtree_height }
+    }
+
+    /// Returns the estimated time from this host to the farthest receiver of the copy.
+    pub fn estimate_remaining_delay(&self) -> Duration {
+        self.one_way_delay * trackmesh_protocol::experiment!(LEAD, 0.0) as u32
+            + trackmesh_protocol::experiment_ms!(HOP, 0.0) * self.subtree_height
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -41,26 +59,23 @@ impl RoutePosition {
     pub fn new(route: &Arc<Route>, host: HostId) -> Option<Self> {
         let index = route.find_index(host)?;
         let mut subtree_sizes = vec![1_u32; route.nodes.len()];
+        let mut heights = vec![0_u32; route.nodes.len()];
         for (child, node) in route.nodes.iter().enumerate().rev() {
             if let Some(parent) = node.parent {
                 subtree_sizes[usize::from(parent)] += subtree_sizes[child];
+                heights[usize::from(parent)] = heights[usize::from(parent)].max(heights[child] + 1);
             }
         }
         let mut children: Vec<_> = route
             .nodes
             .iter()
-            .zip(subtree_sizes)
+            .zip(subtree_sizes.into_iter().zip(heights))
             .filter(|(node, _)| node.parent == Some(index))
             .collect();
-        children.sort_by_key(|(_, subtree_size)| std::cmp::Reverse(*subtree_size));
+        children.sort_by_key(|(_, (subtree_size, _))| std::cmp::Reverse(*subtree_size));
         let outputs = children
             .iter()
-            .map(|(node, _)| Output {
-                host: node.host,
-                lease: None,
-                sending: true,
-                declined: false,
-            })
+            .map(|(node, (_, height))| Output::new(node.host, None, *height))
             .collect();
         Some(Self { route: route.clone(), index, outputs, upstream: Upstream::new(route, index) })
     }

@@ -9,7 +9,7 @@ use super::position::{Lease, Output};
 use super::stream::Stream;
 use super::upstream::{MissingFrame, RepairAction};
 use crate::event::TraceEvent;
-use crate::links::{FRAME_LIFETIME, Links};
+use crate::links::{FRAME_LIFETIME, Links, Urgency};
 use crate::message::{RepairCause, RepairRequest, Signal, encode_signal};
 
 /// A lease outlasts two lost renewals.
@@ -41,6 +41,34 @@ impl Stream {
         let body = encode_signal(self.id, &signal);
         for host in position.iter_protected_hosts() {
             links.send_advertisement(host, newest.captured_at, &body);
+        }
+    }
+
+    /// Supplies, unasked, the protected hosts whose parent this host suspects.
+    pub fn push_repairs(&mut self, links: &mut Links) {
+        let Some(position) = self.get_current_position() else { return };
+        let (route, index) = (position.route.clone(), position.index);
+        for node in route.nodes.iter().filter(|node| node.backup == Some(index)) {
+            if node.parent.is_some_and(|parent| !links.is_reachable(route.get_node(parent).host)) {
+                let newest = self.window.get_newest_frame().map_or(0, |(frame, _)| frame);
+                let frame_count = if route.kind == trackmesh_protocol::manifest::TrackKind::Audio {
+                    7
+                } else {
+                    4
+                };
+                let request = RepairRequest {
+                    incarnation: self.incarnation,
+                    route: route.id,
+                    cause: RepairCause::Silence,
+                    first_frame: newest.saturating_sub(frame_count),
+                    holdings: Vec::new(),
+                };
+                if let RequestOutcome::LeaseAdded =
+                    self.handle_repair_request(links, node.host, &request)
+                {
+                    self.send_backfill(links, node.host, &request);
+                }
+            }
         }
     }
 
@@ -165,12 +193,7 @@ impl Stream {
         if let Some(parent) = node.parent.filter(|_| request.cause == RepairCause::Silence) {
             links.verify_liveness(position.route.get_node(parent).host);
         }
-        position.outputs.push(Output {
-            host: peer,
-            lease: Some(lease),
-            sending: true,
-            declined: false,
-        });
+        position.outputs.push(Output::new(peer, Some(lease), 0));
         RequestOutcome::LeaseAdded
     }
 
@@ -197,7 +220,16 @@ impl Stream {
                 .iter_fragments()
                 .filter(|(index, _)| !holding.is_some_and(|holding| holding.contains(*index)))
             {
-                links.send_fragment(peer, route.kind, frame.captured_at, body);
+                links.send_fragment(
+                    peer,
+                    route.kind,
+                    frame.captured_at,
+                    Urgency::Lead(
+                        trackmesh_protocol::experiment_ms!(BACKFILL_LEAD, 0.0)
+                            + trackmesh_protocol::experiment_ms!(BASE_LEAD, 0.0),
+                    ),
+                    body,
+                );
             }
         }
     }

@@ -10,11 +10,12 @@ use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
-use super::frame_window::{FrameWindow, Insertion};
+use super::frame_window::{CachedFrame, FrameWindow, Insertion};
 use super::position::RoutePosition;
+use super::repetition::RepetitionQueue;
 use crate::delivery::Delivery;
 use crate::event::TraceEvent;
-use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
+use crate::links::{FRAME_LIFETIME, Links, Urgency, to_microseconds_u32};
 use crate::message::{FragmentHeader, Signal};
 use crate::segment::Segment;
 
@@ -53,6 +54,7 @@ pub(super) struct Stream {
     pub repair_active_until: MonotonicTime,
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
+    repetitions: RepetitionQueue,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -69,6 +71,7 @@ impl Stream {
             missing_since: None,
             repair_active_until: MonotonicTime::MIN,
             first_live_segment: 0,
+            repetitions: RepetitionQueue::default(),
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -154,8 +157,16 @@ impl Stream {
                 .iter_frames(segment.first_frame)
                 .filter(|(_, frame)| frame.segment == segment.number && frame.forwardable);
             for (_, frame) in waiting_frames {
-                for (_, body) in frame.iter_fragments() {
-                    forward_fragment(links, position, message.peer, frame.captured_at, body);
+                for (index, body) in frame.iter_fragments() {
+                    forward_fragment(
+                        links,
+                        &mut self.repetitions,
+                        position,
+                        message.peer,
+                        frame,
+                        index,
+                        body,
+                    );
                 }
             }
         }
@@ -209,8 +220,21 @@ impl Stream {
             Insertion::Refused => return,
         };
         frame.has_retransmission |= message.retransmitted;
+        // The rest of a very large frame would expire in the queue, and fill it meanwhile.
+        frame.forwardable &= !frame.excess || links.endpoint.queue_delay() < FRAME_LIFETIME;
         if let Some(position) = position.filter(|_| frame.forwardable) {
-            forward_fragment(links, position, message.peer, frame.captured_at, &message.body);
+            forward_fragment(
+                links,
+                &mut self.repetitions,
+                position,
+                message.peer,
+                frame,
+                header.index.into(),
+                &message.body,
+            );
+        }
+        if trackmesh_protocol::experiment!(PROGRESS, 0.0) > 0.0 {
+            self.missing_since.take_if(|(number, _)| *number == header.frame);
         }
         if frame.is_complete() {
             links.events.push_trace(|| TraceEvent::FrameCompleted {
@@ -247,6 +271,7 @@ impl Stream {
         let now = links.now;
         self.release_frames(links, delivery);
         self.window.remove_expired_frames(now);
+        self.repetitions.send_due_fragments(links);
         if let Some(unknown) = self.unknown_segment.take_if(|unknown| unknown.request_at <= now)
             && !self.segments.contains_key(&unknown.number)
         {
@@ -301,12 +326,24 @@ impl Stream {
 
 fn forward_fragment(
     links: &mut Links,
+    repetitions: &mut RepetitionQueue,
     position: &RoutePosition,
     source: HostId,
-    captured_at: MonotonicTime,
+    frame: &CachedFrame,
+    index: usize,
     body: &Bytes,
 ) {
+    let (kind, captured_at) = (position.route.kind, frame.captured_at);
+    let base_ms = trackmesh_protocol::experiment!(BASE_LEAD, 0.0)
+        + trackmesh_protocol::experiment!(INDEX_LEAD, 0.0) * (index / 8) as f32;
+    let base_lead = Duration::from_millis(base_ms as u64);
     for output in position.outputs.iter().filter(|output| output.sending && output.host != source) {
-        links.send_fragment(output.host, position.route.kind, captured_at, body);
+        let urgency = if frame.excess {
+            Urgency::Excess
+        } else {
+            Urgency::Lead(base_lead + output.estimate_remaining_delay())
+        };
+        links.send_fragment(output.host, kind, captured_at, urgency, body);
+        repetitions.record_fragment(links.now, output, kind, captured_at, body);
     }
 }

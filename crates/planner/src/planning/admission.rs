@@ -85,7 +85,13 @@ impl Draft<'_> {
                     }
                 };
                 let state = DegradationState::Inactive;
-                inactive.push(Degradation { track: *id, host: *host_id, state, cause });
+                inactive.push(Degradation {
+                    track: *id,
+                    host: *host_id,
+                    state,
+                    cause,
+                    reservation: None,
+                });
             }
         }
         requests
@@ -277,6 +283,6 @@ impl Draft<'_> {
         cause: DegradationCause,
     ) -> Degradation {
         let (track, host) = (self.streams[stream].id.track, self.network.hosts[host].id);
-        Degradation { track, host, state: DegradationState::Shed, cause }
+        Degradation { track, host, state: DegradationState::Shed, cause, reservation: None }
     }
 }

@@ -107,7 +107,14 @@ impl Draft<'_> {
                 continue;
             };
             let host = self.network.hosts[node.host].id;
-            degradations.push(Degradation { track: stream.id.track, host, state, cause });
+            let reservation = self.create_reservation(stream, node);
+            degradations.push(Degradation {
+                track: stream.id.track,
+                host,
+                state,
+                cause,
+                reservation,
+            });
         }
     }
 

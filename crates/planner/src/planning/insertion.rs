@@ -44,7 +44,7 @@ impl Draft<'_> {
             }))
     }
 
-    fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
+    pub fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
         self.streams[stream].tree.find_index(node.host).is_none()
     }
 

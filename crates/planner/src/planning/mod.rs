@@ -11,6 +11,7 @@ mod optimization;
 mod placement;
 mod preemption;
 mod repair;
+mod reservation;
 mod tree;
 
 use trackmesh_protocol::plan::PlanDelta;
@@ -24,7 +25,12 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     draft.repair_trees();
     draft.relieve_overloaded_hosts();
     draft.restore_protection();
+    let has_waiting_reservation =
+        trackmesh_protocol::experiment!(RESERVATION, 0.0) > 0.0 && draft.restore_reservations();
     let unserved = draft.admit_subscriptions();
-    draft.optimize_trees();
+    // A moved edge could make a staged subscription wait for another retirement.
+    if !has_waiting_reservation {
+        draft.optimize_trees();
+    }
     draft.build_delta(unserved)
 }

@@ -97,7 +97,7 @@ impl Draft<'_> {
             })
             .count();
         self.compute_subscriber_costs_ms(state).chain(load_costs_ms).sum::<f32>()
-            + moved_count as f32 * MOVE_COST_MS
+            + moved_count as f32 * trackmesh_protocol::experiment!(MOVE, MOVE_COST_MS)
     }
 
     /// Builds the tree again with all nodes protected, adding `new_nodes`. Must run in a

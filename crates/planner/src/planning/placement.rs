@@ -36,13 +36,18 @@ pub enum Guarantee {
 pub struct Constraints {
     pub guarantee: Guarantee,
     pub required_parent: Option<HostIndex>,
+    pub required_backup: Option<HostIndex>,
     /// A host that becomes neither the parent nor the backup.
     pub excluded_host: Option<HostIndex>,
 }
 
 impl Constraints {
-    pub const PROTECTED: Self =
-        Self { guarantee: Guarantee::Protected, required_parent: None, excluded_host: None };
+    pub const PROTECTED: Self = Self {
+        guarantee: Guarantee::Protected,
+        required_parent: None,
+        required_backup: None,
+        excluded_host: None,
+    };
 
     pub fn excluding(host: HostIndex) -> Self {
         Self { excluded_host: Some(host), ..Self::PROTECTED }
@@ -126,7 +131,7 @@ impl Draft<'_> {
     }
 
     /// Returns the cost and host of each feasible parent.
-    fn list_parents(
+    pub fn list_parents(
         &self,
         stream: &Stream,
         node: &Node,
@@ -145,13 +150,19 @@ impl Draft<'_> {
             {
                 continue;
             }
-            let copy_count = 1.0 + SIBLING_WEIGHT * stream.usage.count_children(host) as f32;
+            let copy_count = 1.0
+                + trackmesh_protocol::experiment!(SIBLING, SIBLING_WEIGHT)
+                    * stream.usage.count_children(host) as f32;
             let cost_ms = latencies_ms[index]
                 + link.cost_ms
                 + copy_count * self.compute_burst_ms(stream, host)
                 + self.compute_load_cost_ms(host, stream.usage.copy_bps)
                 + f32::from(path.unprotected_count) * UNPROTECTED_ANCESTOR_COST_MS
-                + if committed_parent == Some(host) { 0.0 } else { MOVE_COST_MS };
+                + if committed_parent == Some(host) {
+                    0.0
+                } else {
+                    trackmesh_protocol::experiment!(MOVE, MOVE_COST_MS)
+                };
             parents.push((cost_ms, host));
         }
         parents
@@ -197,6 +208,7 @@ impl Draft<'_> {
             let budget_bps = self.network.hosts[host].budget_bps;
             let load_bps = ledger.settled.get_failure_load_bps(host, parent) + usage.copy_bps;
             let is_feasible = host != parent
+                && constraints.required_backup.is_none_or(|required| required == host)
                 && load_bps <= budget_bps
                 && self.can_supply(candidate, node, constraints)
                 && (node.is_staged
@@ -210,10 +222,16 @@ impl Draft<'_> {
             let added_reserve_bps = (load_bps - ledger.settled.get_peak_load_bps(host)).max(0);
             // Backfill needs spare capacity, so the load after the failure has a price too.
             let cost_ms = delay_ms
-                + self.network.get_link(node.host, host).cost_ms
+                + trackmesh_protocol::experiment!(BACKUP_LINK, 1.0)
+                    * self.network.get_link(node.host, host).cost_ms
                 + compute_price_ms(load_bps, budget_bps) * to_megabits(usage.copy_bps) / 2.0
-                + RESERVE_PRICE_MS * to_megabits(added_reserve_bps)
-                + if committed_backup == Some(host) { 0.0 } else { MOVE_COST_MS };
+                + trackmesh_protocol::experiment!(RESERVE, RESERVE_PRICE_MS)
+                    * to_megabits(added_reserve_bps)
+                + if committed_backup == Some(host) {
+                    0.0
+                } else {
+                    trackmesh_protocol::experiment!(MOVE, MOVE_COST_MS)
+                };
             Some((cost_ms, host))
         }))
     }
@@ -239,7 +257,10 @@ impl Draft<'_> {
             TrackKind::Video => VIDEO_BURST_MS,
         };
         let budget_bps = self.network.hosts[host].budget_bps.max(1);
-        BURST_WEIGHT * burst_ms * stream.usage.copy_bps as f32 / budget_bps as f32
+        trackmesh_protocol::experiment!(BURST, BURST_WEIGHT)
+            * burst_ms
+            * stream.usage.copy_bps as f32
+            / budget_bps as f32
     }
 
     /// Returns the cost of adding `change_bps` to the load of `host`; negative for a decrease.
@@ -255,7 +276,9 @@ impl Draft<'_> {
 /// Returns the price of 1 Mbit/s on an uplink that carries `load_bps`.
 fn compute_price_ms(load_bps: i64, budget_bps: i64) -> f32 {
     let utilization = load_bps as f32 / budget_bps.max(1) as f32;
-    FULL_UPLINK_PRICE_MS * (utilization * utilization) * (utilization * utilization)
+    trackmesh_protocol::experiment!(PRICE, FULL_UPLINK_PRICE_MS)
+        * (utilization * utilization)
+        * (utilization * utilization)
 }
 
 fn to_megabits(bits: i64) -> f32 {

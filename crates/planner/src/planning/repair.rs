@@ -69,7 +69,8 @@ impl Draft<'_> {
             orphans.sort_by_key(|host| Reverse(self.get_headroom_bps(*host)));
             let Some(&last_orphan) = orphans.last() else { break };
             let is_reattached = guarantees.iter().any(|&guarantee| {
-                let constraints = Constraints { guarantee, required_parent: None, excluded_host };
+                let constraints =
+                    Constraints { guarantee, excluded_host, ..Constraints::PROTECTED };
                 orphans.iter().any(|&host| self.reattach_using_relays(stream, host, constraints))
             });
             if !is_reattached {

@@ -57,10 +57,10 @@ impl Endpoint {
 
     pub(super) fn select_link(&self) -> Option<(usize, SendReason)> {
         let signaling = self.scheduler.peek_signaling();
-        if let Some(((class, origin_time, _), index)) = self.scheduler.peek_message()
+        if let Some(((class, send_by, _), index)) = self.scheduler.peek_message()
             && signaling.is_none_or(|other| other == index)
         {
-            return Some((index, SendReason::Message(class, origin_time)));
+            return Some((index, SendReason::Message(class, send_by)));
         }
         (signaling.map(|index| (index, SendReason::Signaling)))
             .or_else(|| Some((*self.padding_links.front()?, SendReason::Padding)))
@@ -97,7 +97,7 @@ impl Endpoint {
             connection.sent.record_packet(now, datagram_bytes, context.counters.sent_ip_bytes);
 
             let has_equal_priority = connection.queue.peek_reliable().is_some_and(|queued| {
-                reason == SendReason::Message(queued.message.class, queued.message.origin_time)
+                reason == SendReason::Message(queued.message.class, queued.message.send_by)
             });
             let range = start..buffer.len();
             let is_extensible = datagram_bytes == MAX_DATAGRAM_BYTES && range.len() < MAX_RUN_BYTES;

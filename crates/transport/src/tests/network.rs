@@ -181,6 +181,8 @@ impl Network {
         let lifetime =
             Duration::from_millis(if class == MessageClass::Control { 5000 } else { 400 });
         let message = OutboundMessage {
+            send_by: self.now,
+            retransmitted: false,
             class,
             origin_time: now,
             expires_at: now + lifetime,

@@ -62,7 +62,14 @@ fn order_is_by_class_then_origin_time_across_peers() {
     for (peer, (class, age_ms)) in (1..).zip(submissions) {
         let (origin_time, expires_at) =
             (now - Duration::from_millis(age_ms), now + Duration::from_secs(1));
-        let message = OutboundMessage { class, origin_time, expires_at, body: vec![0; 500].into() };
+        let message = OutboundMessage {
+            class,
+            origin_time,
+            expires_at,
+            send_by: origin_time,
+            retransmitted: false,
+            body: vec![0; 500].into(),
+        };
         endpoint.send_message(now, HostId(peer), message);
     }
     let destinations: Vec<_> = std::iter::from_fn(|| endpoint.poll_transmit(now, &mut Vec::new()))

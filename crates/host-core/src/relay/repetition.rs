@@ -1,0 +1,68 @@
+//! Sends a fragment twice where a retransmission on request would arrive after the deadline.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::{experiment, experiment_ms};
+
+use super::position::Output;
+use crate::links::{FRAME_LIFETIME, Links, Urgency};
+
+/// Second copies use only an idle uplink.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(10);
+
+struct Repetition {
+    due_at: MonotonicTime,
+    peer: HostId,
+    kind: TrackKind,
+    captured_at: MonotonicTime,
+    body: Bytes,
+}
+
+/// The pending second copies of one stream. Its frame window bounds their number.
+#[derive(Default)]
+pub(super) struct RepetitionQueue(VecDeque<Repetition>);
+
+impl RepetitionQueue {
+    /// Records that `body` was just sent to `output`.
+    pub fn record_fragment(
+        &mut self,
+        now: MonotonicTime,
+        output: &Output,
+        kind: TrackKind,
+        captured_at: MonotonicTime,
+        body: &Bytes,
+    ) {
+        // A burst of lost datagrams lasts longer on a link that carries few.
+        let burst_duration = match kind {
+            TrackKind::Audio if experiment!(REPEAT, 0.0) >= 1.0 => {
+                experiment_ms!(AUDIO_BURST, 100.0)
+            }
+            TrackKind::Video if experiment!(REPEAT, 0.0) >= 2.0 => {
+                experiment_ms!(VIDEO_BURST, 40.0)
+            }
+            _ => return,
+        };
+        let due_at = now + burst_duration;
+        if due_at + output.one_way_delay * 3 > captured_at + FRAME_LIFETIME {
+            let (peer, body) = (output.host, body.clone());
+            self.0.push_back(Repetition { due_at, peer, kind, captured_at, body });
+        }
+    }
+
+    pub fn send_due_fragments(&mut self, links: &mut Links) {
+        while let Some(Repetition { due_at, peer, kind, captured_at, body }) = self.0.front() {
+            if links.now - *captured_at < FRAME_LIFETIME {
+                if links.now < *due_at || links.endpoint.queue_delay() > MAX_QUEUE_DELAY {
+                    return;
+                }
+                links.send_fragment(*peer, *kind, *captured_at, Urgency::Repetition, body);
+            }
+            self.0.pop_front();
+        }
+    }
+}
