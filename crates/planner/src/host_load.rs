@@ -7,7 +7,7 @@ use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::plan::{Plan, StreamRoutes};
 use trackmesh_protocol::route::Route;
 
-/// IP-level bitrates. A stream with two unretired routes counts with the greater of the two.
+/// IP-level bitrates. A stream with several unretired routes counts with the greatest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostLoad {
     /// What the host sends while no host has failed.
@@ -21,7 +21,7 @@ pub struct HostLoad {
 struct StreamCopy {
     sender: HostId,
     failed_host: Option<HostId>,
-    /// 0 for the current route, 1 for the previous route.
+    /// 0 for the current route, then the previous ones.
     route_index: usize,
     bitrate_bps: u64,
 }
@@ -47,22 +47,25 @@ pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
 pub(crate) fn compute_failure_loads(plan: &Plan, is_up: &dyn Fn(HostId) -> bool) -> FailureLoads {
     let mut loads = FailureLoads::new();
     let mut copies = Vec::new();
-    for StreamRoutes { current, previous, .. } in plan.streams.values() {
+    let (mut normal_bps, mut case_bps) = (Vec::new(), Vec::new());
+    let find_maximum = |loads_bps: &[u64]| loads_bps.iter().copied().fold(0, u64::max);
+    for StreamRoutes { current, previous } in plan.streams.values() {
         copies.clear();
         for (route_index, route) in std::iter::once(current).chain(previous).enumerate() {
             collect_copies(route, route_index, is_up, &mut copies);
         }
         copies.sort_unstable();
         for sender_copies in copies.chunk_by(|left, right| left.sender == right.sender) {
-            let mut normal_bps = [0, 0];
+            normal_bps.clear();
+            normal_bps.resize(1 + previous.len(), 0);
             for case in sender_copies.chunk_by(|left, right| left.failed_host == right.failed_host)
             {
-                let mut case_bps = normal_bps;
+                case_bps.clone_from(&normal_bps);
                 case.iter().for_each(|copy| case_bps[copy.route_index] += copy.bitrate_bps);
                 *loads.entry((case[0].sender, case[0].failed_host)).or_default() +=
-                    case_bps[0].max(case_bps[1]) - normal_bps[0].max(normal_bps[1]);
+                    find_maximum(&case_bps) - find_maximum(&normal_bps);
                 if case[0].failed_host.is_none() {
-                    normal_bps = case_bps;
+                    normal_bps.clone_from(&case_bps);
                 }
             }
         }

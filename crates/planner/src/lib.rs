@@ -9,7 +9,7 @@ mod validation;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trackmesh_protocol::ids::{HostId, StreamId};
+use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::Plan;
@@ -27,15 +27,15 @@ pub struct PlanInput<'a> {
     pub plan: &'a Plan,
     /// One entry for each host that is up.
     pub measurements: &'a BTreeMap<HostId, Arc<HostMeasurement>>,
-    /// Streams whose `current` route was adopted one deadline ago, or whose publisher is down.
-    pub retirable: &'a BTreeSet<StreamId>,
+    /// Previous routes whose successor was adopted one deadline ago, or whose publisher is down.
+    pub retirable: &'a BTreeSet<RouteId>,
 }
 
 /// Returns the plan that results once all stages have run, if nothing else changes.
 pub fn preview_plan(input: &PlanInput) -> Plan {
     let mut plan = input.plan.clone();
     for _ in 0..MAX_PREVIEW_STAGES {
-        let retirable = plan.streams.keys().copied().collect();
+        let retirable = plan.iter_previous_routes().map(|route| route.id).collect();
         let stage = PlanInput { plan: &plan, retirable: &retirable, ..*input };
         let Some(delta) = plan_session(&stage) else { break };
         plan.apply_delta(&delta);

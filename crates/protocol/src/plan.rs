@@ -9,6 +9,10 @@ use utoipa::ToSchema;
 use crate::ids::{HostId, RouteId, StreamId, TrackId};
 use crate::route::Route;
 
+/// A publisher that is this many routes behind has most likely lost its director, and will skip the
+/// later ones. If it does use them, local admission keeps each relay within its uplink.
+pub const MAX_PREVIOUS_ROUTES: usize = 15;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     /// The number of deltas applied.
@@ -26,11 +30,8 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StreamRoutes {
     pub current: Arc<Route>,
-    /// The predecessor of `current`, while frames may still follow it.
-    pub previous: Option<Arc<Route>>,
-    /// The route that replaced `previous`: `current`, or a route that `current` replaced in turn.
-    /// Its adoption ends the use of `previous`, so later routes do not postpone the retirement.
-    pub successor_id: RouteId,
+    /// The predecessors of `current` that frames may still follow, oldest first.
+    pub previous: Vec<Arc<Route>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,10 +86,9 @@ pub struct PlanDelta {
     /// The `Plan::version` to which the delta applies.
     pub base_version: u64,
     pub manifest_version: u64,
-    /// Streams whose `previous` route retires. Applied before `routes`.
-    pub retired: Vec<StreamId>,
-    /// New current routes. The replaced route becomes `previous`, unless the stream still has
-    /// one: then `previous` stays, and the replaced route is dropped.
+    /// Routes that leave `previous`. Applied before `routes`.
+    pub retired: Vec<(StreamId, RouteId)>,
+    /// New current routes. The replaced route joins `previous`, up to `MAX_PREVIOUS_ROUTES`.
     pub routes: Vec<Arc<Route>>,
     /// Streams that leave the plan.
     pub removed: Vec<StreamId>,
@@ -97,26 +97,29 @@ pub struct PlanDelta {
 }
 
 impl Plan {
+    pub fn iter_previous_routes(&self) -> impl Iterator<Item = &Arc<Route>> {
+        self.streams.values().flat_map(|routes| &routes.previous)
+    }
+
     /// Applies `delta`, whose `base_version` must equal `self.version`.
     pub fn apply_delta(&mut self, delta: &PlanDelta) {
         assert_eq!(delta.base_version, self.version, "base_version must equal the plan version");
         self.version += 1;
         self.manifest_version = delta.manifest_version;
-        for stream in &delta.retired {
+        for (stream, id) in &delta.retired {
             if let Some(routes) = self.streams.get_mut(stream) {
-                routes.previous = None;
+                routes.previous.retain(|route| route.id != *id);
             }
         }
         for route in &delta.routes {
             self.next_route_id = self.next_route_id.max(RouteId(route.id.0 + 1));
-            let (previous, successor_id) = match self.streams.remove(&route.stream) {
-                Some(old) if old.previous.is_some() => (old.previous, old.successor_id),
-                old => (old.map(|old| old.current), route.id),
-            };
-            self.streams.insert(
-                route.stream,
-                StreamRoutes { current: route.clone(), previous, successor_id },
-            );
+            let mut previous = Vec::new();
+            if let Some(old) = self.streams.remove(&route.stream) {
+                previous.extend(
+                    old.previous.into_iter().chain([old.current]).take(MAX_PREVIOUS_ROUTES),
+                );
+            }
+            self.streams.insert(route.stream, StreamRoutes { current: route.clone(), previous });
         }
         for stream in &delta.removed {
             self.streams.remove(stream);

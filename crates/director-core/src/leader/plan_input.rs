@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::ids::{HostId, StreamId};
+use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
@@ -119,17 +119,19 @@ fn find_planned_peers(plan: &Plan, host: HostId) -> BTreeSet<HostId> {
     peers
 }
 
-/// Lists the streams on whose previous route no frame travels any more.
-pub(super) fn list_retirable_streams<'a>(
+/// Lists the previous routes on which no frame travels any more.
+pub(super) fn list_retirable_routes<'a>(
     plan: &'a Plan,
     hosts: &'a HostTrackers,
-) -> impl Iterator<Item = StreamId> + 'a {
-    let in_transition = plan.streams.values().filter(|routes| routes.previous.is_some());
-    in_transition.filter_map(|routes| {
-        let publisher = hosts.get(&routes.current.publisher()).filter(|host| host.is_up);
+) -> impl Iterator<Item = RouteId> + 'a {
+    let successions = plan.streams.values().flat_map(|routes| {
+        routes.previous.iter().zip(routes.previous.iter().skip(1).chain([&routes.current]))
+    });
+    successions.filter_map(|(route, successor)| {
+        let publisher = hosts.get(&route.publisher()).filter(|host| host.is_up);
         publisher
-            .is_none_or(|host| host.retirable_through >= Some(routes.successor_id))
-            .then_some(routes.current.stream)
+            .is_none_or(|host| host.retirable_through >= Some(successor.id))
+            .then_some(route.id)
     })
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trackmesh_planner::{PlanInput, PlanViolation, plan_session, validate_delta};
-use trackmesh_protocol::ids::{HostId, StreamId};
+use trackmesh_protocol::ids::{HostId, RouteId};
 
 use super::Measurements;
 use crate::{Action, Session, SessionId, Uplink};
@@ -13,7 +13,7 @@ use crate::{Action, Session, SessionId, Uplink};
 pub struct PlanJob {
     pub session: Arc<Session>,
     pub(crate) measurements: Measurements,
-    pub(crate) retirable: BTreeSet<StreamId>,
+    pub(crate) retirable: BTreeSet<RouteId>,
 }
 
 #[derive(Debug)]

@@ -13,7 +13,7 @@ use super::host_tracker::{HostTracker, HostTrackers};
 use super::liveness::find_status_changes;
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, find_blocking_timeout, find_quality_change,
-    has_additional_link, has_finished_connecting, list_retirable_streams,
+    has_additional_link, has_finished_connecting, list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
@@ -133,7 +133,7 @@ impl SessionLeader {
             host.is_planned = measurements.contains_key(id);
             host.planned_measurement = measurements.get(id).cloned();
         }
-        let retirable = list_retirable_streams(&self.session.plan, &self.hosts).collect();
+        let retirable = list_retirable_routes(&self.session.plan, &self.hosts).collect();
         Some(PlanJob { session: self.session.clone(), measurements, retirable })
     }
 
@@ -217,7 +217,7 @@ impl SessionLeader {
     fn advance_retirement(&mut self, now: MonotonicTime) {
         let timeouts = self.hosts.values_mut().map(|host| host.advance_retirement(now));
         self.retire_at = timeouts.min().unwrap_or(MonotonicTime::MAX);
-        if list_retirable_streams(&self.session.plan, &self.hosts).next().is_some() {
+        if list_retirable_routes(&self.session.plan, &self.hosts).next().is_some() {
             self.schedule.request_run(now, self.select_release_cause(PlanCause::RouteRetirable));
         }
     }

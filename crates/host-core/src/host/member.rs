@@ -105,8 +105,9 @@ impl Member {
         now: MonotonicTime,
         frame: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
+        let uplink_limit_bps = self.uplink_limit_bps;
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
-        publisher.publish_frame(&mut links, relay, frame)
+        publisher.publish_frame(&mut links, relay, frame, uplink_limit_bps)
     }
 
     pub fn process_transport_events(&mut self, outputs: &mut Outputs, now: MonotonicTime) {

@@ -15,6 +15,10 @@ pub enum PublishError {
     #[error("payload_bytes={payload_bytes} exceeds the frame limit of {MAX_FRAME_BYTES} bytes")]
     FrameTooLarge { payload_bytes: usize },
     #[error(
+        "payload_bytes={payload_bytes} exceeds {limit_bytes}, the most that the uplink can send to each of this track's {copy_count} direct receivers within the deadline"
+    )]
+    FrameExceedsUplink { payload_bytes: usize, limit_bytes: usize, copy_count: usize },
+    #[error(
         "timestamp_us={timestamp} is outside {oldest}..={newest}, the deliverable range of the session clock"
     )]
     TimestampOutOfRange {

@@ -84,6 +84,7 @@ impl Publisher {
         links: &mut Links,
         relay: &mut Relay,
         frame: &SubmittedFrame,
+        uplink_limit_bps: u64,
     ) -> Result<PublishReceipt, PublishError> {
         let track =
             self.tracks.values_mut().find(|track| track.descriptor.local_name() == frame.track);
@@ -99,6 +100,7 @@ impl Publisher {
         // A refused frame also takes a sequence number, so that subscribers see the gap.
         let sequence = track.assign_sequence(rendition, timestamp);
         validate_frame(frame, timestamp, &track.edits)?;
+        track.streams[rendition].validate_size(frame.payload.len(), uplink_limit_bps)?;
 
         track.edits.record_frame(timestamp, compute_oldest_timestamp(frame.session_time));
         let edits_in_force = track.edits.edits_in_force();

@@ -11,10 +11,11 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
+use super::PublishError;
 use super::bitrate_meter::BitrateMeter;
 use super::keyframe_schedule::KeyframeSchedule;
 use crate::event::TraceEvent;
-use crate::links::Links;
+use crate::links::{FRAME_LIFETIME, Links};
 use crate::message::{FragmentHeader, FrameHeader, PeerMessage, encode_fragments, encode_segment};
 use crate::relay::Relay;
 use crate::segment::Segment;
@@ -56,6 +57,19 @@ pub(super) struct PublishedStream {
 }
 
 impl PublishedStream {
+    /// Refuses a frame that would occupy the uplink until its deadline and then be dropped.
+    pub fn validate_size(&self, payload_bytes: usize, uplink_bps: u64) -> Result<(), PublishError> {
+        let nodes = self.route.iter().flat_map(|route| &route.nodes);
+        let copy_count = nodes.filter(|node| node.parent == Some(0)).count();
+        let uplink_bytes = (uplink_bps as f64 / 8.0 * FRAME_LIFETIME.as_secs_f64()) as usize;
+        match uplink_bytes.checked_div(copy_count) {
+            Some(limit_bytes) if payload_bytes > limit_bytes => {
+                Err(PublishError::FrameExceedsUplink { payload_bytes, limit_bytes, copy_count })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Passes `frame` to the relay, if the stream has a route.
     pub fn send_frame(&mut self, links: &mut Links, relay: &mut Relay, frame: &OutgoingFrame) {
         let Some(route) = &self.route else { return };

@@ -88,7 +88,9 @@ impl From<HostError> for Problem {
             HostError::PublisherReplaced { .. } => (409, "publisher_replaced"),
             HostError::Publish(PublishError::UnknownTrack { .. }) => (404, "unknown_track"),
             HostError::Publish(PublishError::UnknownRendition { .. }) => (404, "unknown_rendition"),
-            HostError::Publish(PublishError::FrameTooLarge { .. }) => (413, "frame_too_large"),
+            HostError::Publish(
+                PublishError::FrameTooLarge { .. } | PublishError::FrameExceedsUplink { .. },
+            ) => (413, "frame_too_large"),
             HostError::Publish(PublishError::TimestampOutOfRange { .. }) => {
                 (422, INVALID_TIMESTAMP_CODE)
             }

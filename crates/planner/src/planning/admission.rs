@@ -167,7 +167,8 @@ impl Draft<'_> {
         }
         let Range { start, end } = request.renditions;
         (if lowest_only { end - 1 } else { start }..end).any(|stream| {
-            let may_search = failure_counts[stream] < MAX_FAILED_SEARCHES;
+            let may_search =
+                failure_counts[stream] < trackmesh_protocol::experiment!(SEARCHES, 3.0) as u8;
             let is_inserted = self.insert_subscriber(stream, request.host, may_search);
             failure_counts[stream] += u8::from(may_search && !is_inserted);
             is_inserted
@@ -237,9 +238,6 @@ impl Draft<'_> {
     /// Moves a served request to the best rendition that fits without interrupting any subscriber.
     fn upgrade_rendition(&mut self, request: &Request, failure_counts: &mut [u8]) {
         let Some((current, node)) = self.find_request_node(request) else { return };
-        if !self.streams[current].is_movable(node.host) {
-            return;
-        }
         let node = node.to_detached();
         let better_renditions = request.renditions.start..current;
         for (stream, failure_count) in

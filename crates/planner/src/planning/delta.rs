@@ -24,13 +24,11 @@ impl Draft<'_> {
                 delta.routes.push(Arc::new(self.build_route(stream, id)));
             }
             let Some(routes) = stream.routes else { continue };
-            if routes.previous.is_some() && !self.input.retirable.contains(&stream.id) {
-                continue;
-            }
-            if routes.current.nodes.len() == 1 && !needs_new_route {
+            if routes.current.nodes.len() == 1 && !needs_new_route && !stream.is_in_transition {
                 delta.removed.push(stream.id);
-            } else if routes.previous.is_some() {
-                delta.retired.push(stream.id);
+            } else {
+                let ids = routes.previous.iter().map(|route| (stream.id, route.id));
+                delta.retired.extend(ids.filter(|(_, id)| self.input.retirable.contains(id)));
             }
         }
         degradations.sort_unstable();

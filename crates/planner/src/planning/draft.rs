@@ -38,9 +38,8 @@ pub struct Stream<'a> {
     pub bitrate_bps: u64,
     /// The current route as hosts forward it: children of a down host are below their backups.
     pub committed_nodes: Vec<Node>,
-    /// Whether the stream has two unretired routes. A new route then drops the current one from the
-    /// plan, so it must contain all its edges to account for their load.
-    pub is_append_only: bool,
+    /// Whether a previous route remains unretired after this run.
+    pub is_in_transition: bool,
     pub tree: Tree,
     pub usage: StreamUsage,
 }
@@ -48,11 +47,6 @@ pub struct Stream<'a> {
 impl Stream<'_> {
     pub fn find_committed_node(&self, host: HostIndex) -> Option<&Node> {
         self.committed_nodes.iter().find(|node| node.host == host)
-    }
-
-    /// Returns whether `host` may leave the tree or change its parent.
-    pub fn is_movable(&self, host: HostIndex) -> bool {
-        !self.is_append_only || self.find_committed_node(host).is_none()
     }
 }
 
@@ -191,7 +185,6 @@ impl<'a> Draft<'a> {
             let state = &self.streams[stream];
             let unused = state.tree.select_hosts(|node| {
                 !node.is_subscriber
-                    && state.is_movable(node.host)
                     && !state.tree.nodes().iter().any(|other| other.depends_on(node.host))
             });
             if unused.is_empty() {

@@ -44,7 +44,7 @@ impl Draft<'_> {
             }))
     }
 
-    pub fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
+    fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
         self.streams[stream].tree.find_index(node.host).is_none()
     }
 
@@ -94,7 +94,7 @@ impl Draft<'_> {
         }
         let nodes = state.tree.nodes();
         let leaves: Vec<_> = (nodes.iter().copied())
-            .filter(|leaf| leaf.parent.is_some() && state.is_movable(leaf.host))
+            .filter(|leaf| leaf.parent.is_some())
             .filter(|leaf| !nodes.iter().any(|node| node.depends_on(leaf.host)))
             .take(MAX_RELEASE_ATTEMPTS)
             .collect();
@@ -174,9 +174,7 @@ impl Draft<'_> {
                 ![child, parent].contains(&other.host)
                     && self.has_parent_capacity(state, other.host, &node, Guarantee::Protected)
             });
-        has_alternative
-            && state.is_movable(child)
-            && self.reattach_using_relays(stream, child, Constraints::excluding(parent))
+        has_alternative && self.reattach_using_relays(stream, child, Constraints::excluding(parent))
     }
 
     /// Moves backups away from `host`. Returns whether its peak load is then within `limit_bps`.

@@ -49,7 +49,7 @@ impl LoadTable {
 /// What one host sends of one stream, by route.
 #[derive(Clone, Copy, Default)]
 struct RouteLoads {
-    /// On the route that remains unretired beside the draft.
+    /// The maximum over the routes that remain unretired beside the draft.
     retiring_bps: i64,
     /// On the draft, without staged nodes.
     draft_bps: i64,
@@ -83,6 +83,14 @@ struct SenderUsage {
     as_backup: Vec<(HostIndex, RouteLoads)>,
     /// Includes staged children.
     child_count: i64,
+}
+
+impl SenderUsage {
+    /// Returns all that the host sends of the stream after `failed_host` has failed.
+    fn get_failure_loads(&self, failed_host: HostIndex) -> RouteLoads {
+        let entry = self.as_backup.iter().find(|(other, _)| *other == failed_host);
+        entry.map_or(self.as_parent, |(_, loads)| self.as_parent + *loads)
+    }
 }
 
 /// One stream's share of the ledger.
@@ -127,7 +135,7 @@ fn compute_extra_bps(as_parent: RouteLoads, as_backup: RouteLoads) -> i64 {
 }
 
 pub struct Ledger {
-    /// Load until routes retire: per stream, the greater of the retiring route and the draft.
+    /// Load until routes retire: per stream, the greatest of the retiring routes and the draft.
     pub transitional: LoadTable,
     /// Load after all routes have retired: the drafts with their staged nodes.
     pub settled: LoadTable,
@@ -138,8 +146,39 @@ impl Ledger {
         Self { transitional: LoadTable::new(host_count), settled: LoadTable::new(host_count) }
     }
 
-    pub fn add_retiring_node(&mut self, usage: &mut StreamUsage, node: &Node, copy_bps: i64) {
-        self.update_transitional(usage, node, RouteLoads { retiring_bps: copy_bps, draft_bps: 0 });
+    /// Raises each retiring load of the stream to at least its value on the route with `nodes`.
+    pub fn add_retiring_route(&mut self, usage: &mut StreamUsage, nodes: &[Node], copy_bps: i64) {
+        let to_change = |retiring_bps| RouteLoads { retiring_bps, draft_bps: 0 };
+        let mut child_counts = [0u8; 1 << u8::BITS];
+        nodes.iter().filter_map(|node| node.parent).for_each(|parent| child_counts[parent] += 1);
+        let compute_load_bps = |host: HostIndex| i64::from(child_counts[host]) * copy_bps;
+        for host in nodes.iter().map(|node| node.host) {
+            let increase_bps =
+                compute_load_bps(host) - usage.get_sender(host).as_parent.retiring_bps;
+            if increase_bps <= 0 {
+                continue;
+            }
+            // The loads after a failure on earlier routes must not rise with `as_parent`.
+            for (failed_host, loads) in usage.get_sender(host).as_backup.clone() {
+                let change = to_change(-increase_bps.min(loads.retiring_bps));
+                self.update_backup_load(usage, host, failed_host, change);
+            }
+            self.update_parent_load(usage, host, to_change(increase_bps));
+        }
+        let mut repairs =
+            Vec::from_iter(nodes.iter().filter_map(|node| node.backup.zip(node.parent)));
+        repairs.sort_unstable();
+        for copies in repairs.chunk_by(PartialEq::eq) {
+            let (host, failed_host) = copies[0];
+            let load_bps = compute_load_bps(host) + copies.len() as i64 * copy_bps;
+            let old_bps = usage.get_sender(host).get_failure_loads(failed_host).retiring_bps;
+            self.update_backup_load(
+                usage,
+                host,
+                failed_host,
+                to_change((load_bps - old_bps).max(0)),
+            );
+        }
     }
 
     pub fn add_node(&mut self, usage: &mut StreamUsage, node: &Node) {
@@ -159,12 +198,20 @@ impl Ledger {
             self.settled.add_extra(backup, parent, draft_bps);
         }
         if !node.is_staged {
-            self.update_transitional(usage, node, RouteLoads { retiring_bps: 0, draft_bps });
+            let change = RouteLoads { retiring_bps: 0, draft_bps };
+            self.update_parent_load(usage, parent, change);
+            if let Some(backup) = node.backup {
+                self.update_backup_load(usage, backup, parent, change);
+            }
         }
     }
 
-    fn update_transitional(&mut self, usage: &mut StreamUsage, node: &Node, change: RouteLoads) {
-        let Some(parent) = node.parent else { return };
+    fn update_parent_load(
+        &mut self,
+        usage: &mut StreamUsage,
+        parent: HostIndex,
+        change: RouteLoads,
+    ) {
         let table = &mut self.transitional;
         let sender = usage.get_sender_mut(parent);
         let (old, new) = (sender.as_parent, sender.as_parent + change);
@@ -174,8 +221,16 @@ impl Ledger {
             let change_bps = compute_extra_bps(new, *loads) - compute_extra_bps(old, *loads);
             table.add_extra(parent, *failed_host, change_bps);
         }
+    }
 
-        let Some(backup) = node.backup else { return };
+    fn update_backup_load(
+        &mut self,
+        usage: &mut StreamUsage,
+        backup: HostIndex,
+        parent: HostIndex,
+        change: RouteLoads,
+    ) {
+        let table = &mut self.transitional;
         let SenderUsage { as_parent, as_backup, .. } = usage.get_sender_mut(backup);
         let index = as_backup.iter().position(|(host, _)| *host == parent).unwrap_or_else(|| {
             as_backup.push((parent, RouteLoads::default()));
@@ -214,9 +269,7 @@ impl Ledger {
         host: HostIndex,
         failed_host: HostIndex,
     ) -> i64 {
-        let sender = usage.get_sender(host);
-        let entry = sender.as_backup.iter().find(|(other, _)| *other == failed_host);
-        let loads = entry.map_or(sender.as_parent, |(_, loads)| sender.as_parent + *loads);
+        let loads = usage.get_sender(host).get_failure_loads(failed_host);
         raise_load(self.transitional.get_failure_load_bps(host, failed_host), loads, usage)
     }
 }

@@ -6,23 +6,12 @@ use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 
 use super::draft::{Draft, Stream};
 use super::ledger::StreamUsage;
-use super::network::{HostIndex, Network, clamp_bitrate};
+use super::network::{Network, clamp_bitrate};
 use super::tree::{Node, Tree};
 use crate::PlanInput;
 
 impl<'a> Draft<'a> {
     pub fn load_plan(input: &PlanInput<'a>) -> Self {
-        let draft = Self::load_streams(input, &[]);
-        let overloaded_hosts = draft.list_overloaded_hosts();
-        if overloaded_hosts.is_empty() {
-            draft
-        } else {
-            Self::load_streams(input, &overloaded_hosts)
-        }
-    }
-
-    /// A stream with a parent in `overloaded_hosts` is never append-only.
-    fn load_streams(input: &PlanInput<'a>, overloaded_hosts: &[HostIndex]) -> Self {
         let mut ids: Vec<_> = input.plan.streams.keys().copied().collect();
         for (id, track) in &input.manifest.tracks {
             let renditions = 0..=track.renditions.len() as u8;
@@ -32,13 +21,13 @@ impl<'a> Draft<'a> {
         ids.dedup();
         let mut draft = Self::new(input);
         for id in ids {
-            let stream = draft.create_stream(id, overloaded_hosts);
+            let stream = draft.create_stream(id);
             draft.add_stream(stream);
         }
         draft
     }
 
-    fn create_stream(&self, id: StreamId, overloaded_hosts: &[HostIndex]) -> Stream<'a> {
+    fn create_stream(&self, id: StreamId) -> Stream<'a> {
         let PlanInput { manifest, plan, retirable, .. } = self.input;
         let network = &self.network;
         let track = (manifest.tracks.get(&id.track))
@@ -46,16 +35,10 @@ impl<'a> Draft<'a> {
         let routes = plan.streams.get(&id);
         let current = routes.map(|routes| &*routes.current);
         let committed_nodes = current.map_or(Vec::new(), |route| convert_route(network, route));
-        let is_append_only = routes.is_some_and(|routes| {
-            routes.previous.is_some()
-                && !retirable.contains(&id)
-                && committed_nodes.len() == routes.current.nodes.len()
-                && committed_nodes.iter().all(|node| {
-                    has_permitted_parent(network, node)
-                        && node.parent.is_none_or(|parent| !overloaded_hosts.contains(&parent))
-                })
+        let is_in_transition = routes.is_some_and(|routes| {
+            routes.previous.iter().any(|route| !retirable.contains(&route.id))
         });
-        let (track_name, kind, bitrate_bps) = match track.filter(|_| !is_append_only) {
+        let (track_name, kind, bitrate_bps) = match track {
             Some(track) => (&track.name, track.kind, get_bitrate_bps(track, id.rendition)),
             None => {
                 let route = current.expect("stream must be in the manifest or the plan");
@@ -71,7 +54,7 @@ impl<'a> Draft<'a> {
             kind,
             bitrate_bps,
             committed_nodes,
-            is_append_only,
+            is_in_transition,
             tree: Tree::new(network.hosts.len()),
             usage: StreamUsage::new(network.hosts.len(), copy_bps),
         }
@@ -82,12 +65,12 @@ impl<'a> Draft<'a> {
         let mut nodes =
             Vec::from_iter(publisher.map(|host| Node::new_detached(host, false, false)));
         if let Some(routes) = stream.routes {
-            let is_retirable = self.input.retirable.contains(&stream.id);
-            let previous = routes.previous.as_ref().filter(|_| !is_retirable);
-            let previous_nodes = previous.map(|route| convert_route(&self.network, route));
-            let copy_bps = clamp_bitrate(previous.unwrap_or(&routes.current).wire_bitrate_bps());
-            for node in previous_nodes.as_ref().unwrap_or(&stream.committed_nodes) {
-                self.ledger.add_retiring_node(&mut stream.usage, node, copy_bps);
+            let previous = routes.previous.iter();
+            let unretired = previous.filter(|route| !self.input.retirable.contains(&route.id));
+            for route in unretired.chain([&routes.current]) {
+                let (nodes, copy_bps) =
+                    (convert_route(&self.network, route), route.wire_bitrate_bps());
+                self.ledger.add_retiring_route(&mut stream.usage, &nodes, clamp_bitrate(copy_bps));
             }
             // After a bitrate increase, all subscribers pass admission again.
             if stream.bitrate_bps <= routes.current.bitrate_bps {
@@ -108,10 +91,6 @@ fn get_bitrate_bps(track: &Track, rendition: u8) -> u64 {
         Some(index) => track.renditions[usize::from(index)].bitrate_bps,
         None => track.bitrate_bps,
     }
-}
-
-pub fn has_permitted_parent(network: &Network, node: &Node) -> bool {
-    node.parent.is_none_or(|parent| network.get_link(node.host, parent).is_permitted)
 }
 
 /// Returns the nodes of `route` after local repair around the hosts that are down.

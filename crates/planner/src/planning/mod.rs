@@ -26,7 +26,7 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     draft.relieve_overloaded_hosts();
     draft.restore_protection();
     let has_waiting_reservation =
-        trackmesh_protocol::experiment!(RESERVATION, 0.0) > 0.0 && draft.restore_reservations();
+        trackmesh_protocol::experiment!(RESERVATION, 1.0) > 0.0 && draft.restore_reservations();
     let unserved = draft.admit_subscriptions();
     // A moved edge could make a staged subscription wait for another retirement.
     if !has_waiting_reservation {

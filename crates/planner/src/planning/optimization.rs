@@ -32,17 +32,18 @@ impl Draft<'_> {
         let (changed, unchanged): (Vec<_>, Vec<_>) = (0..self.streams.len())
             .filter(|stream| {
                 let state = &self.streams[*stream];
-                state.tree.nodes().len() > 2 && !state.is_append_only && !has_staged_node(state)
+                state.tree.nodes().len() > 2 && !state.is_in_transition && !has_staged_node(state)
             })
             .partition(|stream| self.needs_new_route(&self.streams[*stream]));
         for order in INSERTION_ORDERS {
             changed.iter().for_each(|stream| self.improve_tree(*stream, order, 0.0));
         }
         let is_retirement_only = changed.is_empty()
-            && self.streams.iter().any(|state| {
-                state.routes.is_some_and(|routes| routes.previous.is_some())
-                    && !state.is_append_only
-            });
+            && self
+                .input
+                .plan
+                .iter_previous_routes()
+                .any(|route| self.input.retirable.contains(&route.id));
         // Optional transitions would delay the subscriptions that wait for capacity.
         if !is_retirement_only && !self.streams.iter().any(has_staged_node) {
             self.review_trees(unchanged);
@@ -80,7 +81,10 @@ impl Draft<'_> {
             .zip(self.compute_latencies_ms(stream))
             .filter(|((node, _), _)| node.is_subscriber)
             .map(|((_, path), latency_ms)| {
-                latency_ms * (1.0 + latency_ms / TAIL_LATENCY_MS)
+                latency_ms
+                    * (1.0
+                        + latency_ms
+                            / trackmesh_protocol::experiment!(TAIL_LATENCY, TAIL_LATENCY_MS))
                     + f32::from(path.unprotected_count) * UNPROTECTED_COST_MS
             })
     }
@@ -109,9 +113,6 @@ impl Draft<'_> {
         order: InsertionOrder,
     ) -> bool {
         let state = &self.streams[stream];
-        if state.is_append_only {
-            return false;
-        }
         let root = state.tree.nodes()[0];
         let old_nodes = state.tree.nodes()[1..].iter().map(|node| node.to_detached());
         let mut pending: Vec<_> = old_nodes.chain(new_nodes.iter().copied()).collect();

@@ -73,13 +73,10 @@ impl Draft<'_> {
         &mut self,
         stream: StreamIndex,
         host: HostIndex,
-        mut constraints: Constraints,
+        constraints: Constraints,
     ) -> bool {
         let state = &self.streams[stream];
         let (mut nodes, dependents) = state.tree.partition_by_dependency(host);
-        if !state.is_movable(host) {
-            constraints.required_parent = dependents[0].parent;
-        }
         let old_paths: Vec<_> = (dependents.iter())
             .map(|node| state.tree.paths()[state.tree.get_index(node.host)])
             .collect();

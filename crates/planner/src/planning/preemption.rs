@@ -44,12 +44,10 @@ impl Draft<'_> {
     fn list_victims(&self, preemption: Preemption) -> Vec<(StreamIndex, HostIndex)> {
         let mut victims = self.list_children(preemption.parent);
         victims.retain(|(stream, child)| {
-            self.streams[*stream].is_movable(*child)
-                && self.find_rank(*stream, *child).is_some_and(|rank| {
-                    rank < preemption.rank
-                        || (rank == preemption.rank
-                            && !self.find_lower_renditions(*stream).is_empty())
-                })
+            self.find_rank(*stream, *child).is_some_and(|rank| {
+                rank < preemption.rank
+                    || (rank == preemption.rank && !self.find_lower_renditions(*stream).is_empty())
+            })
         });
         victims.sort_by_cached_key(|&(stream, child)| {
             let track_count =

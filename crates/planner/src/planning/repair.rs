@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use super::draft::{Draft, StreamIndex};
-use super::loading::has_permitted_parent;
 use super::network::HostIndex;
 use super::placement::{Constraints, Guarantee};
 use super::tree::{DELAY_CEILING_MS, Node};
@@ -15,9 +14,7 @@ impl Draft<'_> {
         for stream in 0..self.streams.len() {
             let state = &self.streams[stream];
             let former_subscribers = state.tree.select_hosts(|node| {
-                !node.is_subscriber
-                    && !self.network.hosts[node.host].is_relay
-                    && state.is_movable(node.host)
+                !node.is_subscriber && !self.network.hosts[node.host].is_relay
             });
             self.remove_hosts(stream, &former_subscribers);
             while let Some(node) = self.find_edge_correction(stream) {
@@ -42,14 +39,12 @@ impl Draft<'_> {
     fn find_edge_correction(&self, stream: StreamIndex) -> Option<Node> {
         let state = &self.streams[stream];
         state.tree.nodes().iter().zip(state.tree.paths()).find_map(|(node, path)| {
-            let is_late = path.delay_ms.is_finite()
-                && path.worst_delay_ms > DELAY_CEILING_MS
-                && !state.is_append_only;
-            let is_forbidden = |backup| !self.network.get_link(node.host, backup).is_permitted;
+            let is_late = path.delay_ms.is_finite() && path.worst_delay_ms > DELAY_CEILING_MS;
+            let is_forbidden = |peer| !self.network.get_link(node.host, peer).is_permitted;
             if node.backup.is_some_and(|backup| is_late || is_forbidden(backup)) {
                 Some(Node { backup: None, ..*node })
             } else {
-                (is_late || !has_permitted_parent(&self.network, node)).then(|| node.to_detached())
+                (is_late || node.parent.is_some_and(is_forbidden)).then(|| node.to_detached())
             }
         })
     }

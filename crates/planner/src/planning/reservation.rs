@@ -61,8 +61,7 @@ impl Draft<'_> {
             |node| {
                 let state = &self.streams[stream];
                 let parents = self.list_parents(state, node, state.tree.nodes().len(), constraints);
-                self.can_insert(stream, node)
-                    && parents.iter().any(|(_, other)| *other == parent)
+                parents.iter().any(|(_, other)| *other == parent)
                     && self.attach_leaf(stream, *node, constraints)
             },
         )

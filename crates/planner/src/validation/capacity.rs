@@ -2,7 +2,6 @@
 
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
-use trackmesh_protocol::route::Route;
 
 use super::PlanViolation;
 use super::routes::{find_parent, is_host_up};
@@ -11,8 +10,6 @@ use crate::host_load::{FailureLoads, compute_failure_loads};
 
 /// The share of the uplink estimate up to which hosts admit repairs.
 const LIMIT_PERCENT: u64 = 97;
-/// The share above which an uplink justifies replacing a route at once.
-const OVERLOAD_PERCENT: u64 = 96;
 
 pub fn check_capacity(
     input: &PlanInput,
@@ -23,14 +20,6 @@ pub fn check_capacity(
     // The backups that relied on that reserve remain in their routes until those retire.
     compare_loads(input, input.plan, next_plan, &|host| sum_adopted_bps(input, delta, host))?;
     compare_loads(input, &retire_routes(input.plan), &retire_routes(next_plan), &|_| 0)
-}
-
-pub fn has_overloaded_parent(input: &PlanInput, route: &Route) -> bool {
-    let loads = compute_loads(input, &retire_routes(input.plan));
-    route.nodes.iter().filter_map(|node| node.parent).any(|index| {
-        let host = route.get_node(index).host;
-        get_total_bps(&loads, host, None) > scale_uplink_bps(input, host, OVERLOAD_PERCENT)
-    })
 }
 
 fn compare_loads(
@@ -76,7 +65,7 @@ fn sum_adopted_bps(input: &PlanInput, delta: &PlanDelta, host: HostId) -> u64 {
 
 fn retire_routes(plan: &Plan) -> Plan {
     let mut plan = plan.clone();
-    plan.streams.values_mut().for_each(|routes| routes.previous = None);
+    plan.streams.values_mut().for_each(|routes| routes.previous.clear());
     plan
 }
 

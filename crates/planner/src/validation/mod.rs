@@ -3,8 +3,6 @@
 mod capacity;
 mod routes;
 
-use std::collections::BTreeSet;
-
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::plan::{DegradationCause, DegradationState, Plan, PlanDelta};
 
@@ -75,24 +73,15 @@ fn check_versions(input: &PlanInput, delta: &PlanDelta) -> Result<(), PlanViolat
 /// Checks that no route leaves the plan while it may carry load that the plan does not include.
 fn check_retirements(input: &PlanInput, delta: &PlanDelta) -> Result<(), PlanViolation> {
     let streams = &input.plan.streams;
-    let has_previous =
-        |stream: &StreamId| streams.get(stream).is_some_and(|routes| routes.previous.is_some());
-    let retired: BTreeSet<_> = delta.retired.iter().collect();
-    let not_adopted = (delta.retired.iter().chain(&delta.removed))
-        .filter(|stream| has_previous(stream) && !input.retirable.contains(stream));
-    let still_subscribed = (delta.removed.iter())
-        .filter(|stream| streams.get(stream).is_some_and(|routes| routes.current.nodes.len() > 1));
-    let overwritten = delta.routes.iter().filter_map(|route| {
-        let current = &streams.get(&route.stream)?.current;
-        let is_allowed = !has_previous(&route.stream)
-            || retired.contains(&route.stream)
-            || routes::contains_all_edges(route, current)
-            || routes::has_invalid_edge(input, current)
-            || capacity::has_overloaded_parent(input, current);
-        (!is_allowed).then_some(&route.stream)
-    });
-    let stream = not_adopted.chain(still_subscribed).chain(overwritten).next();
-    stream.map_or(Ok(()), |stream| Err(PlanViolation::PrematureRetirement(*stream)))
+    let removed = delta.removed.iter().filter_map(|stream| streams.get(stream));
+    let removed_previous = removed.clone().flat_map(|routes| &routes.previous);
+    let not_adopted = (removed_previous.map(|route| (route.stream, route.id)))
+        .chain(delta.retired.iter().copied())
+        .filter_map(|(stream, id)| (!input.retirable.contains(&id)).then_some(stream));
+    let still_subscribed =
+        removed.filter(|routes| routes.current.nodes.len() > 1).map(|routes| routes.current.stream);
+    let stream = not_adopted.chain(still_subscribed).next();
+    stream.map_or(Ok(()), |stream| Err(PlanViolation::PrematureRetirement(stream)))
 }
 
 /// Checks that each subscription is served once, protected and at full quality, or is reported.

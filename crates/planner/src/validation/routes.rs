@@ -21,19 +21,12 @@ pub fn check_route(input: &PlanInput, route: &Route) -> Result<(), PlanViolation
     {
         return Err(PlanViolation::MalformedRoute(route.id));
     }
-    let old_routes = input.plan.streams.get(&route.stream);
-    let old_route = old_routes.map(|routes| &*routes.current);
-    // A route that extends an unretired one inherits its bitrate and its former subscribers.
-    let extended_route = old_route.filter(|old| {
-        old_routes.is_some_and(|routes| routes.previous.is_some()) && contains_all_edges(route, old)
-    });
-    if route.nodes.len() > 1 && !matches_track(input, route, extended_route) {
+    let old_route = input.plan.streams.get(&route.stream).map(|routes| &*routes.current);
+    if route.nodes.len() > 1 && !matches_track(input, route) {
         return Err(PlanViolation::DescriptorMismatch(route.id));
     }
     for node in &route.nodes[1..] {
-        let is_inherited = !node.subscriber
-            && extended_route.is_some_and(|old| old.find_index(node.host).is_some());
-        if !(is_host_up(input, node.host) && (is_inherited || may_receive(input, route, node))) {
+        if !(is_host_up(input, node.host) && may_receive(input, route, node)) {
             return Err(PlanViolation::IneligibleHost { route: route.id, host: node.host });
         }
         check_links(input, route, node.host, old_route)?;
@@ -51,13 +44,7 @@ pub fn check_route(input: &PlanInput, route: &Route) -> Result<(), PlanViolation
     Ok(())
 }
 
-fn matches_track(input: &PlanInput, route: &Route, extended_route: Option<&Route>) -> bool {
-    if let Some(old) = extended_route
-        && (old.publisher(), old.kind, old.bitrate_bps)
-            == (route.publisher(), route.kind, route.bitrate_bps)
-    {
-        return true;
-    }
+fn matches_track(input: &PlanInput, route: &Route) -> bool {
     input.manifest.tracks.get(&route.stream.track).is_some_and(|track| {
         let lower_bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
         let mut bitrates = std::iter::once(track.bitrate_bps).chain(lower_bitrates);
@@ -122,16 +109,6 @@ fn list_suppliers(route: &Route, host: HostId) -> impl Iterator<Item = HostId> {
 
 pub fn find_parent(route: &Route, host: HostId) -> Option<HostId> {
     list_suppliers(route, host).next()
-}
-
-pub fn contains_all_edges(route: &Route, other: &Route) -> bool {
-    other.nodes.iter().all(|node| find_parent(route, node.host) == find_parent(other, node.host))
-}
-
-/// Returns whether an edge of `route` ends at a down host or is forbidden by the manifest.
-pub fn has_invalid_edge(input: &PlanInput, route: &Route) -> bool {
-    let is_invalid = |host, parent| !may_link(input, host, route.get_node(parent).host);
-    route.nodes.iter().any(|node| node.parent.is_some_and(|parent| is_invalid(node.host, parent)))
 }
 
 /// Returns whether node `index` stays connected after the failure of each of its ancestors other

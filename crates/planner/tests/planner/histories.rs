@@ -76,7 +76,7 @@ fn assert_settled(session: &Session) {
         assert!(load.planned_bps + load.reserve_bps <= limit_bps, "host={host} {load:?}");
     }
     for (stream, routes) in &session.plan.streams {
-        assert_eq!(routes.previous, None);
+        assert_eq!(routes.previous, []);
         assert!(routes.current.nodes.iter().any(|node| node.subscriber), "{routes:?}");
         for node in &routes.current.nodes[1..] {
             let subscriptions = &session.manifest.tracks[&stream.track].subscriptions;
@@ -97,7 +97,8 @@ proptest! {
         let initial = session.measurements.clone();
         for _ in 0..40 {
             apply_random_event(&mut session, &initial);
-            let adopted = session.plan.streams.keys().filter(|_| session.random.random_bool(0.4));
+            let previous_ids = session.plan.iter_previous_routes().map(|route| route.id);
+let adopted = previous_ids.filter(|_| session.random.random_bool(0.4));
             session.retirable.extend(adopted);
             let expected = plan_session(&session.get_input());
             assert_eq!(session.run_planner(), expected, "the planner must be deterministic");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use trackmesh_planner::{PlanInput, plan_session, validate_delta};
-use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
+use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::{
     Host, HostRole, Manifest, Rendition, Subscription, Track, TrackKind,
 };
@@ -55,7 +55,7 @@ pub struct Session {
     pub manifest: Manifest,
     pub plan: Plan,
     pub measurements: BTreeMap<HostId, Arc<HostMeasurement>>,
-    pub retirable: BTreeSet<StreamId>,
+    pub retirable: BTreeSet<RouteId>,
     pub random: ChaCha8Rng,
     /// Tracks by decreasing popularity.
     pub ranking: Vec<TrackId>,
@@ -207,12 +207,11 @@ impl Session {
         let delta = plan_session(&self.get_input())?;
         assert_eq!(validate_delta(&self.get_input(), &delta), Ok(()));
         self.plan.apply_delta(&delta);
-        self.retirable.retain(|stream| delta.routes.iter().all(|route| route.stream != *stream));
         Some(delta)
     }
 
     pub fn adopt_routes(&mut self) {
-        self.retirable = self.plan.streams.keys().copied().collect();
+        self.retirable = self.plan.iter_previous_routes().map(|route| route.id).collect();
     }
 
     /// Adopts routes and plans until nothing changes. Returns the number of deltas.

@@ -3,9 +3,10 @@
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
 use trackmesh_protocol::plan::DegradationState::{Inactive, Staged};
+use trackmesh_protocol::plan::MAX_PREVIOUS_ROUTES;
 
 use crate::create_settled_session;
-use crate::model::{Parameters, REFERENCE, Session, UPLINK_BPS};
+use crate::model::{HEAVY, Parameters, REFERENCE, Session, UPLINK_BPS};
 
 const IDLE: Parameters = Parameters { video_count: 0, audio_count: 0, ..REFERENCE };
 const TRACK: TrackId = TrackId(0);
@@ -46,23 +47,38 @@ fn publisher_only_route_precedes_removal() {
 }
 
 #[test]
-fn unretired_stream_accepts_subscribers_while_a_removal_waits() {
+fn slow_publisher_delays_neither_additions_nor_removals() {
     let mut session = create_settled_session(IDLE);
-    for host in 1..=4 {
-        session.add_subscription(HostId(host), TRACK, 0);
-        assert_eq!(session.run_planner().unwrap().routes[0].nodes.len(), 1 + host as usize);
+    let stream = StreamId::primary(TRACK);
+    for host in (1..30).map(HostId) {
+        session.get_track_mut(TRACK).subscriptions.clear();
+        session.add_subscription(host, TRACK, 0);
+        session.run_planner();
+        assert_eq!(Vec::from_iter(session.collect_parents().into_keys()), [(stream, host)]);
     }
-    let successor_id = session.plan.streams[&StreamId::primary(TRACK)].successor_id;
-    session.get_track_mut(TRACK).subscriptions.remove(&HostId(1));
-    session.run_planner();
-    session.add_subscription(HostId(5), TRACK, 0);
-    session.add_subscription(HostId(5), TrackId(4), 0);
-    session.run_planner();
-    assert_eq!(session.plan.degradations, []);
-    assert_eq!(session.plan.streams[&StreamId::primary(TRACK)].successor_id, successor_id);
-    session.settle_plan();
-    assert_eq!(session.plan.degradations, []);
-    assert!(!session.collect_parents().contains_key(&(StreamId::primary(TRACK), HostId(1))));
+    assert_eq!(session.plan.streams[&stream].previous.len(), MAX_PREVIOUS_ROUTES);
+}
+
+#[test]
+fn staged_subscription_waits_for_one_retirement() {
+    let mut session = create_settled_session(HEAVY);
+    for _ in 0..5 {
+        session.change_scene(2);
+        session.run_planner();
+        let mut staged = session.plan.degradations.clone();
+        staged.retain(|entry| entry.state == Staged);
+        assert!(!staged.is_empty());
+        // Publishers adopt their routes at different times.
+        let ids = Vec::from_iter(session.plan.iter_previous_routes().map(|route| route.id));
+        for adopted in ids.chunks(40) {
+            session.retirable.extend(adopted);
+            session.run_planner();
+        }
+        let parents = session.collect_parents();
+        staged.retain(|entry| !parents.contains_key(&(StreamId::primary(entry.track), entry.host)));
+        assert_eq!(staged, []);
+        session.settle_plan();
+    }
 }
 
 #[test]
@@ -86,7 +102,7 @@ fn collapsed_uplink_is_relieved_at_once() {
     let (mut session, host) = create_session_in_transition();
     session.get_measurement_mut(host).uplink_estimate_bps = UPLINK_BPS / 3;
     session.run_planner();
-    session.plan.streams.values_mut().for_each(|routes| routes.previous = None);
+    session.plan.streams.values_mut().for_each(|routes| routes.previous.clear());
     let load = compute_host_loads(&session.plan)[&host];
     assert!(load.planned_bps + load.reserve_bps < UPLINK_BPS / 3, "{load:?}");
     session.settle_plan();

@@ -165,16 +165,15 @@ fn rejects_use_of_capacity_that_an_unretired_route_holds() {
 }
 
 #[test]
-fn rejects_early_retirement_early_removal_and_third_route() {
+fn rejects_early_retirement_and_early_removal() {
     let mut session = create_session();
     commit_route(&mut session, CHAIN);
     let removal =
         PlanDelta { routes: vec![], removed: vec![STREAM], ..create_delta(&session, TREE) };
     assert_rejected!(session, removal, PlanViolation::PrematureRetirement(STREAM));
     commit_route(&mut session, TREE);
-    let third_route = create_delta(&session, CHAIN);
-    assert_rejected!(session, third_route, PlanViolation::PrematureRetirement(STREAM));
-    let retirement = PlanDelta { retired: vec![STREAM], ..third_route };
+    let retired = vec![(STREAM, session.plan.streams[&STREAM].previous[0].id)];
+    let retirement = PlanDelta { retired, ..create_delta(&session, CHAIN) };
     assert_rejected!(session, retirement, PlanViolation::PrematureRetirement(STREAM));
     session.adopt_routes();
     assert_eq!(validate_delta(&session.get_input(), &retirement), Ok(()));

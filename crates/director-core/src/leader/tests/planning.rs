@@ -41,7 +41,13 @@ fn delta_from_an_older_manifest_commits_and_later_changes_share_one_run() {
 #[test]
 fn route_retires_one_deadline_after_its_publisher_adopts_the_successor() {
     let has_previous_route = |cluster: &Cluster| {
-        cluster.replica.get_session().plan.streams.values().any(|routes| routes.previous.is_some())
+        cluster
+            .replica
+            .get_session()
+            .plan
+            .streams
+            .values()
+            .any(|routes| !routes.previous.is_empty())
     };
     let mut cluster = Cluster::new(4);
     cluster.get_host(0).has_director_link = false;
