@@ -5,7 +5,6 @@ pub mod change;
 pub mod codec;
 pub mod control;
 pub mod edit;
-mod experiment;
 pub mod frame;
 #[cfg(feature = "axum")]
 pub mod http;

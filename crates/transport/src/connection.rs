@@ -1,7 +1,6 @@
 //! One packet number space with one peer process: what goes into and comes out of plaintexts.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 
 use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
@@ -171,11 +170,6 @@ impl Connection {
         // The flag may predate the end of a local stall, so only a failed probe causes suspicion.
         if is_newest && preamble.receiver_silent {
             self.start_probe(now);
-            if trackmesh_protocol::experiment!(TAIL, 0.0) > 0.0 && !self.liveness.is_suspected() {
-                // A NACK would need a packet that arrives, and then another round trip.
-                let numbers = self.sent.acknowledged_number + 1..self.sent.next_number;
-                self.retransmit_packets(now, numbers, MessageClass::Audio, context);
-            }
         }
         Ok(is_newest)
     }
@@ -238,23 +232,13 @@ impl Connection {
         }
         let start = self.sent.expand_number(first_number);
         let numbers = start..start + i64::from(count);
-        self.retransmit_packets(now, numbers, MessageClass::Video, context);
+        let arrival_time = self.clock.predict_arrival(now);
+        self.sent.requeue_messages(numbers, arrival_time, &mut self.queue, &mut context.counters);
         if self.pending_nack_acks.len() < MAX_PENDING_NACK_ACKS
             && !self.pending_nack_acks.contains(&first_number)
         {
             self.pending_nack_acks.push(first_number);
         }
-    }
-
-    fn retransmit_packets(
-        &mut self,
-        now: MonotonicTime,
-        numbers: Range<i64>,
-        max_class: MessageClass,
-        context: &mut Context,
-    ) {
-        let (arrival_time, counters) = (self.clock.predict_arrival(now), &mut context.counters);
-        self.sent.requeue_messages(numbers, max_class, arrival_time, &mut self.queue, counters);
     }
 
     /// Fills `context.plaintext` with due signaling and the queued messages up to `max_class`.

@@ -55,10 +55,7 @@ impl Liveness {
             last_received_at: now,
             silent: false,
             silence_start: now,
-            fast_timeout: trackmesh_protocol::experiment_ms!(
-                TIMEOUT,
-                MIN_FAST_TIMEOUT.as_millis() as f32
-            ),
+            fast_timeout: MIN_FAST_TIMEOUT,
             querying: false,
             probe: None,
             last_sent_at: now,
@@ -96,16 +93,8 @@ impl Liveness {
         // A longer gap is an outage, which says nothing about the jitter of the link.
         if self.receives_fast_heartbeats && gap < MAX_FAST_TIMEOUT {
             self.fast_timeout = (self.fast_timeout - gap / TIMEOUT_DECAY_DIVISOR)
-                .max((gap + FAST_HEARTBEAT_INTERVAL).min(
-                    self.fast_timeout + trackmesh_protocol::experiment_ms!(TIMEOUT_STEP, 200.0),
-                ))
-                .clamp(
-                    trackmesh_protocol::experiment_ms!(
-                        TIMEOUT,
-                        MIN_FAST_TIMEOUT.as_millis() as f32
-                    ),
-                    MAX_FAST_TIMEOUT,
-                );
+                .max(gap + FAST_HEARTBEAT_INTERVAL)
+                .clamp(MIN_FAST_TIMEOUT, MAX_FAST_TIMEOUT);
         }
         self.receives_fast_heartbeats = fast_heartbeats;
         self.last_received_at = now;
@@ -157,12 +146,7 @@ impl Liveness {
 
     pub fn get_heartbeat_time(&self) -> MonotonicTime {
         let is_trailing = self.trailing_heartbeat_count > 0;
-        let is_probing = self.needs_feedback()
-            && if trackmesh_protocol::experiment!(TAIL, 0.0) > 0.0 {
-                self.probe.as_ref().is_none_or(|probe| !probe.failed)
-            } else {
-                !self.is_suspected()
-            };
+        let is_probing = self.needs_feedback() && !self.is_suspected();
         let interval = if is_probing || (is_trailing && self.last_sent_bare) {
             REPEAT_HEARTBEAT_INTERVAL
         } else if self.sends_fast_heartbeats || is_trailing {

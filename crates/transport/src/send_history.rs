@@ -106,12 +106,11 @@ impl SendHistory {
         expand_truncated(truncated_number, COUNTER_BITS, self.next_number)
     }
 
-    /// Moves the messages up to `max_class` of the packets `numbers` to `queue`, unless they expire
-    /// before `arrival_time` or exceed the budget.
+    /// Moves the messages of the packets `numbers` to `queue`, unless they expire before
+    /// `arrival_time` or exceed the budget.
     pub fn requeue_messages(
         &mut self,
         numbers: Range<i64>,
-        max_class: MessageClass,
         arrival_time: MonotonicTime,
         queue: &mut SendQueue,
         counters: &mut TransportCounters,
@@ -119,9 +118,8 @@ impl SendHistory {
         for cache in &mut self.caches {
             let start = cache.partition_point(|cached| cached.packet_number < numbers.start);
             let end = cache.partition_point(|cached| cached.packet_number < numbers.end);
-            let slots = cache.range_mut(start..end).map(|cached| &mut cached.queued);
-            let is_selected = |queued: &mut QueuedMessage| queued.message.class <= max_class;
-            for mut queued in slots.filter_map(|slot| slot.take_if(is_selected)) {
+            for mut queued in cache.range_mut(start..end).filter_map(|cached| cached.queued.take())
+            {
                 let is_control = queued.message.class == MessageClass::Control;
                 let cost_bytes = if is_control { 0 } else { queued.estimate_ip_bytes() };
                 if queued.message.expires_at < arrival_time {

@@ -119,7 +119,9 @@ impl Member {
                     self.handle_peer_message(outputs, now, &message)
                 }
                 TransportEvent::PeerSuspected(peer) => {
-                    outputs.events.push_trace(|| TraceEvent::PeerSuspected { peer })
+                    outputs.events.push_trace(|| TraceEvent::PeerSuspected { peer });
+                    let (mut links, relay, _) = self.split_media_path(outputs, now);
+                    relay.push_repairs(&mut links, peer);
                 }
                 TransportEvent::PeerRecovered(peer)
                 | TransportEvent::LinkEstablished { peer, .. } => {

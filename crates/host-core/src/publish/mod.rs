@@ -3,7 +3,6 @@
 mod bitrate_meter;
 mod edit_ledger;
 mod error;
-mod keyframe_schedule;
 mod local_frame;
 mod stream;
 mod track;
@@ -22,7 +21,6 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use self::edit_ledger::EditLedger;
 pub use self::error::PublishError;
-use self::keyframe_schedule::assign_keyframe_delays;
 pub use self::local_frame::LocalFrame;
 use self::stream::OutgoingFrame;
 use self::track::PublishedTrack;
@@ -120,7 +118,9 @@ impl Publisher {
             payload,
         };
         stream.send_frame(links, relay, &outgoing);
-        if stream.keyframes.record_frame(links.now, frame.metadata.keyframe) {
+        // The new subscriber's own request would arrive a round trip later.
+        stream.needs_keyframe &= !frame.metadata.keyframe;
+        if stream.needs_keyframe && stream.admit_keyframe_request(links.now) {
             links.events.push_event(HostEvent::KeyframeRequested {
                 track: frame.track.to_owned(),
                 rendition: frame.rendition.map(str::to_owned),
@@ -151,9 +151,6 @@ impl Publisher {
                         self.first_sequence,
                     )
                 });
-        }
-        for (id, delay) in assign_keyframe_delays(manifest) {
-            self.tracks.entry(id).and_modify(|track| track.keyframe_delay = delay);
         }
     }
 
@@ -235,7 +232,7 @@ impl Publisher {
             Some(lower_index) => Some(track.descriptor.renditions.get(lower_index)?.name.clone()),
             None => None,
         };
-        let is_admitted = track.streams.get_mut(index)?.keyframes.admit_request(now);
+        let is_admitted = track.streams.get_mut(index)?.admit_keyframe_request(now);
         is_admitted.then(|| HostEvent::KeyframeRequested {
             track: track.descriptor.local_name().to_owned(),
             rendition,

@@ -13,7 +13,6 @@ use trackmesh_transport::InboundMessage;
 
 use super::PublishError;
 use super::bitrate_meter::BitrateMeter;
-use super::keyframe_schedule::KeyframeSchedule;
 use crate::event::TraceEvent;
 use crate::links::{FRAME_LIFETIME, Links};
 use crate::message::{FragmentHeader, FrameHeader, PeerMessage, encode_fragments, encode_segment};
@@ -22,6 +21,8 @@ use crate::segment::Segment;
 
 /// After this long without a frame, the next one starts a segment, which peers may have forgotten.
 const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
+/// Requests are coalesced, because each keyframe is a burst on every relay of the track.
+const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct OutgoingFrame<'a> {
     pub incarnation: Incarnation,
@@ -48,12 +49,14 @@ pub(super) struct PublishedStream {
     pub route: Option<Arc<Route>>,
     pub deferred: Option<DeferredRoute>,
     pub meter: BitrateMeter,
-    pub keyframes: KeyframeSchedule,
+    /// Whether a subscriber was added since the last keyframe or request for one.
+    pub needs_keyframe: bool,
     pub last_sequence: Option<u64>,
     /// The open segment and the time of its latest frame.
     segment: Option<(Segment, MonotonicTime)>,
     next_segment: u32,
     next_frame: u64,
+    last_keyframe_request_at: Option<MonotonicTime>,
 }
 
 impl PublishedStream {
@@ -137,5 +140,17 @@ impl PublishedStream {
         for (header, body) in encode_fragments(header, &frame_header, frame.payload) {
             send_message(PeerMessage::Fragment(header), body);
         }
+    }
+
+    /// Returns whether a keyframe request may be passed to the encoder now.
+    pub fn admit_keyframe_request(&mut self, now: MonotonicTime) -> bool {
+        let is_admitted = self
+            .last_keyframe_request_at
+            .is_none_or(|last| now - last >= KEYFRAME_REQUEST_INTERVAL);
+        if is_admitted {
+            self.last_keyframe_request_at = Some(now);
+            self.needs_keyframe = false;
+        }
+        is_admitted
     }
 }

@@ -24,8 +24,6 @@ pub(super) struct PublishedTrack {
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
-    /// How long the newest subscribers wait before the encoder is asked for a keyframe.
-    pub keyframe_delay: Duration,
     recent_frames: VecDeque<(SessionTimestamp, u64)>,
 }
 
@@ -36,7 +34,6 @@ impl PublishedTrack {
             edits,
             streams: Default::default(),
             next_sequence: first_sequence,
-            keyframe_delay: Duration::ZERO,
             recent_frames: VecDeque::new(),
         }
     }
@@ -79,11 +76,8 @@ impl PublishedTrack {
         }
         let was_subscriber =
             |host| stream.route.as_ref().is_some_and(|current| has_subscriber(current, host));
-        if route.kind == TrackKind::Video
-            && route.nodes.iter().any(|node| node.subscriber && !was_subscriber(node.host))
-        {
-            stream.keyframes.schedule_request(now + self.keyframe_delay);
-        }
+        stream.needs_keyframe |= route.kind == TrackKind::Video
+            && route.nodes.iter().any(|node| node.subscriber && !was_subscriber(node.host));
         let is_dropped = |host: HostId| was_subscriber(host) && !has_subscriber(route, host);
         let other_renditions = batch.iter().filter(|other| {
             other.stream.track == route.stream.track && other.stream != route.stream

@@ -29,6 +29,7 @@ enum Precedence {
     CorroboratedFailure,
     PlannedBackup,
     OtherLease(Reverse<RepairCause>),
+    UnrequestedLease,
 }
 
 /// A copy that competes for the uplink. The field order is the order of admission.
@@ -63,7 +64,7 @@ pub(super) fn admit_outputs(
                 let is_shed =
                     Some(route) == current_route && over_budget.contains(&(stream.id, output.host));
                 let declined = is_shed || (leaving && is_relayed);
-                if declined && !output.declined {
+                if declined && !output.declined && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
                 }
                 output.declined = declined;
@@ -115,7 +116,7 @@ fn find_copies_over_budget(
     for candidate in candidates {
         if candidate.bitrate_bps <= remaining_bps {
             remaining_bps -= candidate.bitrate_bps;
-        } else if trackmesh_protocol::experiment!(ADMISSION, 1.0) > 0.0 {
+        } else {
             over_budget.insert((candidate.stream, candidate.host));
         }
     }
@@ -133,6 +134,7 @@ fn rank_output(
         None if position.upstream.is_none() && output_index == 0 => Precedence::FirstCopy,
         None if node.backup.is_none() => Precedence::ChildWithoutBackup,
         None => Precedence::Child,
+        Some(_) if output.is_unrequested() => Precedence::UnrequestedLease,
         Some(lease)
             if lease.cause == RepairCause::Silence && node.backup == Some(position.index) =>
         {

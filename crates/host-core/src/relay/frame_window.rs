@@ -27,8 +27,8 @@ pub(crate) struct CachedFrame {
     fragments: Vec<Option<Bytes>>,
     received_count: usize,
     has_last: bool,
-    /// Whether any fragment came as a retransmission, so that its original may still follow.
-    pub has_retransmission: bool,
+    /// Whether any fragment was retransmitted or came from the backup, so its original may follow.
+    pub has_repair: bool,
 }
 
 impl CachedFrame {
@@ -133,7 +133,7 @@ impl FrameWindow {
             fragments: Vec::new(),
             received_count: 0,
             has_last: false,
-            has_retransmission: false,
+            has_repair: false,
         });
         let index = usize::from(header.index);
         if frame.fragments.get(index).is_some_and(Option::is_some) {

@@ -171,7 +171,7 @@ impl Relay {
                 let stream = &self.streams[&stream_id];
                 if stream.positions[&request.route].outputs.iter().any(|output| output.host == peer)
                 {
-                    stream.send_backfill(links, peer, request);
+                    stream.send_backfill(links, peer, request, u64::MAX);
                 }
             }
         }
@@ -189,12 +189,16 @@ impl Relay {
         links.send_signal(peer, stream_id, &Signal::KeyframeRequest);
     }
 
+    /// The caller must then call `handle_link_change`, which admits the new leases.
+    pub fn push_repairs(&mut self, links: &mut Links, suspect: HostId) {
+        if !self.leaving {
+            self.streams.values_mut().for_each(|stream| stream.push_repairs(links, suspect));
+        }
+    }
+
     /// Reacts at once to a peer that became reachable or unreachable.
     pub fn handle_link_change(&mut self, links: &mut Links) {
         for stream in self.streams.values_mut() {
-            if trackmesh_protocol::experiment!(PUSH, 0.0) > 0.0 {
-                stream.push_repairs(links);
-            }
             stream.review_upstreams(links);
         }
         self.admit_outputs(links);

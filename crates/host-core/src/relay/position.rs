@@ -10,6 +10,9 @@ use trackmesh_protocol::time::MonotonicTime;
 use super::upstream::Upstream;
 use crate::message::RepairCause;
 
+/// The assumed delay of a hop that this host cannot measure.
+const RELAY_HOP_DELAY: Duration = Duration::from_millis(35);
+
 pub(crate) struct RoutePosition {
     pub route: Arc<Route>,
     /// This host's index in `route.nodes`.
@@ -40,10 +43,13 @@ impl Output {
         Self { host, lease, sending: true, declined: false, one_way_delay, subtree_height }
     }
 
+    pub fn is_unrequested(&self) -> bool {
+        self.lease.is_some_and(|lease| lease.first_pushed_frame.is_some())
+    }
+
     /// Returns the estimated time from this host to the farthest receiver of the copy.
     pub fn estimate_remaining_delay(&self) -> Duration {
-        self.one_way_delay * trackmesh_protocol::experiment!(LEAD, 0.0) as u32
-            + trackmesh_protocol::experiment_ms!(HOP, 0.0) * self.subtree_height
+        self.one_way_delay + RELAY_HOP_DELAY * self.subtree_height
     }
 }
 
@@ -52,6 +58,8 @@ pub(crate) struct Lease {
     pub cause: RepairCause,
     pub granted_at: MonotonicTime,
     pub expires_at: MonotonicTime,
+    /// Present while the holder has not asked for the lease: the first frame that it was sent.
+    pub first_pushed_frame: Option<u64>,
 }
 
 impl RoutePosition {

@@ -16,8 +16,12 @@ use crate::message::{RepairCause, RepairRequest, Signal, encode_signal};
 const LEASE_DURATION: Duration = Duration::from_secs(1);
 /// The frames that one request with the cause `Hole` covers.
 const HOLE_FRAME_COUNT: u64 = 2;
-/// Holes are filled from spare capacity only, so that they cannot feed a collapse.
-const MAX_QUEUE_DELAY_FOR_HOLES: Duration = Duration::from_millis(60);
+/// Holes and unrequested repairs use spare capacity only, so that they cannot feed a collapse.
+const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// The frames that a failed parent has typically not forwarded by the time that it is suspected.
+const PUSH_WINDOW: Duration = Duration::from_millis(140);
+/// An unrequested lease lasts one round trip plus this time, unless its holder asks for it.
+const PUSH_LEASE_MARGIN: Duration = Duration::from_millis(200);
 
 /// What a supplier does next with a repair request.
 pub(super) enum RequestOutcome {
@@ -41,34 +45,6 @@ impl Stream {
         let body = encode_signal(self.id, &signal);
         for host in position.iter_protected_hosts() {
             links.send_advertisement(host, newest.captured_at, &body);
-        }
-    }
-
-    /// Supplies, unasked, the protected hosts whose parent this host suspects.
-    pub fn push_repairs(&mut self, links: &mut Links) {
-        let Some(position) = self.get_current_position() else { return };
-        let (route, index) = (position.route.clone(), position.index);
-        for node in route.nodes.iter().filter(|node| node.backup == Some(index)) {
-            if node.parent.is_some_and(|parent| !links.is_reachable(route.get_node(parent).host)) {
-                let newest = self.window.get_newest_frame().map_or(0, |(frame, _)| frame);
-                let frame_count = if route.kind == trackmesh_protocol::manifest::TrackKind::Audio {
-                    7
-                } else {
-                    4
-                };
-                let request = RepairRequest {
-                    incarnation: self.incarnation,
-                    route: route.id,
-                    cause: RepairCause::Silence,
-                    first_frame: newest.saturating_sub(frame_count),
-                    holdings: Vec::new(),
-                };
-                if let RequestOutcome::LeaseAdded =
-                    self.handle_repair_request(links, node.host, &request)
-                {
-                    self.send_backfill(links, node.host, &request);
-                }
-            }
         }
     }
 
@@ -170,21 +146,29 @@ impl Stream {
         let Some(&node) = position.find_node(peer) else {
             return RequestOutcome::Refused;
         };
+        let peer_end_frame = request.first_frame + request.holdings.len() as u64;
         if request.cause == RepairCause::Hole {
-            if links.endpoint.queue_delay() < MAX_QUEUE_DELAY_FOR_HOLES {
-                self.send_backfill(links, peer, request);
+            if links.endpoint.queue_delay() < MAX_SPARE_QUEUE_DELAY {
+                self.send_backfill(links, peer, request, peer_end_frame);
             }
             return RequestOutcome::Done;
         }
-        let lease =
-            Lease { cause: request.cause, granted_at: now, expires_at: now + LEASE_DURATION };
+        let lease = Lease {
+            cause: request.cause,
+            granted_at: now,
+            expires_at: now + LEASE_DURATION,
+            first_pushed_frame: None,
+        };
         if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
-            output.lease = output.lease.map(|old| Lease { granted_at: old.granted_at, ..lease });
+            let old_lease = output.lease;
+            output.lease = old_lease.map(|old| Lease { granted_at: old.granted_at, ..lease });
+            if let Some(end_frame) = old_lease.and_then(|old| old.first_pushed_frame) {
+                self.send_backfill(links, peer, request, end_frame);
+            }
             return RequestOutcome::Done;
         }
         // A planned backup precedes the peer and repairs its own supply. Any other host must be
         // ahead of the peer now, or two starved hosts could wait for each other.
-        let peer_end_frame = request.first_frame + request.holdings.len() as u64;
         let is_ahead =
             self.window.get_newest_frame().is_some_and(|(newest, _)| newest >= peer_end_frame);
         if node.backup != Some(position.index) && !is_ahead {
@@ -197,13 +181,58 @@ impl Stream {
         RequestOutcome::LeaseAdded
     }
 
-    /// Sends the cached fragments that `peer` lacks and that can still arrive in time.
-    pub fn send_backfill(&self, links: &mut Links, peer: HostId, request: &RepairRequest) {
+    /// Supplies the protected hosts whose parent is `suspect` before they ask, which saves them up
+    /// to a round trip.
+    pub fn push_repairs(&mut self, links: &mut Links, suspect: HostId) {
+        let Some(position) = self.get_current_position() else { return };
+        let route = position.route.clone();
+        let orphans = route.nodes.iter().filter(|node| {
+            node.backup == Some(position.index)
+                && node.parent == route.find_index(suspect)
+                && links.is_reachable(node.host)
+                && position.outputs.iter().all(|output| output.host != node.host)
+        });
+        let start_time = self.window.get_newest_capture_time() - PUSH_WINDOW;
+        let first = self.window.iter_frames(0).find(|(_, frame)| frame.captured_at >= start_time);
+        let Some((first_frame, _)) = first else { return };
+        let (incarnation, cause) = (self.incarnation, RepairCause::Silence);
+        let request = RepairRequest {
+            incarnation,
+            route: route.id,
+            cause,
+            first_frame,
+            holdings: Vec::new(),
+        };
+        for orphan in Vec::from_iter(orphans.map(|node| node.host)) {
+            if links.endpoint.queue_delay() >= MAX_SPARE_QUEUE_DELAY {
+                return;
+            }
+            let lease = Lease {
+                cause,
+                granted_at: links.now,
+                expires_at: links.now + links.get_round_trip(orphan) + PUSH_LEASE_MARGIN,
+                first_pushed_frame: Some(first_frame),
+            };
+            let output = Output::new(orphan, Some(lease), 0);
+            self.positions.entry(route.id).and_modify(|position| position.outputs.push(output));
+            self.send_backfill(links, orphan, &request, u64::MAX);
+        }
+    }
+
+    /// Sends the cached fragments before `end_frame` that `peer` lacks and that can arrive in time.
+    pub fn send_backfill(
+        &self,
+        links: &mut Links,
+        peer: HostId,
+        request: &RepairRequest,
+        end_frame: u64,
+    ) {
         self.send_segments(links, peer, request.route);
-        let arrival_time = links.now + links.get_round_trip(peer) / 2;
+        let one_way_delay = links.get_round_trip(peer) / 2;
+        let arrival_time = links.now + one_way_delay;
         for (number, frame) in self.window.iter_frames(request.first_frame) {
             let holding = request.holdings.get((number - request.first_frame) as usize);
-            if holding.is_none() && request.cause == RepairCause::Hole {
+            if number >= end_frame {
                 break;
             }
             let Some(route) = self.segments.get(&frame.segment).map(|live| &live.segment.route)
@@ -224,10 +253,7 @@ impl Stream {
                     peer,
                     route.kind,
                     frame.captured_at,
-                    Urgency::Lead(
-                        trackmesh_protocol::experiment_ms!(BACKFILL_LEAD, 0.0)
-                            + trackmesh_protocol::experiment_ms!(BASE_LEAD, 0.0),
-                    ),
+                    Urgency::Lead(one_way_delay),
                     body,
                 );
             }

@@ -7,13 +7,16 @@ use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::MonotonicTime;
-use trackmesh_protocol::{experiment, experiment_ms};
 
 use super::position::Output;
 use crate::links::{FRAME_LIFETIME, Links, Urgency};
 
 /// Second copies use only an idle uplink.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// How long a burst of losses hides itself from the receiver, and so the time between both copies.
+const VIDEO_LOSS_BURST_DURATION: Duration = Duration::from_millis(40);
+/// A burst lasts longer on a link that carries few datagrams.
+const AUDIO_LOSS_BURST_DURATION: Duration = Duration::from_millis(100);
 
 struct Repetition {
     due_at: MonotonicTime,
@@ -37,15 +40,9 @@ impl RepetitionQueue {
         captured_at: MonotonicTime,
         body: &Bytes,
     ) {
-        // A burst of lost datagrams lasts longer on a link that carries few.
         let burst_duration = match kind {
-            TrackKind::Audio if experiment!(REPEAT, 0.0) >= 1.0 => {
-                experiment_ms!(AUDIO_BURST, 100.0)
-            }
-            TrackKind::Video if experiment!(REPEAT, 0.0) >= 2.0 => {
-                experiment_ms!(VIDEO_BURST, 40.0)
-            }
-            _ => return,
+            TrackKind::Audio => AUDIO_LOSS_BURST_DURATION,
+            TrackKind::Video => VIDEO_LOSS_BURST_DURATION,
         };
         let due_at = now + burst_duration;
         if due_at + output.one_way_delay * 3 > captured_at + FRAME_LIFETIME {

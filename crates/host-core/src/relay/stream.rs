@@ -157,14 +157,13 @@ impl Stream {
                 .iter_frames(segment.first_frame)
                 .filter(|(_, frame)| frame.segment == segment.number && frame.forwardable);
             for (_, frame) in waiting_frames {
-                for (index, body) in frame.iter_fragments() {
+                for (_, body) in frame.iter_fragments() {
                     forward_fragment(
                         links,
                         &mut self.repetitions,
                         position,
                         message.peer,
                         frame,
-                        index,
                         body,
                     );
                 }
@@ -192,8 +191,10 @@ impl Stream {
         }
         let route_id = self.resolve_segment(now, header.segment, message.peer);
         let mut position = route_id.and_then(|route_id| self.positions.get_mut(&route_id));
+        let mut is_repair = message.retransmitted;
         if let Some(upstream) = position.as_mut().and_then(|position| position.upstream.as_mut()) {
             upstream.record_fragment(now, message.peer, message.origin_time);
+            is_repair |= upstream.backup == Some(message.peer);
         }
         let forwardable =
             !header.excess || links.endpoint.queue_delay() < MAX_QUEUE_DELAY_FOR_EXCESS;
@@ -205,9 +206,7 @@ impl Stream {
         ) {
             Insertion::New(frame) => frame,
             Insertion::Duplicate(frame) => {
-                let repair = message.retransmitted
-                    || frame.has_retransmission
-                    || now < self.repair_active_until;
+                let repair = is_repair || frame.has_repair || now < self.repair_active_until;
                 links.events.counters.duplicate_fragments += 1;
                 links.events.push_trace(|| TraceEvent::Duplicate {
                     stream: self.id,
@@ -219,7 +218,7 @@ impl Stream {
             }
             Insertion::Refused => return,
         };
-        frame.has_retransmission |= message.retransmitted;
+        frame.has_repair |= is_repair;
         // The rest of a very large frame would expire in the queue, and fill it meanwhile.
         frame.forwardable &= !frame.excess || links.endpoint.queue_delay() < FRAME_LIFETIME;
         if let Some(position) = position.filter(|_| frame.forwardable) {
@@ -229,13 +228,11 @@ impl Stream {
                 position,
                 message.peer,
                 frame,
-                header.index.into(),
                 &message.body,
             );
         }
-        if trackmesh_protocol::experiment!(PROGRESS, 0.0) > 0.0 {
-            self.missing_since.take_if(|(number, _)| *number == header.frame);
-        }
+        // A frame that still makes progress is waiting in a queue, which a repair would lengthen.
+        self.missing_since.take_if(|(number, _)| *number == header.frame);
         if frame.is_complete() {
             links.events.push_trace(|| TraceEvent::FrameCompleted {
                 stream: self.id,
@@ -330,18 +327,14 @@ fn forward_fragment(
     position: &RoutePosition,
     source: HostId,
     frame: &CachedFrame,
-    index: usize,
     body: &Bytes,
 ) {
     let (kind, captured_at) = (position.route.kind, frame.captured_at);
-    let base_ms = trackmesh_protocol::experiment!(BASE_LEAD, 0.0)
-        + trackmesh_protocol::experiment!(INDEX_LEAD, 0.0) * (index / 8) as f32;
-    let base_lead = Duration::from_millis(base_ms as u64);
     for output in position.outputs.iter().filter(|output| output.sending && output.host != source) {
         let urgency = if frame.excess {
             Urgency::Excess
         } else {
-            Urgency::Lead(base_lead + output.estimate_remaining_delay())
+            Urgency::Lead(output.estimate_remaining_delay())
         };
         links.send_fragment(output.host, kind, captured_at, urgency, body);
         repetitions.record_fragment(links.now, output, kind, captured_at, body);

@@ -78,7 +78,7 @@ struct HeldLease {
 
 pub(crate) struct Upstream {
     pub parent: HostId,
-    backup: Option<HostId>,
+    pub backup: Option<HostId>,
     /// Earlier nodes, the publisher, later nodes outside this host's subtree, then children.
     alternatives: Vec<HostId>,
     parent_activity: Activity,
@@ -114,12 +114,7 @@ impl Upstream {
             .map(|other| other.host);
         Some(Self {
             parent,
-            backup: if trackmesh_protocol::experiment!(GRANDPARENT, 0.0) > 0.0 {
-                route.get_node(node.parent?).parent
-            } else {
-                node.backup
-            }
-            .map(|backup| route.get_node(backup).host),
+            backup: node.backup.map(|backup| route.get_node(backup).host),
             alternatives: alternatives.filter(|host| *host != parent).collect(),
             parent_activity: Activity::NONE,
             parent_declined: false,
@@ -169,9 +164,7 @@ impl Upstream {
             && missing.is_some_and(|missing| self.is_overdue(links, missing));
         let cause = if stream_idle_time > SEARCH_TIMEOUT {
             None
-        } else if trackmesh_protocol::experiment!(SILENCE, 1.0) > 0.0
-            && !links.is_reachable(self.parent)
-        {
+        } else if !links.is_reachable(self.parent) {
             Some(RepairCause::Silence)
         } else if self.parent_declined {
             Some(RepairCause::Declined)
@@ -190,12 +183,9 @@ impl Upstream {
 
     fn is_overdue(&self, links: &Links, missing: MissingFrame) -> bool {
         let age = links.now - missing.captured_at;
-        age >= trackmesh_protocol::experiment_ms!(OVERDUE, MIN_OVERDUE_AGE.as_millis() as f32)
-            && links.now - missing.noticed_at
-                >= trackmesh_protocol::experiment_ms!(MISSING, MIN_MISSING_TIME.as_millis() as f32)
-            && age
-                + links.get_round_trip(self.backup.unwrap_or(self.parent))
-                + trackmesh_protocol::experiment_ms!(MARGIN, BACKFILL_MARGIN.as_millis() as f32)
+        age >= MIN_OVERDUE_AGE
+            && links.now - missing.noticed_at >= MIN_MISSING_TIME
+            && age + links.get_round_trip(self.backup.unwrap_or(self.parent)) + BACKFILL_MARGIN
                 >= DELIVERY_DEADLINE
     }
 
@@ -252,30 +242,18 @@ impl Upstream {
         if links.now < self.next_fetch_at {
             return None;
         }
-        let nearest = self
-            .alternatives
-            .iter()
-            .copied()
-            .filter(|host| {
-                trackmesh_protocol::experiment!(NEAREST, 0.0) > 0.0
-                    && self.is_available(links, *host)
-            })
-            .min_by_key(|host| links.get_round_trip(*host))
-            .filter(|_| self.backup.is_none());
-        let supplier = self
-            .backup
-            .into_iter()
-            .chain(nearest)
-            .chain([self.parent])
-            .find(|host| self.is_available(links, *host))?;
+        let is_available = |host: &HostId| self.is_available(links, *host);
+        // A child of the publisher has no backup, and the parent has already been sent a NACK.
+        let alternatives = self.alternatives.iter().copied().filter(is_available);
+        let supplier = (self.backup.filter(is_available))
+            .or_else(|| alternatives.min_by_key(|host| links.get_round_trip(*host)))
+            .or(Some(self.parent).filter(is_available))?;
         self.delay_next_fetch(links, supplier);
         Some(RepairAction::Request { supplier, cause: RepairCause::Hole })
     }
 
     fn delay_next_fetch(&mut self, links: &Links, supplier: HostId) {
-        self.next_fetch_at = links.now
-            + links.get_round_trip(supplier)
-            + trackmesh_protocol::experiment_ms!(MISSING, MIN_MISSING_TIME.as_millis() as f32);
+        self.next_fetch_at = links.now + links.get_round_trip(supplier) + MIN_MISSING_TIME;
     }
 
     fn exclude_host(&mut self, now: MonotonicTime, host: HostId) {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use trackmesh_host_core::{HostEvent, PublishError};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::frame::PublishMetadata;
@@ -111,4 +113,65 @@ fn invalid_frames_are_refused() {
         core.publish_frame(network.now, "camera", None, metadata, &[]),
         Err(PublishError::TimestampOutOfRange { .. })
     ));
+}
+
+#[test]
+fn a_frame_is_refused_only_if_the_uplink_cannot_send_it_in_time() {
+    for (uplink_bps, is_accepted) in [(25_000_000, false), (200_000_000, true)] {
+        let mut network = Network::with_uplink(3, uplink_bps);
+        network.set_route(&[(1, 0, None), (2, 0, None)]);
+        match network.publish_frame(None, true, &vec![0; MAX_FRAME_BYTES]) {
+            Err(PublishError::FrameExceedsUplink { copy_count: 2, .. }) => assert!(!is_accepted),
+            result => assert!(is_accepted && result.is_ok(), "result={result:?}"),
+        }
+        network.advance_time(400);
+        assert!(
+            network.hosts[1..].iter().all(|host| host.frames.len() == usize::from(is_accepted))
+        );
+    }
+}
+
+#[test]
+fn a_second_copy_repairs_loss_only_where_a_retransmission_would_be_late() {
+    for (delay_ms, has_duplicates) in [(20, false), (140, true)] {
+        let mut network = Network::with_links(2, 25_000_000, Duration::from_millis(delay_ms));
+        network.set_route(&[(1, 0, None)]);
+        network.publish_frames(10);
+        network.drop_rule = Box::new(|source, _, _| source == 0);
+        network.publish_frames(1);
+        network.isolate_hosts(&[]);
+        network.publish_frames(10);
+        network.assert_all_delivered(&[1]);
+        assert_eq!(network.get_counters(1).duplicate_fragments > 0, has_duplicates);
+    }
+}
+
+#[test]
+fn a_backup_that_suspects_the_parent_supplies_the_orphan_before_it_asks() {
+    // Detection and a round trip to the backup would exceed the deadline.
+    let mut network = Network::with_links(4, 25_000_000, Duration::from_millis(100));
+    // Host 1 also supplies host 2 with the lower rendition, so host 2 notices its silence.
+    let routes = vec![
+        network.build_route(0, &[(1, 0, None), (2, 0, None), (3, 1, Some(2))]),
+        network.build_route(1, &[(1, 0, None), (2, 1, Some(0))]),
+    ];
+    network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+    for index in 0..40 {
+        if index == 20 {
+            network.isolate_hosts(&[1]);
+        }
+        network.publish_frame(Some("low"), index == 0, &[0; 100]).unwrap();
+        network.publish_frames(1);
+    }
+    network.assert_all_delivered(&[3]);
+}
+
+#[test]
+fn the_publisher_requests_a_keyframe_for_a_new_subscriber() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frame(None, false, &[0; 100]).unwrap();
+    network.advance_time(1);
+    let last_event = network.hosts[0].events.last();
+    assert!(matches!(last_event, Some(HostEvent::KeyframeRequested { .. })), "{last_event:?}");
 }

@@ -17,7 +17,6 @@ use trackmesh_protocol::route::{Route, RouteNode};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 pub const PAYLOAD_BYTES: usize = 5000;
-const LINK_DELAY: Duration = Duration::from_millis(20);
 const CLOCK_ORIGIN_US: u64 = 1_800_000_000_000_000;
 
 /// Decides by source, destination and length whether a datagram is dropped.
@@ -40,6 +39,7 @@ pub struct Network {
     /// Whether a delivered frame whose timestamp is over 400 ms old fails the test.
     pub verifies_timestamps: bool,
     uplink_limit_bps: u64,
+    link_delay: Duration,
     in_flight: VecDeque<(MonotonicTime, usize, usize, Vec<u8>)>,
 }
 
@@ -57,6 +57,10 @@ impl Network {
     }
 
     pub fn with_uplink(host_count: usize, uplink_limit_bps: u64) -> Self {
+        Self::with_links(host_count, uplink_limit_bps, Duration::from_millis(20))
+    }
+
+    pub fn with_links(host_count: usize, uplink_limit_bps: u64, link_delay: Duration) -> Self {
         let mut operations: Vec<_> = (0..host_count)
             .map(|index| Operation::AddHost {
                 host: format!("h{index}"),
@@ -79,6 +83,7 @@ impl Network {
             revision: 1,
             verifies_timestamps: true,
             uplink_limit_bps,
+            link_delay,
             in_flight: VecDeque::new(),
         };
         network.hosts =
@@ -243,7 +248,7 @@ impl Network {
             for datagram in buffer[transmit.range].chunks(transmit.segment_size) {
                 if !(self.drop_rule)(index, destination, datagram.len()) {
                     self.in_flight.push_back((
-                        self.now + LINK_DELAY,
+                        self.now + self.link_delay,
                         index,
                         destination,
                         datagram.to_vec(),

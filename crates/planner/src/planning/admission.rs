@@ -167,8 +167,7 @@ impl Draft<'_> {
         }
         let Range { start, end } = request.renditions;
         (if lowest_only { end - 1 } else { start }..end).any(|stream| {
-            let may_search =
-                failure_counts[stream] < trackmesh_protocol::experiment!(SEARCHES, 3.0) as u8;
+            let may_search = failure_counts[stream] < MAX_FAILED_SEARCHES;
             let is_inserted = self.insert_subscriber(stream, request.host, may_search);
             failure_counts[stream] += u8::from(may_search && !is_inserted);
             is_inserted

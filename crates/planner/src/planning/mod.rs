@@ -25,8 +25,7 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     draft.repair_trees();
     draft.relieve_overloaded_hosts();
     draft.restore_protection();
-    let has_waiting_reservation =
-        trackmesh_protocol::experiment!(RESERVATION, 1.0) > 0.0 && draft.restore_reservations();
+    let has_waiting_reservation = draft.restore_reservations();
     let unserved = draft.admit_subscriptions();
     // A moved edge could make a staged subscription wait for another retirement.
     if !has_waiting_reservation {

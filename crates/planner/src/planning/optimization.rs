@@ -81,10 +81,7 @@ impl Draft<'_> {
             .zip(self.compute_latencies_ms(stream))
             .filter(|((node, _), _)| node.is_subscriber)
             .map(|((_, path), latency_ms)| {
-                latency_ms
-                    * (1.0
-                        + latency_ms
-                            / trackmesh_protocol::experiment!(TAIL_LATENCY, TAIL_LATENCY_MS))
+                latency_ms * (1.0 + latency_ms / TAIL_LATENCY_MS)
                     + f32::from(path.unprotected_count) * UNPROTECTED_COST_MS
             })
     }
@@ -101,7 +98,7 @@ impl Draft<'_> {
             })
             .count();
         self.compute_subscriber_costs_ms(state).chain(load_costs_ms).sum::<f32>()
-            + moved_count as f32 * trackmesh_protocol::experiment!(MOVE, MOVE_COST_MS)
+            + moved_count as f32 * MOVE_COST_MS
     }
 
     /// Builds the tree again with all nodes protected, adding `new_nodes`. Must run in a

@@ -18,6 +18,8 @@ const SIBLING_WEIGHT: f32 = 2.5;
 const FULL_UPLINK_PRICE_MS: f32 = 60.0;
 /// The price of 1 Mbit/s of additional reserve.
 const RESERVE_PRICE_MS: f32 = 60.0;
+/// A repair takes a round trip to the backup, which decides the delivery gap after a failure.
+const BACKUP_LINK_WEIGHT: f32 = 4.0;
 /// The cost of changing the parent or backup of a committed node.
 pub const MOVE_COST_MS: f32 = 25.0;
 const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
@@ -147,19 +149,13 @@ impl Draft<'_> {
             {
                 continue;
             }
-            let copy_count = 1.0
-                + trackmesh_protocol::experiment!(SIBLING, SIBLING_WEIGHT)
-                    * stream.usage.count_children(host) as f32;
+            let copy_count = 1.0 + SIBLING_WEIGHT * stream.usage.count_children(host) as f32;
             let cost_ms = latencies_ms[index]
                 + link.cost_ms
                 + copy_count * self.compute_burst_ms(stream, host)
                 + self.compute_load_cost_ms(host, stream.usage.copy_bps)
                 + f32::from(path.unprotected_count) * UNPROTECTED_ANCESTOR_COST_MS
-                + if committed_parent == Some(host) {
-                    0.0
-                } else {
-                    trackmesh_protocol::experiment!(MOVE, MOVE_COST_MS)
-                };
+                + if committed_parent == Some(host) { 0.0 } else { MOVE_COST_MS };
             parents.push((cost_ms, host));
         }
         parents
@@ -219,16 +215,10 @@ impl Draft<'_> {
             let added_reserve_bps = (load_bps - ledger.settled.get_peak_load_bps(host)).max(0);
             // Backfill needs spare capacity, so the load after the failure has a price too.
             let cost_ms = delay_ms
-                + trackmesh_protocol::experiment!(BACKUP_LINK, 1.0)
-                    * self.network.get_link(node.host, host).cost_ms
+                + BACKUP_LINK_WEIGHT * self.network.get_link(node.host, host).cost_ms
                 + compute_price_ms(load_bps, budget_bps) * to_megabits(usage.copy_bps) / 2.0
-                + trackmesh_protocol::experiment!(RESERVE, RESERVE_PRICE_MS)
-                    * to_megabits(added_reserve_bps)
-                + if committed_backup == Some(host) {
-                    0.0
-                } else {
-                    trackmesh_protocol::experiment!(MOVE, MOVE_COST_MS)
-                };
+                + RESERVE_PRICE_MS * to_megabits(added_reserve_bps)
+                + if committed_backup == Some(host) { 0.0 } else { MOVE_COST_MS };
             Some((cost_ms, host))
         }))
     }
@@ -254,10 +244,7 @@ impl Draft<'_> {
             TrackKind::Video => VIDEO_BURST_MS,
         };
         let budget_bps = self.network.hosts[host].budget_bps.max(1);
-        trackmesh_protocol::experiment!(BURST, BURST_WEIGHT)
-            * burst_ms
-            * stream.usage.copy_bps as f32
-            / budget_bps as f32
+        BURST_WEIGHT * burst_ms * stream.usage.copy_bps as f32 / budget_bps as f32
     }
 
     /// Returns the cost of adding `change_bps` to the load of `host`; negative for a decrease.
@@ -273,9 +260,7 @@ impl Draft<'_> {
 /// Returns the price of 1 Mbit/s on an uplink that carries `load_bps`.
 fn compute_price_ms(load_bps: i64, budget_bps: i64) -> f32 {
     let utilization = load_bps as f32 / budget_bps.max(1) as f32;
-    trackmesh_protocol::experiment!(PRICE, FULL_UPLINK_PRICE_MS)
-        * (utilization * utilization)
-        * (utilization * utilization)
+    FULL_UPLINK_PRICE_MS * (utilization * utilization) * (utilization * utilization)
 }
 
 fn to_megabits(bits: i64) -> f32 {

@@ -90,3 +90,18 @@ fn session_with_a_failure_is_planned_before_one_with_an_earlier_change() {
     let session_ids = [(); 2].map(|()| cluster.poll_plan_job().unwrap().session.id);
     assert_eq!(session_ids, [SESSION_ID, SessionId(1)]);
 }
+
+#[test]
+fn planner_sees_a_link_outage_only_after_500_ms() {
+    let mut cluster = Cluster::new(4);
+    let get_measurement = |cluster: &Cluster| {
+        (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(1)]).clone()
+    };
+    let mut measurement = get_measurement(&cluster);
+    measurement.links.get_mut(&HostId(0)).unwrap().reachable = false;
+    for (step_ms, is_reachable) in [(300, true), (199, true), (1, false)] {
+        cluster.send_report(1, HostReport::Measurement(measurement.clone()));
+        cluster.now += Duration::from_millis(step_ms);
+        assert_eq!(get_measurement(&cluster).links[&HostId(0)].reachable, is_reachable);
+    }
+}
