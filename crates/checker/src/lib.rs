@@ -9,6 +9,7 @@ mod edits;
 mod event;
 mod expectation;
 mod findings;
+mod html_report;
 mod interval;
 mod metrics;
 mod outcome;
@@ -43,6 +44,22 @@ struct Analysis<'a> {
 
 /// Checks `recording` against every promise and `criteria`, and computes its metrics.
 pub fn check(recording: &Recording, criteria: &Criteria) -> Report {
+    analyze_recording(recording, criteria, |_, report| report)
+}
+
+/// Like [`check`], and also returns an HTML page with plots.
+pub fn check_with_plots(recording: &Recording, criteria: &Criteria) -> (Report, String) {
+    analyze_recording(recording, criteria, |analysis, report| {
+        let page = html_report::render_page(analysis, &report);
+        (report, page)
+    })
+}
+
+fn analyze_recording<T>(
+    recording: &Recording,
+    criteria: &Criteria,
+    build_result: impl FnOnce(&Analysis, Report) -> T,
+) -> T {
     let mut findings = Findings::default();
     let run = &Run::new(recording, &mut findings);
     let changes = &ChangeHistory::new(run, &mut findings);
@@ -65,7 +82,7 @@ pub fn check(recording: &Recording, criteria: &Criteria) -> Report {
         });
     }
     let violations = findings.list_violations(run);
-    Report {
+    let report = Report {
         passed: violations.is_empty(),
         violations,
         promises: findings.list_promise_results(),
@@ -74,7 +91,8 @@ pub fn check(recording: &Recording, criteria: &Criteria) -> Report {
         metrics,
         worst_freezes: metrics::list_worst_freezes(&analysis),
         faults: metrics::summarize_faults(&analysis),
-    }
+    };
+    build_result(&analysis, report)
 }
 
 fn evaluate_thresholds(thresholds: &[Threshold], metrics: &Metrics) -> Vec<ThresholdResult> {

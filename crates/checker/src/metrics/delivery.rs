@@ -21,13 +21,10 @@ fn summarize_classes<T>(delays: &mut Delays, summarize: impl Fn(&mut [i64]) -> T
     }
 }
 
-pub fn measure_frames(analysis: &Analysis, metrics: &mut Metrics) {
-    let delays = &mut Delays::default();
+pub fn collect_delays(analysis: &Analysis) -> Delays {
+    let mut delays = Delays::default();
     for outcome in analysis.outcomes {
         for frame in &outcome.frames {
-            metrics.expected_frames += 1;
-            metrics.missed_frames += u64::from(frame.is_missed());
-            metrics.late_frames += u64::from(frame.is_missed() && frame.delivered_us().is_some());
             match outcome.kind {
                 MediaKind::Audio => delays.audio.push(frame.delay_us),
                 MediaKind::Video => {
@@ -37,6 +34,16 @@ pub fn measure_frames(analysis: &Analysis, metrics: &mut Metrics) {
             }
         }
     }
+    delays
+}
+
+pub fn measure_frames(analysis: &Analysis, metrics: &mut Metrics) {
+    for frame in analysis.outcomes.iter().flat_map(|outcome| &outcome.frames) {
+        metrics.expected_frames += 1;
+        metrics.missed_frames += u64::from(frame.is_missed());
+        metrics.late_frames += u64::from(frame.is_missed() && frame.delivered_us().is_some());
+    }
+    let delays = &mut collect_delays(analysis);
     let shares = summarize_classes(delays, |delays| {
         let on_time_count = delays.iter().filter(|delay_us| **delay_us <= DEADLINE_US).count();
         compute_ratio(on_time_count as f64, delays.len() as f64)

@@ -7,7 +7,7 @@ mod director;
 mod failure;
 mod resources;
 
-pub use delivery::list_worst_freezes;
+pub use delivery::{collect_delays, list_worst_freezes};
 pub use failure::summarize_faults;
 
 use crate::Analysis;

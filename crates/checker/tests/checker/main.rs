@@ -3,6 +3,7 @@
 mod completeness;
 mod files;
 mod fixture;
+mod html_report;
 mod metrics;
 mod promises;
 mod recovery;

@@ -20,9 +20,37 @@ pub struct CheckArguments {
     /// The scenario's gates and goals [default: criteria.json beside the recording, if present]
     #[arg(long, value_name = "FILE")]
     criteria: Option<PathBuf>,
+    #[command(flatten)]
+    format: ReportArguments,
+}
+
+#[derive(Args)]
+pub(super) struct ReportArguments {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
+    /// Also write a page with plots of delay and of each uplink
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+impl ReportArguments {
+    /// Checks `recording` and outputs the report. Returns the exit status for the verdict.
+    pub fn report_recording(
+        &self,
+        recording: &Recording,
+        criteria: &Criteria,
+        harness: Option<HarnessReport>,
+    ) -> anyhow::Result<ExitCode> {
+        let Some(path) = &self.html else {
+            let report = trackmesh_checker::check(recording, criteria);
+            return RunReport { report, harness }.print_report(self.json);
+        };
+        let (report, page) = trackmesh_checker::check_with_plots(recording, criteria);
+        let exit_code = RunReport { report, harness }.print_report(self.json)?;
+        std::fs::write(path, page).with_context(|| format!("cannot write html={path:?}"))?;
+        Ok(exit_code)
+    }
 }
 
 #[derive(Args)]
@@ -33,7 +61,7 @@ pub struct ExportArguments {
 }
 
 #[derive(Serialize)]
-pub(super) struct RunReport {
+struct RunReport {
     #[serde(flatten)]
     pub report: Report,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -70,7 +98,7 @@ fn read_criteria(path: &Path) -> anyhow::Result<Criteria> {
 }
 
 pub(super) fn check_recording(arguments: CheckArguments) -> anyhow::Result<ExitCode> {
-    let CheckArguments { path, criteria, json } = arguments;
+    let CheckArguments { path, criteria, format } = arguments;
     let recording = Recording::read(&path)?;
     let default_path = if path.is_dir() {
         path.join(CRITERIA_FILE_NAME)
@@ -87,8 +115,7 @@ pub(super) fn check_recording(arguments: CheckArguments) -> anyhow::Result<ExitC
             Criteria::default()
         }
     };
-    RunReport { report: trackmesh_checker::check(&recording, &criteria), harness: None }
-        .print_report(json)
+    format.report_recording(&recording, &criteria, None)
 }
 
 pub(super) fn export_recording(arguments: ExportArguments) -> anyhow::Result<ExitCode> {

@@ -10,7 +10,7 @@ use trackmesh_lab::process::{self, HarnessReport, ProcessOptions};
 use trackmesh_lab::simulator;
 use trackmesh_lab::workload::Workload;
 
-use super::recording::{RunReport, write_criteria};
+use super::recording::{ReportArguments, write_criteria};
 use super::{WorkloadArguments, print_brief_progress};
 
 #[derive(Args)]
@@ -32,9 +32,8 @@ pub(super) struct OutputArguments {
     /// Have each host trace every frame, which costs CPU time
     #[arg(long, requires = "record")]
     trace: bool,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: ReportArguments,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -76,8 +75,7 @@ pub(super) fn run_and_check(
     if let Some(directory) = &output.record {
         recording.write(directory, "run")?;
     }
-    let report = trackmesh_checker::check(&recording, &workload.criteria);
-    RunReport { report, harness }.print_report(output.json)
+    output.format.report_recording(&recording, &workload.criteria, harness)
 }
 
 fn run_processes(
