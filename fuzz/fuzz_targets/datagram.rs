@@ -90,6 +90,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                     class: [Control, Audio, Video, Advisory][usize::from(class % 4)],
                     origin_time: now,
                     expires_at: now + Duration::from_millis(400),
+                    send_by: now,
+                    retransmitted: false,
                     body: vec![0; length.into()].into(),
                 };
                 let peer = HostId((!from_second).into());

@@ -216,7 +216,8 @@ async fn readers_of_subscribed_and_published_frames_can_request_a_keyframe() {
         // The reader starts at a keyframe, so the host has no reason of its own to request one.
         let _replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, true);
         assert_eq!(&*read_frame(&mut reader).await.track, "alice/camera");
-        let mut replies = start_encoder(session.alice.open_socket(PUBLISH_PATH).await, false);
+        let encoder = session.alice.open_socket(&format!("{PUBLISH_PATH}?feedback=true")).await;
+        let mut replies = start_encoder(encoder, false);
         while read_frame(&mut reader).await.keyframe {}
         let request = r#"{"type": "keyframe_request", "track": "alice/camera"}"#;
         reader.send(Message::text(request)).await.unwrap();

@@ -181,7 +181,7 @@ impl Network {
         let lifetime =
             Duration::from_millis(if class == MessageClass::Control { 5000 } else { 400 });
         let message = OutboundMessage {
-            send_by: self.now,
+            send_by: now,
             retransmitted: false,
             class,
             origin_time: now,
