@@ -27,6 +27,8 @@ use crate::{
 
 /// A timer this late indicates a local stall. It exceeds the 15.6 ms timer period of Windows.
 const STALL_THRESHOLD: Duration = Duration::from_millis(18);
+/// The pacer's own burst covers a shorter time between two calls.
+const MIN_CREDITED_GAP: Duration = Duration::from_millis(3);
 const MAX_QUEUED_HANDSHAKES: usize = 2048;
 /// Each class may queue one second of the uplink limit, and at least this much.
 const MIN_QUEUE_CAPACITY_BYTES: u64 = 1 << 20;
@@ -265,10 +267,14 @@ impl Endpoint {
             && queued_bytes.is_none_or(|&bytes| (bytes as u64) < capacity_bytes)
     }
 
-    /// Returns the current time. If the process missed a timer, excludes the stall from timeouts.
+    /// Returns the current time. If the process missed a timer, excludes the stall from timeouts
+    /// and credits it to the pacer.
     fn advance_clock(&mut self, now: MonotonicTime) -> MonotonicTime {
         let previous = self.now;
         self.now = previous.max(now);
+        if now > previous + MIN_CREDITED_GAP {
+            self.pacer.lateness = now - previous.max(self.poll_timeout());
+        }
         if now > previous + STALL_THRESHOLD
             && now > self.scheduler.get_next_timer() + STALL_THRESHOLD
         {

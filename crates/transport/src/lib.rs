@@ -16,6 +16,7 @@ mod liveness;
 mod loss_detector;
 mod pacer;
 mod packet;
+mod rate_window;
 mod reassembly;
 mod receive_history;
 mod scheduler;

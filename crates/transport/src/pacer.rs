@@ -1,11 +1,16 @@
 //! The token bucket that spaces datagrams on the uplink.
 
+use std::time::Duration;
+
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::packet::MAX_IP_PACKET_BYTES;
+use crate::rate_window::RateWindow;
 
-/// The bucket holds this much sending time, so a timer that fires 2 ms late loses no capacity.
+/// The bucket holds this much sending time, plus the lateness of the current wake-up.
 const BURST_MICROSECONDS: f64 = 4000.0;
+/// Covers the 15.6 ms timer period of Windows and the scheduling delay of a busy machine.
+const MAX_LATENESS_MICROSECONDS: f64 = 26_000.0;
 /// A blocked sender resumes with this much sending time, which batches datagrams per system call.
 const BATCH_MICROSECONDS: f64 = 1000.0;
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
@@ -17,17 +22,23 @@ pub struct Pacer {
     capacity_bytes: f64,
     available_bytes: f64,
     updated_at: MonotonicTime,
+    /// How late the current wake-up is, until `refill_tokens` has credited it.
+    pub lateness: Duration,
+    /// Restrains the sender only in a saturated second that starts with a late batch.
+    window: RateWindow,
 }
 
 impl Pacer {
-    pub fn new(now: MonotonicTime, rate_bps: u64) -> Self {
+    pub fn new(now: MonotonicTime, limit_bps: u64) -> Self {
         let mut pacer = Self {
             bytes_per_microsecond: 0.0,
             capacity_bytes: 0.0,
             available_bytes: 2.0 * PACKET_BYTES,
             updated_at: now,
+            lateness: Duration::ZERO,
+            window: RateWindow::new(limit_bps),
         };
-        pacer.refill_tokens(now, rate_bps);
+        pacer.refill_tokens(now, limit_bps);
         pacer
     }
 
@@ -40,16 +51,26 @@ impl Pacer {
         // A window of 1 s can contain a full bucket in addition to 1 s of tokens.
         self.bytes_per_microsecond =
             (bytes_per_second - self.capacity_bytes).max(1.0) * RATE_FACTOR / 1e6;
-        self.available_bytes = (self.available_bytes + accrued).min(self.capacity_bytes);
+        let lateness = std::mem::take(&mut self.lateness);
+        let lateness_us = (lateness.as_micros() as f64).min(MAX_LATENESS_MICROSECONDS);
+        let max_bytes = self.capacity_bytes + lateness_us * self.bytes_per_microsecond;
+        self.available_bytes += accrued.min(max_bytes - self.available_bytes).max(0.0);
+        self.window.remove_expired(now);
+    }
+
+    /// Discards the unused tokens of a late wake-up.
+    pub fn end_batch(&mut self) {
+        self.available_bytes = self.available_bytes.min(self.capacity_bytes);
     }
 
     /// Returns whether a datagram of any size may be sent.
     pub fn can_send(&self) -> bool {
-        self.available_bytes >= PACKET_BYTES
+        self.available_bytes >= PACKET_BYTES && self.window.get_next_send_time() <= self.updated_at
     }
 
     pub fn consume_tokens(&mut self, ip_bytes: usize) {
         self.available_bytes -= ip_bytes as f64;
+        self.window.record_packet(self.updated_at, ip_bytes);
     }
 
     pub fn get_next_send_time(&self) -> MonotonicTime {
@@ -58,6 +79,6 @@ impl Pacer {
         }
         let batch_bytes = (self.bytes_per_microsecond * BATCH_MICROSECONDS).max(PACKET_BYTES);
         let delay = (batch_bytes - self.available_bytes) / self.bytes_per_microsecond;
-        MonotonicTime(self.updated_at.0 + delay as i64 + 1)
+        MonotonicTime(self.updated_at.0 + delay as i64 + 1).max(self.window.get_next_send_time())
     }
 }

@@ -27,6 +27,14 @@ impl Endpoint {
     pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let now = self.advance_clock(now);
         self.pacer.refill_tokens(now, self.context.estimator.get_pacing_rate_bps(now));
+        let transmit = self.write_transmit(now, buffer);
+        if transmit.is_none() {
+            self.pacer.end_batch();
+        }
+        transmit
+    }
+
+    fn write_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         while self.pacer.can_send() {
             if self.scheduler.peek_signaling().is_none()
                 && let Some((destination, datagram)) = self.context.handshakes.pop_front()

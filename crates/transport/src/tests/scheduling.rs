@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
 
-use super::network::Network;
+use super::network::{LIMIT_BPS, Network};
 use super::workload::submit_media;
 use crate::{MAX_DATAGRAM_BYTES, MAX_MEDIA_MESSAGE_BYTES, MessageClass, OutboundMessage};
 
@@ -45,6 +45,45 @@ fn saturated_uplink_stays_between_98_and_100_percent_of_the_limit() {
         println!("limit_bps={limit_bps} step_us={step_us} peak_bits={peak_bits}");
         assert!((limit_bps * 98 / 100..=limit_bps).contains(&peak_bits));
         assert!(measure_peak_bits(&network, 0) <= (limit_bps / 250).max(16_000));
+    }
+}
+
+/// Offers `offered_bps` of payload for 4 s to node 0, which runs every `wake_interval_ms`. Returns
+/// the network and the delivered share.
+fn run_late_sender(wake_interval_ms: u64, offered_bps: u64) -> (Network, f64) {
+    let mut network = Network::create_connected(5);
+    network.capture = Some(Vec::new());
+    let mut sent_count = 0;
+    for elapsed_ms in 0..4000 {
+        network.nodes[0].paused = elapsed_ms % wake_interval_ms != 0;
+        while !network.nodes[0].paused && sent_count * 1200 * 8000 < offered_bps * elapsed_ms {
+            network.send_message(0, 1 + sent_count as u32 % 4, MessageClass::Video, vec![0; 1200]);
+            sent_count += 1;
+        }
+        network.advance_ms(1);
+    }
+    network.nodes[0].paused = false;
+    network.advance_ms(500);
+    let delivered_count: usize = network.nodes.iter().map(|node| node.messages.len()).sum();
+    (network, delivered_count as f64 / sent_count as f64)
+}
+
+#[test]
+fn late_wake_ups_lose_no_capacity() {
+    for wake_interval_ms in [2, 10, 16, 28] {
+        let (network, delivered_share) = run_late_sender(wake_interval_ms, 22_000_000);
+        println!("wake_interval_ms={wake_interval_ms} delivered_share={delivered_share:.3}");
+        assert_eq!(delivered_share, 1.0);
+        assert_eq!(network.get_counters(0).uplink_estimate_decreases, 0);
+    }
+}
+
+#[test]
+fn late_wake_ups_exceed_neither_the_limit_nor_a_burst_of_30_ms() {
+    for wake_interval_ms in [10, 16, 23, 28, 200] {
+        let (network, _) = run_late_sender(wake_interval_ms, 2 * LIMIT_BPS);
+        assert!(measure_peak_bits(&network, 1_000_000) <= LIMIT_BPS);
+        assert!(measure_peak_bits(&network, 0) <= LIMIT_BPS * 30 / 1000);
     }
 }
 

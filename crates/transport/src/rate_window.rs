@@ -1,0 +1,54 @@
+//! The hard limit on the IP bytes sent in any second.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use crate::packet::MAX_IP_PACKET_BYTES;
+
+const WINDOW: Duration = Duration::from_secs(1);
+/// Sends within this time share one entry, which bounds the entry count.
+const RESOLUTION: Duration = Duration::from_millis(1);
+/// Leaves a margin for the variable delay between `poll_transmit` and the socket.
+const LIMIT_FACTOR: f64 = 0.997;
+
+pub struct RateWindow {
+    free_bytes: usize,
+    /// The time at which bytes leave the window, and their count.
+    entries: VecDeque<(MonotonicTime, usize)>,
+}
+
+impl RateWindow {
+    pub fn new(limit_bps: u64) -> Self {
+        let limit_bytes = (limit_bps as f64 / 8.0 * LIMIT_FACTOR) as usize;
+        Self { free_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES), entries: VecDeque::new() }
+    }
+
+    pub fn remove_expired(&mut self, now: MonotonicTime) {
+        while let Some((_, ip_bytes)) = self.entries.pop_front_if(|entry| entry.0 <= now) {
+            self.free_bytes += ip_bytes;
+        }
+    }
+
+    /// `now` must not precede [`Self::get_next_send_time`].
+    pub fn record_packet(&mut self, now: MonotonicTime, ip_bytes: usize) {
+        self.free_bytes -= ip_bytes;
+        match self.entries.back_mut() {
+            Some((expires_at, total)) if *expires_at > now + WINDOW => *total += ip_bytes,
+            _ => self.entries.push_back((now + WINDOW + RESOLUTION, ip_bytes)),
+        }
+    }
+
+    /// Returns the time from which a packet of any size fits.
+    pub fn get_next_send_time(&self) -> MonotonicTime {
+        let (mut time, mut free_bytes) = (MonotonicTime::MIN, self.free_bytes);
+        let mut entries = self.entries.iter();
+        while free_bytes < MAX_IP_PACKET_BYTES
+            && let Some(&(expires_at, ip_bytes)) = entries.next()
+        {
+            (time, free_bytes) = (expires_at, free_bytes + ip_bytes);
+        }
+        time
+    }
+}
