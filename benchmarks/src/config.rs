@@ -32,10 +32,10 @@ pub struct GossipOptions {
     #[arg(long, default_value = "cubic")]
     pub congestion_control: CongestionControl,
     /// The wait for an announced frame before another neighbor is asked for it
-    #[arg(long, default_value_t = 80)]
+    #[arg(long, default_value_t = 250)]
     pub graft_timeout_ms: u64,
     /// The most neighbors per topic
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 3)]
     pub active_view_capacity: usize,
 }
 
