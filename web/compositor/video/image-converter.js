@@ -19,21 +19,22 @@ export class ImageConverter {
    */
   async convertImage(image) {
     const { displayWidth, displayHeight, visibleRect } = image;
-    if (!image.format?.startsWith("I4") || !visibleRect) {
-      return {
-        pixels: image,
-        width: displayWidth,
-        height: displayHeight,
-        displayWidth,
-        displayHeight,
-      };
-    }
+    const unconverted = {
+      pixels: image,
+      width: displayWidth,
+      height: displayHeight,
+      displayWidth,
+      displayHeight,
+    };
+    if (!image.format?.startsWith("I4") || !visibleRect) return unconverted;
     const { width, height } = visibleRect;
     if (this.#pixels.width !== width || this.#pixels.height !== height) {
       this.#pixels = new ImageData(width, height);
       Object.assign(this.#context.canvas, { width, height });
     }
-    await image.copyTo(this.#pixels.data, { format: "RGBA" });
+    const planes = await image.copyTo(this.#pixels.data, { format: "RGBA" });
+    // An older browser ignores `format`. Drawing its planes would move pixels out of their masks.
+    if (planes.length !== 1) return unconverted;
     this.#context.putImageData(this.#pixels, 0, 0);
     return { pixels: this.#context.canvas, width, height, displayWidth, displayHeight };
   }
