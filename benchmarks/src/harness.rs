@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::task::JoinSet;
 use trackmesh_checker::{ChangeOutcome, Event, Process};
 use trackmesh_client::HostClient;
-use trackmesh_lab::cluster::{Node, ReservedPort, Signal, reserve_tcp_port, reserve_udp_port};
+use trackmesh_lab::cluster::{Node, ReservedPort, Signal, reserve_port};
 use trackmesh_lab::emulator::UdpProxy;
 use trackmesh_lab::fault::{ClusterView, Fault, FaultKind, FaultTarget, Victim, VictimSelector};
 use trackmesh_lab::network::AccessLink;
@@ -92,7 +92,7 @@ impl Run<'_> {
         let workload = self.workload;
         let hangs = list_hangs(workload)?;
         let reserve_ports =
-            |_| Ok(HostPorts { api: reserve_tcp_port()?, media: reserve_udp_port()? });
+            |_| Ok(HostPorts { api: reserve_port()?, media: reserve_port()? });
         let ports = workload.hosts.iter().map(reserve_ports).collect::<anyhow::Result<Vec<_>>>()?;
         let media_addresses: Vec<_> = ports.iter().map(HostPorts::get_media_address).collect();
         let recorder = Recorder::new(HarnessClock::start());

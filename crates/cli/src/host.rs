@@ -1,46 +1,70 @@
 //! `trackmesh host`: joins a session and serves the local API.
 
+mod check;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{ArgGroup, Args};
+use clap::{Args, Subcommand};
 use hex::FromHex;
 use trackmesh_host::api::{AccessPolicy, serve_api};
+use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
 use trackmesh_host::{Host, HostOptions, IngestAddress, IngestListener};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
-use trackmesh_protocol::units::parse_bitrate;
+use trackmesh_protocol::units::{BitrateError, parse_bitrate};
 use trackmesh_support::{
     bind_tcp_listener, load_or_create_secret, read_text_file, wait_for_shutdown_signal,
 };
 use url::Url;
 
+#[derive(Subcommand)]
+enum HostCommand {
+    /// Measure this machine's NAT, uplink, path MTU, delay and clock, and say what to change
+    Check(check::CheckArguments),
+}
+
 #[derive(Args)]
-#[command(group(ArgGroup::new("invitation_source").required(true).multiple(true)))]
-pub struct HostArguments {
+struct NetworkArguments {
     /// The invitation from the crew
-    #[arg(long, env = "TRACKMESH_INVITATION", hide_env_values = true, group = "invitation_source")]
+    #[arg(long, env = "TRACKMESH_INVITATION", hide_env_values = true)]
+    #[arg(required_unless_present = "invitation_file")]
     invitation: Option<String>,
     /// File that contains the invitation; overrides --invitation
-    #[arg(long, value_name = "FILE", group = "invitation_source")]
+    #[arg(long, value_name = "FILE")]
     invitation_file: Option<PathBuf>,
-    /// This host's private key, created if missing; keep it to rejoin with the same invitation
-    #[arg(long, value_name = "FILE", default_value = "trackmesh-host.key")]
-    key_file: PathBuf,
-    /// The most that this host sends, such as 25Mbps; leave room for its own broadcast
-    #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate)]
-    uplink_limit: u64,
-    /// UDP address for media; `[::]:PORT` accepts IPv4 and IPv6
-    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:0")]
-    listen: SocketAddr,
-    /// UDP address at which other hosts reach this one; repeatable [default: the local address]
-    #[arg(long, value_name = "ADDRESS")]
-    advertise: Vec<SocketAddr>,
     /// URL of a director replica, instead of those in the invitation; repeatable
     #[arg(long, value_name = "URL")]
     director: Vec<String>,
+    /// UDP address for media; `[::]:PORT` accepts IPv4 and IPv6 [default: a free port on both]
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// The part of the measured uplink to leave for this host's own broadcast; 0 for none
+    #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate_or_zero, default_value = "8Mbps")]
+    broadcast_bitrate: u64,
+}
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct HostArguments {
+    #[command(subcommand)]
+    command: Option<HostCommand>,
+    #[command(flatten)]
+    network: NetworkArguments,
+    /// This host's private key, created if missing; keep it to rejoin with the same invitation
+    #[arg(long, value_name = "FILE", default_value = "trackmesh-host.key")]
+    key_file: PathBuf,
+    /// The most that this host sends, such as 25Mbps [default: 90% of the measured uplink, less
+    /// --broadcast-bitrate]
+    #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate)]
+    #[arg(conflicts_with = "broadcast_bitrate")]
+    uplink_limit: Option<u64>,
+    /// UDP address at which other hosts reach this one; repeatable [default: discovered]
+    #[arg(long, value_name = "ADDRESS")]
+    advertise: Vec<SocketAddr>,
     /// TCP address of the local API
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
     api_listen: SocketAddr,
@@ -64,31 +88,43 @@ pub struct HostArguments {
 
 pub fn run_host(arguments: HostArguments) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(serve_host(arguments));
+    let result = match arguments.command {
+        Some(HostCommand::Check(arguments)) => runtime.block_on(check::run_check(arguments)),
+        None => runtime.block_on(serve_host(arguments)).map(|()| ExitCode::SUCCESS),
+    };
     // A DNS lookup in progress must not delay the exit.
     runtime.shutdown_background();
-    result.map(|()| ExitCode::SUCCESS)
+    result
 }
 
 async fn serve_host(arguments: HostArguments) -> anyhow::Result<()> {
-    let shutdown = wait_for_shutdown_signal()?;
-    let mut invitation = read_invitation(&arguments)?;
-    invitation.override_director_urls(&arguments.director);
+    let mut shutdown = pin!(wait_for_shutdown_signal()?);
+    let invitation = read_invitation(&arguments.network)?;
+    let listen_address = arguments.network.listen.unwrap_or_else(find_default_listen_address);
     let listener = bind_tcp_listener(arguments.api_listen)?;
     let policy = AccessPolicy {
         token_hash: load_or_create_secret(&arguments.api_token_file)?.compute_hash(),
         allowed_hosts: arguments.api_allow_host,
         allowed_origins: arguments.api_allow_origin,
     };
+    let private_key = load_or_create_key(&arguments.key_file)?;
+    let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
+    let broadcast_bps = arguments.network.broadcast_bitrate;
+    let uplink_limit_bps = match arguments.uplink_limit {
+        Some(limit_bps) => limit_bps,
+        None => tokio::select! {
+            limit = measure_uplink_limit(&invitation, listen_address, broadcast_bps) => limit?,
+            () = &mut shutdown => return Ok(()),
+        },
+    };
     let options = HostOptions {
         invitation,
-        private_key: load_or_create_key(&arguments.key_file)?,
-        listen_address: arguments.listen,
+        private_key,
+        listen_address,
         advertised_addresses: arguments.advertise,
-        uplink_limit_bps: arguments.uplink_limit,
+        uplink_limit_bps,
         trace_file: arguments.trace_file,
     };
-    let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
     let host = Host::start(options).await?;
     for ingest_listener in ingest_listeners {
         tokio::spawn(ingest_listener.serve(host.handle().clone()));
@@ -114,13 +150,19 @@ async fn bind_ingest_listeners(
     Ok(listeners)
 }
 
-fn read_invitation(arguments: &HostArguments) -> anyhow::Result<Invitation> {
-    match &arguments.invitation_file {
+fn parse_bitrate_or_zero(text: &str) -> Result<u64, BitrateError> {
+    if text.trim() == "0" { Ok(0) } else { parse_bitrate(text) }
+}
+
+fn read_invitation(arguments: &NetworkArguments) -> anyhow::Result<Invitation> {
+    let mut invitation: Invitation = match &arguments.invitation_file {
         Some(path) => {
-            read_text_file(path)?.parse().with_context(|| format!("invitation_file={path:?}"))
+            read_text_file(path)?.parse().with_context(|| format!("invitation_file={path:?}"))?
         }
-        None => Ok(arguments.invitation.as_deref().unwrap_or_default().parse()?),
-    }
+        None => arguments.invitation.as_deref().unwrap_or_default().parse()?,
+    };
+    invitation.override_director_urls(&arguments.director);
+    Ok(invitation)
 }
 
 fn load_or_create_key(path: &Path) -> anyhow::Result<PrivateKey> {

@@ -8,8 +8,8 @@ use tracing_subscriber::prelude::*;
 
 /// Omits openraft's warnings for each retry to an unreachable replica, which its heartbeat log
 /// summarizes, and its errors for requests that a shutdown interrupts. Also omits the media
-/// parsers' messages for each corrupt packet, which the host reports at a limited rate.
-const DEFAULT_FILTER: &str = "warn,trackmesh=info,mpeg2ts_reader=off,h264_reader=off,\
+/// and STUN parsers' messages for each corrupt packet, whose rate has no limit.
+const DEFAULT_FILTER: &str = "warn,trackmesh=info,mpeg2ts_reader=off,h264_reader=off,is::stun=off,\
     openraft::replication=error,\
     openraft::engine::handler::replication_handler=error,openraft::raft::raft_inner=off";
 

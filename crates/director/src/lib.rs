@@ -7,6 +7,7 @@ pub mod driver;
 pub mod group;
 pub mod operator;
 pub mod server;
+mod stun_server;
 
 pub use trackmesh_director_core::DirectorState;
 
@@ -19,6 +20,7 @@ pub async fn run_director(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
+    let _stun_server = stun_server::start_udp_server(config.listen_address)?;
     let driver = Driver::start(server.consensus.clone(), messages);
     let token_hash = config.group.administrator_token_hash();
     let router = api::create_router(

@@ -22,8 +22,11 @@ mod segment;
 mod status;
 
 pub use event::{DeliveredFrame, HostEvent, TraceEvent};
-pub use host::{HostConfig, HostCore};
+pub use host::{HostConfig, HostCore, Neighbor, Topology};
 pub use message::RepairCause;
 pub use publish::{LocalFrame, PublishError, PublishReceipt};
 pub use status::{HostCounters, HostStatus, PeerStatus};
-pub use trackmesh_transport::{DatagramError, Transmit, TransportCounters};
+pub use trackmesh_transport::{
+    DatagramError, MAX_DATAGRAM_BYTES, PeerPath, Transmit, TransportCounters, compute_ip_bytes,
+    decode_tunnel_address, encode_tunnel_address,
+};

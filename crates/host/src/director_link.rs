@@ -56,11 +56,18 @@ pub struct DirectorLink {
 
 /// Converts the replicas' base URLs to the URLs of their control WebSockets.
 pub fn parse_control_urls(base_urls: &[String]) -> anyhow::Result<DirectorUrls> {
+    parse_websocket_urls(base_urls, CONTROL_PATH)
+}
+
+pub(crate) fn parse_websocket_urls(
+    base_urls: &[String],
+    path: &str,
+) -> anyhow::Result<DirectorUrls> {
     let mut directors = DirectorUrls::parse_list(base_urls)?;
     for url in &mut directors.urls {
         let scheme = if url.scheme() == "https" { "wss" } else { "ws" };
         url.set_scheme(scheme).expect("an HTTP URL can take a WebSocket scheme");
-        url.set_path(&format!("{}{CONTROL_PATH}", url.path().trim_end_matches('/')));
+        url.set_path(&format!("{}{path}", url.path().trim_end_matches('/')));
     }
     Ok(directors)
 }

@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use tokio::sync::{broadcast, mpsc};
 use tokio::time::sleep_until;
-use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent};
+use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent, decode_tunnel_address};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_support::stun::is_stun_datagram;
 
 use crate::batching::{BATCH_INTERVAL, BatchSchedule};
 use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
 use crate::handle::HostHandle;
+use crate::network::{Discovery, Traversal, TunnelEvent};
 use crate::publisher::PublisherRegistry;
 use crate::socket::MediaSocket;
 use crate::trace::TraceWriter;
@@ -64,6 +66,7 @@ pub struct Driver {
     state: HostState,
     clock: Clock,
     socket: MediaSocket,
+    traversal: Traversal,
     schedule: BatchSchedule,
     director: DirectorLink,
     calls: mpsc::Receiver<Call>,
@@ -74,6 +77,7 @@ pub struct Driver {
 enum Input {
     Director(LinkEvent),
     Call(Call),
+    Tunnel(TunnelEvent),
     DatagramOrTimeout,
 }
 
@@ -83,10 +87,12 @@ impl Driver {
     pub fn new(
         config: HostConfig,
         socket: MediaSocket,
+        discovery: Option<Discovery>,
         director: DirectorLink,
         trace: Option<TraceWriter>,
     ) -> (Self, HostHandle) {
         let clock = Clock::start();
+        let traversal = Traversal::new(clock, &config, socket.local_address, discovery);
         let state = HostState {
             core: HostCore::new(config, clock.now()),
             manifest: None,
@@ -101,6 +107,7 @@ impl Driver {
             state,
             clock,
             socket,
+            traversal,
             schedule,
             director,
             calls,
@@ -114,7 +121,7 @@ impl Driver {
     pub async fn run(mut self) -> Exit {
         let mut timer = pin!(sleep_until(self.clock.to_instant(MonotonicTime::MAX)));
         loop {
-            let timeout = self.state.core.poll_timeout();
+            let timeout = self.state.core.poll_timeout().min(self.traversal.poll_timeout());
             let deadline = self.clock.to_instant(self.schedule.get_wake_time(timeout));
             if timer.deadline() != deadline {
                 timer.as_mut().reset(deadline);
@@ -123,6 +130,7 @@ impl Driver {
                 biased;
                 event = self.director.receive_event() => Input::Director(event),
                 Some(call) = self.calls.recv() => Input::Call(call),
+                Some(event) = self.traversal.tunnels.receive_event() => Input::Tunnel(event),
                 () = self.socket.wait_readable() => Input::DatagramOrTimeout,
                 () = &mut timer => Input::DatagramOrTimeout,
             };
@@ -140,7 +148,9 @@ impl Driver {
         let mut datagram_count = 0;
         self.socket.receive_datagrams(MAX_DATAGRAMS_PER_ITERATION, |source, datagram| {
             datagram_count += 1;
-            if let Err(error) = self.state.core.handle_datagram(now, source, datagram) {
+            if is_stun_datagram(datagram) {
+                self.traversal.handle_stun_datagram(now, source, datagram);
+            } else if let Err(error) = self.state.core.handle_datagram(now, source, datagram) {
                 tracing::trace!(%source, %error, "datagram discarded");
             }
         });
@@ -164,22 +174,29 @@ impl Driver {
             }
             Input::Director(LinkEvent::Disconnected) => core.handle_director_disconnected(),
             Input::Call(call) => call(&mut self.state, now),
+            Input::Tunnel(event) => self.traversal.handle_tunnel_event(now, event, core),
             Input::DatagramOrTimeout => {}
         }
+        self.update_paths(now);
         if now >= self.state.core.poll_timeout() {
             self.state.core.handle_timeout(now);
+            self.update_paths(now);
         }
+    }
+
+    fn update_paths(&mut self, now: MonotonicTime) {
+        self.traversal.update_paths(now, &mut self.state.core, &self.socket, &mut self.director);
     }
 
     fn flush_outputs(&mut self) -> ControlFlow<Exit> {
         let buffer = &mut self.transmit_buffer;
         let now = self.clock.now();
         while let Some(transmit) = self.state.core.poll_transmit(now, buffer) {
-            self.socket.send_datagrams(
-                transmit.destination,
-                &buffer[transmit.range],
-                transmit.segment_size,
-            );
+            let (contents, segment_size) = (&buffer[transmit.range], transmit.segment_size);
+            match decode_tunnel_address(transmit.destination) {
+                None => self.socket.send_datagrams(transmit.destination, contents, segment_size),
+                Some(peer) => self.traversal.tunnels.send_datagrams(peer, contents, segment_size),
+            }
             buffer.clear();
         }
         while let Some(message) = self.state.core.poll_director_message() {

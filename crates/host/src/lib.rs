@@ -12,6 +12,7 @@ mod frame_reader;
 mod handle;
 mod ingest;
 pub mod media_status;
+pub mod network;
 mod output;
 mod publisher;
 mod socket;
@@ -37,6 +38,7 @@ pub use trace::TraceRecord;
 
 use director_link::DirectorLink;
 use driver::Driver;
+use network::{Discovery, resolve_static_addresses};
 use socket::MediaSocket;
 use trace::TraceWriter;
 
@@ -51,8 +53,8 @@ pub struct HostOptions {
     pub private_key: PrivateKey,
     /// The UDP address to bind. `[::]` also accepts IPv4.
     pub listen_address: SocketAddr,
-    /// The UDP addresses at which peers reach this host. If empty, the bound address or, if that
-    /// is unspecified, the local address on the route to the directors.
+    /// The UDP addresses at which peers reach this host. If empty, they are discovered, unless
+    /// `listen_address` is on loopback.
     pub advertised_addresses: Vec<SocketAddr>,
     pub uplink_limit_bps: u64,
     /// The file to which the host appends a [`TraceRecord`] per line.
@@ -77,9 +79,15 @@ impl Host {
         let control_urls = director_link::parse_control_urls(&invitation.director_urls)?;
         let socket = MediaSocket::bind(listen_address)
             .with_context(|| format!("cannot listen on UDP address {listen_address}"))?;
-        let addresses = socket
-            .resolve_advertised_addresses(options.advertised_addresses, &control_urls.urls)
-            .await?;
+        let (addresses, discovery) =
+            match resolve_static_addresses(options.advertised_addresses, socket.local_address)? {
+                Some(addresses) => (addresses, None),
+                None => {
+                    let discovery =
+                        Discovery::start(socket.local_address, &control_urls.urls).await?;
+                    (discovery.list_addresses(), Some(discovery))
+                }
+            };
         let trace = options.trace_file.as_deref().map(TraceWriter::open).transpose()?;
         let config = HostConfig {
             session: invitation.session,
@@ -91,7 +99,7 @@ impl Host {
             trace: trace.is_some(),
         };
         let (driver, handle) =
-            Driver::new(config, socket, DirectorLink::start(control_urls), trace);
+            Driver::new(config, socket, discovery, DirectorLink::start(control_urls), trace);
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
     }
 

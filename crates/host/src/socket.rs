@@ -4,15 +4,11 @@ use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 
-use anyhow::{bail, ensure};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::SockRef;
 use tokio::io::Interest;
-use tokio::net::TcpListener;
-use url::{Position, Url};
+use trackmesh_support::bind_udp_socket;
 
-/// Holds more than one delivery deadline of traffic. The system may grant less.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// The most that the kernel coalesces into one received message.
 const RECEIVE_SLOT_BYTES: usize = 64 << 10;
 /// Keeps one segmented send below the 64 KiB limit of an IP packet.
@@ -30,59 +26,14 @@ pub struct MediaSocket {
     /// datagram wakes the thread, even if no task waits for one.
     notifier: Option<tokio::net::UdpSocket>,
     state: UdpSocketState,
-    local_address: SocketAddr,
+    pub local_address: SocketAddr,
 }
 
 impl MediaSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        socket.bind(&address.into())?;
+        let socket = bind_udp_socket(address)?;
         let state = UdpSocketState::new((&socket).into())?;
-        let socket = UdpSocket::from(socket);
         Ok(Self { local_address: socket.local_addr()?, socket, notifier: None, state })
-    }
-
-    /// Validates `configured` or, if it is empty, finds the address that reaches a director.
-    pub async fn resolve_advertised_addresses(
-        &self,
-        configured: Vec<SocketAddr>,
-        director_urls: &[Url],
-    ) -> anyhow::Result<Vec<SocketAddr>> {
-        for address in &configured {
-            ensure!(
-                !address.ip().is_unspecified() && address.port() != 0,
-                "advertised address={address} needs a specific IP address and port"
-            );
-        }
-        if !configured.is_empty() {
-            return Ok(configured);
-        }
-        if !self.local_address.ip().is_unspecified() {
-            return Ok(vec![self.local_address]);
-        }
-        for url in director_urls {
-            match self.find_source_ip(url).await {
-                Ok(ip) => return Ok(vec![SocketAddr::new(ip, self.local_address.port())]),
-                Err(error) => tracing::warn!(%url, %error, "no route to the director"),
-            }
-        }
-        bail!("no director has a route from {}; set the advertised address", self.local_address)
-    }
-
-    /// Looks the route up by connecting a UDP socket, which sends nothing.
-    async fn find_source_ip(&self, url: &Url) -> io::Result<IpAddr> {
-        let host = &url[Position::BeforeHost..Position::AfterHost];
-        let port = url.port_or_known_default().unwrap_or_default();
-        let destinations = tokio::net::lookup_host(format!("{host}:{port}")).await?;
-        let destinations: Vec<_> = destinations.map(|address| self.map_address(address)).collect();
-        let probe = Self::bind(SocketAddr::new(self.local_address.ip(), 0))?.socket;
-        probe.connect(&destinations[..])?;
-        Ok(probe.local_addr()?.ip().to_canonical())
     }
 
     fn map_address(&self, address: SocketAddr) -> SocketAddr {
@@ -194,10 +145,10 @@ impl MediaSocket {
     }
 }
 
-/// Limits the unsent bytes that the kernel holds for each accepted connection, so that frames
-/// for a slow reader wait where they can expire.
-pub fn limit_unsent_bytes(listener: &TcpListener) -> io::Result<()> {
-    let socket = SockRef::from(listener);
+/// Limits the unsent bytes that the kernel holds for a TCP connection, or for each connection of
+/// a listener, so that media for a slow reader waits where it can expire.
+pub fn limit_unsent_bytes<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
+    let socket = socket.into();
     // On Linux, a send buffer of few loopback segments would wait for delayed acknowledgements.
     #[cfg(target_os = "linux")]
     return socket.set_tcp_notsent_lowat(16 << 10);

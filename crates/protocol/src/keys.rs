@@ -24,6 +24,16 @@ impl PrivateKey {
         PublicKey(x25519_dalek::PublicKey::from(&secret).to_bytes())
     }
 
+    /// Returns an HMAC key that only the holders of this key and of `peer_key` can derive.
+    pub fn derive_pairwise_key(&self, peer_key: PublicKey, context: &str) -> ring::hmac::Key {
+        let secret = x25519_dalek::StaticSecret::from(self.0).diffie_hellman(&peer_key.0.into());
+        ring::hkdf::Salt::new(ring::hkdf::HKDF_SHA256, b"trackmesh pairwise key 1")
+            .extract(secret.as_bytes())
+            .expand(&[context.as_bytes()], ring::hmac::HMAC_SHA256)
+            .expect("one HMAC key is within the output limit of HKDF")
+            .into()
+    }
+
     /// Derives the secret with which the holder of this key reuses `invitation`.
     ///
     /// The director stores its hash at the first join, so a copied invitation is useless

@@ -19,6 +19,9 @@ pub struct HostMeasurement {
     pub links: BTreeMap<HostId, LinkMeasurement>,
     /// The host's tracks whose encoder currently exceeds the declared bitrate.
     pub tracks_over_bitrate: Vec<TrackId>,
+    /// Whether every reachable link uses TLS instead of UDP. Such a performer forwards nothing.
+    #[serde(default)]
+    pub is_tunneled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

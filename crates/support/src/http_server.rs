@@ -167,7 +167,8 @@ impl HttpServer {
     }
 }
 
-fn derive_source(peer: SocketAddr) -> IpAddr {
+/// Returns the key for limits per client: an IPv4 address or an IPv6 /64 prefix.
+pub fn derive_source(peer: SocketAddr) -> IpAddr {
     match peer.ip().to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & (u128::MAX << 64)).into(),
         address => address,

@@ -5,6 +5,7 @@ mod http_server;
 mod permit_pool;
 mod secret_file;
 mod service;
+pub mod stun;
 mod text_file;
 pub mod tls;
 
@@ -12,10 +13,10 @@ pub mod tls;
 mod tests;
 
 pub use director_urls::DirectorUrls;
-pub use http_server::{HttpServer, LocalIp};
+pub use http_server::{HttpServer, LocalIp, derive_source};
 pub use permit_pool::{Permit, PermitPool};
 pub use secret_file::{
     generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };
-pub use service::{bind_tcp_listener, wait_for_shutdown_signal};
+pub use service::{bind_tcp_listener, bind_udp_socket, wait_for_shutdown_signal};
 pub use text_file::read_text_file;

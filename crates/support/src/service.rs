@@ -1,18 +1,24 @@
 //! Start-up and shutdown of a long-running process.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 
 use anyhow::Context;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket};
 
 /// Large enough for all hosts of a failed replica to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
+/// Holds more than one delivery deadline of traffic. The system may grant less.
+const UDP_BUFFER_BYTES: usize = 4 << 20;
 
 /// Binds `address`. The error names it, for example when the port is in use.
 pub fn bind_tcp_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if address.is_ipv6() {
+            SockRef::from(&socket).set_only_v6(false)?;
+        }
         // On Windows, SO_REUSEADDR would allow binding a port that is in use.
         socket.set_reuseaddr(cfg!(unix))?;
         // Accepted connections inherit SO_KEEPALIVE and TCP_NODELAY.
@@ -22,6 +28,19 @@ pub fn bind_tcp_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().with_context(|| format!("cannot listen on TCP address {address}"))
+}
+
+/// Binds a non-blocking socket with large buffers. An IPv6 socket also carries IPv4.
+pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_recv_buffer_size(UDP_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(UDP_BUFFER_BYTES)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
 }
 
 /// Installs the handlers at once, and returns a future that completes on SIGINT or SIGTERM, or

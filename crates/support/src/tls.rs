@@ -103,11 +103,21 @@ impl TlsIdentity {
 
 /// Accepts only a server with the key `pin`, and without one no server.
 pub fn create_client_config(pin: Option<KeyPin>) -> ClientConfig {
+    build_client_config(KeyVerifier::Pinned(pin))
+}
+
+/// Accepts any key. Before it sends data, the caller must authenticate the server with a proof
+/// over the connection's exported keying material.
+pub fn create_channel_binding_client_config() -> ClientConfig {
+    build_client_config(KeyVerifier::Deferred)
+}
+
+fn build_client_config(verifier: KeyVerifier) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("ring supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(PinVerifier(pin)))
+        .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
     config.resumption = rustls::client::Resumption::disabled();
     config
@@ -124,9 +134,12 @@ pub fn create_http_client_builder(pin: Option<KeyPin>) -> reqwest::ClientBuilder
 }
 
 #[derive(Debug)]
-struct PinVerifier(Option<KeyPin>);
+enum KeyVerifier {
+    Pinned(Option<KeyPin>),
+    Deferred,
+}
 
-impl ServerCertVerifier for PinVerifier {
+impl ServerCertVerifier for KeyVerifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer,
@@ -135,7 +148,9 @@ impl ServerCertVerifier for PinVerifier {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        if self.0 != Some(KeyPin::from_certificate(certificate)?) {
+        if let Self::Pinned(pin) = self
+            && *pin != Some(KeyPin::from_certificate(certificate)?)
+        {
             return Err(rustls::Error::General("the server's key does not match the pin".into()));
         }
         Ok(ServerCertVerified::assertion())

@@ -1,6 +1,7 @@
 //! The public state machine over all links of one socket.
 
 mod transmit;
+mod traversal;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;

@@ -16,6 +16,7 @@ mod liveness;
 mod loss_detector;
 mod pacer;
 mod packet;
+mod path;
 mod rate_window;
 mod reassembly;
 mod receive_history;
@@ -28,7 +29,8 @@ mod types;
 
 pub use endpoint::Endpoint;
 pub use frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES};
-pub use packet::MAX_DATAGRAM_BYTES;
+pub use packet::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
+pub use path::{PeerPath, decode_tunnel_address, encode_tunnel_address};
 pub use types::{
     DatagramError, EndpointConfig, InboundMessage, LinkStatus, MessageClass, OutboundMessage,
     Transmit, TransportCounters, TransportEvent,

@@ -11,7 +11,7 @@ use crate::connection::Connection;
 use crate::endpoint::Context;
 use crate::key_store::KeyStore;
 use crate::packet::{COUNTER_BITS, LinkId};
-use crate::{DatagramError, TransportEvent};
+use crate::{DatagramError, PeerPath, TransportEvent, decode_tunnel_address};
 
 /// Doubles after every four attempts.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
@@ -26,6 +26,7 @@ const MAX_UNACKNOWLEDGED_PACKETS: i64 = 1 << (COUNTER_BITS - 2);
 pub struct Link {
     host: HostId,
     addresses: Vec<SocketAddr>,
+    path: PeerPath,
     pub keys: KeyStore,
     pub connection: Option<Connection>,
     fast_heartbeats: bool,
@@ -47,6 +48,7 @@ impl Link {
         Self {
             host,
             addresses: peer.addresses.clone(),
+            path: PeerPath::Listed,
             keys: KeyStore::new(host, link_index, peer, context),
             connection: None,
             fast_heartbeats: false,
@@ -76,6 +78,13 @@ impl Link {
             self.schedule_handshake(now);
         }
         self.addresses.clone_from(&peer.addresses);
+    }
+
+    pub fn set_path(&mut self, now: MonotonicTime, path: PeerPath) {
+        if path != self.path && matches!(path, PeerPath::Selected(_)) {
+            self.schedule_handshake(now);
+        }
+        self.path = path;
     }
 
     pub fn set_fast_heartbeats(&mut self, enabled: bool) {
@@ -152,9 +161,21 @@ impl Link {
             .map_or(timeout, |connection| timeout.min(connection.liveness.poll_timeout()))
     }
 
-    /// Returns the address of the connection, if the director does not list it.
+    /// Returns the UDP address of the connection, if the director does not list it.
     pub fn find_learned_address(&self) -> Option<SocketAddr> {
-        Some(self.connection.as_ref()?.address).filter(|address| !self.addresses.contains(address))
+        Some(self.connection.as_ref()?.address).filter(|address| {
+            !self.addresses.contains(address) && decode_tunnel_address(*address).is_none()
+        })
+    }
+
+    fn list_handshake_destinations(&self) -> Vec<SocketAddr> {
+        match self.path {
+            PeerPath::Listed => [self.find_learned_address().as_slice(), &self.addresses].concat(),
+            PeerPath::Current => {
+                self.connection.iter().map(|connection| connection.address).collect()
+            }
+            PeerPath::Selected(address) => vec![address],
+        }
     }
 
     fn send_initiation(&mut self, now: MonotonicTime, context: &mut Context) {
@@ -162,12 +183,12 @@ impl Link {
         self.retry_at = now + MAX_RETRY_INTERVAL.min(MIN_RETRY_INTERVAL * backoff_factor);
         self.rekey_at = self.rekey_at.max(self.retry_at);
         self.attempt_count = self.attempt_count.saturating_add(1);
-        let learned_address = self.find_learned_address();
-        if self.addresses.is_empty() && learned_address.is_none() {
+        let destinations = self.list_handshake_destinations();
+        if destinations.is_empty() {
             return;
         }
         let Some(datagram) = self.keys.create_initiation(now, context) else { return };
-        for &address in learned_address.iter().chain(&self.addresses) {
+        for address in destinations {
             context.enqueue_handshake(address, datagram.clone());
         }
     }

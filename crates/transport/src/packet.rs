@@ -6,6 +6,7 @@ use bytes::{Buf, BufMut, TryGetError};
 use trackmesh_protocol::ids::HostId;
 
 use crate::DatagramError;
+use crate::path::{TUNNEL_HEADER_BYTES, decode_tunnel_address};
 
 pub const WIRE_VERSION: u8 = 1;
 /// The UDP payload that fits MTU 1,280 over IPv6.
@@ -107,5 +108,12 @@ pub fn expand_truncated(truncated: u32, bit_count: u32, expected: i64) -> i64 {
 
 /// Returns the size of the IP packet that carries `datagram_bytes` to or from `address`.
 pub fn compute_ip_bytes(address: SocketAddr, datagram_bytes: usize) -> usize {
-    datagram_bytes + if address.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+    let header_bytes = if address.ip().to_canonical().is_ipv4() {
+        28
+    } else if decode_tunnel_address(address).is_some() {
+        TUNNEL_HEADER_BYTES
+    } else {
+        48
+    };
+    header_bytes + datagram_bytes
 }

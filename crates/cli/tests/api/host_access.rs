@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use reqwest::Method;
 use serde_json::{Value, json};
 use trackmesh_client::HostClient;
-use trackmesh_lab::cluster::{ReservedPort, reserve_tcp_port};
+use trackmesh_lab::cluster::{ReservedPort, reserve_port};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_support::tls::create_http_client_builder;
 use trackmesh_support::{generate_secret, load_or_create_secret};
@@ -26,7 +26,7 @@ struct HostProcess {
 
 impl HostProcess {
     fn start(cluster: &Cluster, invitation: &Invitation, key_file: &str) -> Self {
-        let api_port = reserve_tcp_port().unwrap();
+        let api_port = reserve_port().unwrap();
         let api_address = api_port.address;
         let directory = cluster.directory.path().join("guest");
         let token = load_or_create_secret(&directory.join("trackmesh-host.token")).unwrap();

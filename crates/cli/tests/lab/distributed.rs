@@ -1,6 +1,6 @@
 use std::time::UNIX_EPOCH;
 
-use trackmesh_lab::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_udp_port};
+use trackmesh_lab::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
 
 use super::*;
 
@@ -9,7 +9,7 @@ const START_DELAY: Duration = Duration::from_secs(8);
 /// Starts a host as an operator would, and returns it with its `--host` argument.
 async fn start_host(launcher: &Launcher, invitation_path: &Path) -> (HostNode, String) {
     let name = invitation_path.file_stem().unwrap().to_str().unwrap();
-    let media_port = reserve_udp_port().unwrap();
+    let media_port = reserve_port().unwrap();
     let settings = HostSettings {
         node_name: name.to_owned(),
         invitation: trackmesh_support::read_secret_file(invitation_path).unwrap(),
@@ -34,7 +34,7 @@ async fn separately_recorded_parts_merge_into_one_report() {
         .unwrap();
     let launcher = Launcher::create(EXECUTABLE.as_ref(), directory).unwrap();
     let group = DirectorGroup::start(&launcher, 3, |_, address| Ok(address)).await.unwrap();
-    let clock_port = reserve_udp_port().unwrap();
+    let clock_port = reserve_port().unwrap();
     let clock =
         start_command(directory, &["lab", "clock", "--listen", &clock_port.address.to_string()]);
     wait_until("the clock listens", || {

@@ -94,7 +94,6 @@ pub fn create_router(
     problem::describe_problem_responses(&mut description);
     let control_router = state.driver.create_control_router();
     let router = add_openapi_route(router, description).with_state(state);
-    add_problem_responses(
-        router.merge(control_router).merge(trackmesh_web::create_console_router()),
-    )
+    let host_router = control_router.merge(crate::stun_server::create_router());
+    add_problem_responses(router.merge(host_router).merge(trackmesh_web::create_console_router()))
 }

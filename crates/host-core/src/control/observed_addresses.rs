@@ -25,7 +25,14 @@ impl ObservedAddresses {
         Self { committed: configured.clone(), configured, by_peer: BTreeMap::new() }
     }
 
-    /// Returns the addresses to commit, if enough of `peer_count` peers see one that is missing.
+    /// Also discards the peers' observations, which predate the change.
+    pub fn replace_configured(&mut self, configured: Vec<SocketAddr>) {
+        self.configured = configured;
+        self.by_peer.clear();
+    }
+
+    /// Returns the addresses to commit, if the configured ones have changed or enough of
+    /// `peer_count` peers see one that is missing.
     pub fn find_change(&self, peer_count: usize) -> Option<Vec<SocketAddr>> {
         let observations = || self.by_peer.values().copied();
         let is_confirmed = |address: &SocketAddr| {
@@ -35,7 +42,11 @@ impl ObservedAddresses {
         };
         let confirmed: BTreeSet<_> = observations().filter(is_confirmed).collect();
         let confirmed = Vec::from_iter(confirmed.into_iter().take(MAX_OBSERVED_ADDRESSES));
-        let is_committed = confirmed.iter().all(|address| self.committed.contains(address));
+        let is_committed = self
+            .configured
+            .iter()
+            .chain(&confirmed)
+            .all(|address| self.committed.contains(address));
         (!is_committed).then(|| [self.configured.as_slice(), &confirmed].concat())
     }
 }

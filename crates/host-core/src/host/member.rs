@@ -1,10 +1,10 @@
 //! One incarnation of a host in its session: connects transport, relay, publisher and reports.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::control::{HostReport, Peer};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
@@ -36,7 +36,9 @@ pub(super) struct Member {
     /// The last applied revision; `None` until the first snapshot.
     pub revision: Option<u64>,
     pub manifest: Arc<Manifest>,
-    pub peers: BTreeSet<HostId>,
+    pub peers: BTreeMap<HostId, Peer>,
+    /// Whether a peer or a link has changed since `HostCore::take_topology`.
+    pub has_topology_change: bool,
     pub endpoint: Endpoint,
     pub relay: Relay,
     pub publisher: Publisher,
@@ -70,7 +72,8 @@ impl Member {
             incarnation,
             revision: None,
             manifest: Arc::default(),
-            peers: BTreeSet::new(),
+            peers: BTreeMap::new(),
+            has_topology_change: false,
             endpoint: Endpoint::new(endpoint_config, now),
             relay: Relay::new(config.uplink_limit_bps, now),
             publisher: Publisher::new(host, incarnation, timestamp),
@@ -165,6 +168,13 @@ impl Member {
         let (mut links, relay, _) = self.split_media_path(outputs, now);
         relay.handle_link_change(&mut links);
         self.reporter.handle_link_change(now);
+        self.has_topology_change = true;
+    }
+
+    /// Makes the next `handle_timeout` send a measurement and any uncommitted addresses.
+    pub fn request_address_report(&mut self, now: MonotonicTime) {
+        self.reporter.request_report(now);
+        self.next_address_report_at = now;
     }
 
     pub fn begin_leave(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
@@ -217,7 +227,7 @@ impl Member {
     fn query_inherited_edits(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
         for edit in Vec::from_iter(self.publisher.iter_inherited_edits().copied()) {
             let stream = StreamId { track: edit.track, rendition: 0 };
-            let peers = self.peers.clone();
+            let peers = Vec::from_iter(self.peers.keys().copied());
             let (mut links, ..) = self.split_media_path(outputs, now);
             for peer in peers {
                 links.send_signal(peer, stream, &Signal::EditQuery(edit.into()));
@@ -249,7 +259,7 @@ impl Member {
     }
 
     fn iter_links(&self) -> impl Iterator<Item = (HostId, LinkMeasurement)> {
-        self.peers.iter().filter_map(|&peer| {
+        self.peers.keys().filter_map(|&peer| {
             let link = self.endpoint.get_link_status(peer)?;
             let round_trip_us = to_microseconds_u32(link.min_round_trip);
             Some((
@@ -269,6 +279,7 @@ impl Member {
             uplink_estimate_bps: self.endpoint.uplink_estimate_bps(),
             links: self.iter_links().collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
+            is_tunneled: self.has_only_tunneled_links(),
             ..HostMeasurement::default()
         }
     }

@@ -2,6 +2,7 @@
 
 mod member;
 mod session_updates;
+mod traversal;
 
 use std::net::SocketAddr;
 
@@ -12,6 +13,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
+pub use self::traversal::{Neighbor, Topology};
 use crate::control::DirectorConnection;
 use crate::event::{DeliveredFrame, EventSink, HostEvent};
 use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
@@ -85,7 +87,7 @@ impl HostCore {
                 let member = self.member.get_or_insert_with(|| {
                     Member::new(&self.config, host, incarnation, timestamp, now)
                 });
-                member.reporter.request_report(now);
+                member.request_address_report(now);
             }
             DirectorMessage::Rejected(rejection) => {
                 self.outputs.director.handle_disconnected();

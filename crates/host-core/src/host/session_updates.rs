@@ -151,8 +151,9 @@ impl Member {
     }
 
     fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {
+        self.has_topology_change = true;
         if host != self.host {
-            self.peers.insert(host);
+            self.peers.insert(host, peer.clone());
             self.endpoint.upsert_peer(now, host, peer);
         } else {
             self.addresses.committed.clone_from(&peer.addresses);
@@ -165,7 +166,11 @@ impl Member {
         now: MonotonicTime,
         is_retained: impl Fn(HostId) -> bool,
     ) {
-        let removed: Vec<HostId> = self.peers.extract_if(.., |host| !is_retained(*host)).collect();
+        let removed: Vec<HostId> = self
+            .peers
+            .extract_if(.., |host, _| !is_retained(*host))
+            .map(|(host, _)| host)
+            .collect();
         for host in &removed {
             self.endpoint.remove_peer(*host);
             self.addresses.by_peer.remove(host);

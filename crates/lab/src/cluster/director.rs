@@ -7,7 +7,7 @@ use std::time::Duration;
 use trackmesh_client::DirectorClient;
 use trackmesh_protocol::keys::Secret;
 
-use super::{Launcher, Node, ReservedPort, reserve_tcp_port};
+use super::{Launcher, Node, ReservedPort, reserve_port};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -39,7 +39,7 @@ impl DirectorGroup {
         let mut replicas = Vec::new();
         for index in 0..replica_count {
             let name = format!("director-{index}");
-            let port = reserve_tcp_port()?;
+            let port = reserve_port()?;
             let advertised_address = advertise(index, port.address)?.to_string();
             let data_directory = launcher.join_path(&name);
             if index == 0 {

@@ -8,7 +8,7 @@ use trackmesh_client::HostClient;
 use trackmesh_protocol::keys::Secret;
 use trackmesh_support::{load_or_create_secret, write_secret_file};
 
-use super::{Launcher, Node, ReservedPort, reserve_tcp_port};
+use super::{Launcher, Node, ReservedPort, reserve_port};
 
 pub struct HostSettings {
     /// The stem of the host's file names.
@@ -42,7 +42,7 @@ impl HostNode {
         write_secret_file(invitation_path.as_ref(), &settings.invitation.0)?;
         let token = load_or_create_secret(token_path.as_ref())?;
         let trace_path = settings.trace.then_some(trace_path);
-        let api_port = reserve_tcp_port()?;
+        let api_port = reserve_port()?;
         let mut options = vec![
             ("invitation-file", invitation_path),
             ("key-file", key_path),

@@ -125,7 +125,7 @@ async fn start_hosts(
     for name in names {
         let request = InvitationRequest { host: name.clone(), expires_in_seconds: None };
         let response = directors.client.create_invitation(&options.session, &request).await?;
-        let media_port = reserve_udp_port()?;
+        let media_port = reserve_port()?;
         let settings = HostSettings {
             node_name: name,
             invitation: response.invitation,

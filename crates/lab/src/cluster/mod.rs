@@ -18,7 +18,7 @@ pub use host::{HostNode, HostSettings};
 pub use idle::{IdleCluster, IdleClusterOptions};
 pub use node::Node;
 pub use operating_system::Signal;
-pub use port::{ReservedPort, reserve_tcp_port, reserve_udp_port};
+pub use port::{ReservedPort, reserve_port};
 
 /// The binary that the nodes run, and the directory for their data, secrets and logs.
 #[derive(Clone)]

@@ -10,7 +10,7 @@ use super::control_shards::ControlShards;
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
 use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads, list_fault_kinds};
-use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_udp_port};
+use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
 use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
 use crate::fault::FaultKind;
 use crate::playback::{create_sessions, format_node_name};
@@ -55,7 +55,7 @@ impl Deployment {
         let mut control_shards = ControlShards::start(workload, launcher, &invitations).await?;
         control_shards.wait_until_planned(workload, &directors.client).await?;
 
-        let media_ports = (0..workload.count_daemon_hosts()).map(|_| reserve_udp_port());
+        let media_ports = (0..workload.count_daemon_hosts()).map(|_| reserve_port());
         let media_ports = media_ports.collect::<anyhow::Result<Vec<_>>>()?;
         let host_addresses: Vec<_> = media_ports.iter().map(|port| port.address).collect();
         let media_network = Arc::new(MediaNetwork::new(workload));

@@ -31,6 +31,8 @@ pub fn clamp_bitrate(bitrate_bps: u64) -> i64 {
 pub struct HostCapacity {
     pub id: HostId,
     pub is_relay: bool,
+    /// Whether the host supplies only the streams that it publishes.
+    pub is_leaf_only: bool,
     /// Load is added only up to this bitrate.
     pub budget_bps: i64,
     /// Load is removed only above this bitrate.
@@ -49,6 +51,7 @@ impl HostCapacity {
         Self {
             id,
             is_relay: role == HostRole::Relay,
+            is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
             budget_bps: uplink_bps * permille / 1000,
             ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,
             is_isolated: false,

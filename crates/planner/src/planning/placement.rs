@@ -164,6 +164,7 @@ impl Draft<'_> {
     fn can_supply(&self, supplier: &Node, node: &Node, constraints: Constraints) -> bool {
         self.network.get_link(node.host, supplier.host).is_usable
             && (node.is_staged || !supplier.is_staged)
+            && (supplier.parent.is_none() || !self.network.hosts[supplier.host].is_leaf_only)
             && constraints.excluded_host != Some(supplier.host)
     }
 

@@ -78,6 +78,23 @@ fn private_hosts_link_only_to_relay_nodes() {
 }
 
 #[test]
+fn tunneled_hosts_supply_only_their_own_tracks() {
+    let mut session = Session::new(Parameters { relay_count: 2, ..REFERENCE }, 1);
+    let tunneled_hosts = [HostId(0), HostId(1), HostId(2)];
+    for host in tunneled_hosts {
+        session.get_measurement_mut(host).is_tunneled = true;
+    }
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    for route in session.plan.streams.values().map(|routes| &routes.current) {
+        for index in route.nodes.iter().flat_map(|node| [node.parent, node.backup]).flatten() {
+            let supplier = route.get_node(index).host;
+            assert!(supplier == route.publisher() || !tunneled_hosts.contains(&supplier));
+        }
+    }
+}
+
+#[test]
 fn shed_subscription_names_its_cause() {
     let pair = Parameters { performer_count: 2, video_count: 0, audio_count: 0, ..REFERENCE };
     for (parameters, round_trip_us, cause) in [

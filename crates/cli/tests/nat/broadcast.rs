@@ -1,0 +1,109 @@
+//! A host's own broadcast shares the uplink with the show, under the default uplink limit.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use crate::home::{DIRECTOR_IPS, Nat};
+use crate::media::{Subscriber, start_camera};
+use crate::namespace::{enter_namespace, run_isolated, wait_until};
+use crate::show::Show;
+
+const UPLINK_MBPS: u64 = 20;
+const BROADCAST_BPS: f64 = 6e6;
+const CHUNK_BYTES: usize = 7500;
+const CHUNK_INTERVAL: Duration = Duration::from_millis(10);
+const SUBSCRIBERS: [&str; 5] = ["bob", "carol", "dave", "erin", "frank"];
+const TRACK: &str = "alice/camera";
+/// 2.9 Mbps.
+const FRAME_BYTES: usize = 7250;
+
+/// A paced TCP flow from a home to the internet. Holds each chunk's arrival time and delay.
+struct Broadcast(Arc<Mutex<Vec<(Instant, Duration)>>>);
+
+impl Broadcast {
+    fn start(name: &str) -> Self {
+        let listener = TcpListener::bind((DIRECTOR_IPS[0], 0)).unwrap();
+        let _guard = enter_namespace(name);
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        sender.set_nodelay(true).unwrap();
+        let (mut receiver, _) = listener.accept().unwrap();
+        let (start, arrivals) = (Instant::now(), Arc::new(Mutex::new(Vec::new())));
+        let send_times = (0..).map(move |index| start + CHUNK_INTERVAL * index);
+        let (broadcast, receiver_send_times) = (Self(arrivals.clone()), send_times.clone());
+        std::thread::spawn(move || {
+            for send_time in send_times {
+                std::thread::sleep(send_time - Instant::now());
+                sender.write_all(&[0; CHUNK_BYTES]).unwrap();
+            }
+        });
+        std::thread::spawn(move || {
+            for send_time in receiver_send_times {
+                receiver.read_exact(&mut [0; CHUNK_BYTES]).unwrap();
+                arrivals.lock().unwrap().push((Instant::now(), send_time.elapsed()));
+            }
+        });
+        broadcast
+    }
+
+    /// Returns the rate in bits per second and the longest delay since `start`.
+    fn measure_flow(&self, start: Instant) -> (f64, Duration) {
+        let arrivals = self.0.lock().unwrap();
+        let delays = arrivals.iter().filter(|(time, _)| *time >= start).map(|(_, delay)| *delay);
+        let bits = 8 * CHUNK_BYTES * delays.clone().count();
+        (bits as f64 / start.elapsed().as_secs_f64(), delays.max().unwrap_or_default())
+    }
+}
+
+fn count_uplink_drops(show: &Show, name: &str) -> u64 {
+    let statistics = show.homes[name].run_on_router("tc -json -statistics qdisc show dev wan");
+    serde_json::from_str::<serde_json::Value>(&statistics).unwrap()[0]["drops"].as_u64().unwrap()
+}
+
+#[test]
+fn a_tcp_broadcast_keeps_its_rate_while_its_host_takes_over_from_a_failed_relay() {
+    run_isolated(async || {
+        let track = r#"tracks.camera = { kind = "video", bitrate = "3 Mbps" }"#;
+        let subscription = format!("subscriptions = ['{TRACK}']");
+        let mut machines = vec![("alice", Nat::PortPreserving, track)];
+        machines.extend(SUBSCRIBERS.map(|name| (name, Nat::PortPreserving, &*subscription)));
+        let mut show = Show::create(&machines);
+        for (name, ..) in machines {
+            show.homes[name].limit_uplink(UPLINK_MBPS);
+            show.start_host(name, "");
+        }
+        start_camera(&show, "alice", FRAME_BYTES).await;
+        for name in SUBSCRIBERS {
+            Subscriber::start(&show, name).await.wait_for_frames(TRACK).await;
+        }
+        let mut relayed_node = None;
+        wait_until("a subscriber has a relay and a backup", async || {
+            let nodes = show.get_plan().await.routes.into_iter().flat_map(|route| route.nodes);
+            relayed_node = nodes.rev().find(|node| node.backup.is_some());
+            relayed_node.is_some()
+        })
+        .await;
+        let node = relayed_node.unwrap();
+        let [orphan, parent, backup] = [Some(node.host), node.parent, node.backup]
+            .map(|name| show.homes[&*name.unwrap()].name);
+        let broadcast = Broadcast::start(backup);
+        let subscriber = Subscriber::start(&show, orphan).await;
+        subscriber.wait_for_frames(TRACK).await;
+
+        let drop_count = count_uplink_drops(&show, backup);
+        show.homes[parent].drop_packets("");
+        let start = Instant::now();
+        for _ in 0..8 {
+            subscriber.wait_for_frames(TRACK).await;
+        }
+        let (rate_bps, max_delay) = broadcast.measure_flow(start);
+        let max_gap = subscriber.measure_max_gap(TRACK, start);
+        let limit_bps = &show.get_host_status(backup).await["uplink_limit_bps"];
+        println!("uplink_limit_bps={limit_bps} media_max_gap={max_gap:?}");
+        println!("broadcast_bps={rate_bps:.0} broadcast_max_delay={max_delay:?}");
+        assert_ne!(show.get_host_status(orphan).await["counters"]["repair_requests"], 0);
+        assert_eq!(count_uplink_drops(&show, backup), drop_count);
+        assert!(rate_bps > 0.9 * BROADCAST_BPS);
+    });
+}

@@ -1,0 +1,11 @@
+//! Real nodes behind the kernel's NAT, firewall and traffic shaper, in network namespaces.
+#![cfg(target_os = "linux")]
+
+mod broadcast;
+mod capture;
+mod check;
+mod home;
+mod media;
+mod namespace;
+mod show;
+mod traversal;

@@ -1,0 +1,171 @@
+//! Links and media between homes.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Instant;
+
+use crate::capture::Capture;
+use crate::home::{DIRECTOR_IPS, Nat};
+use crate::media::{CAMERA_FRAME_BYTES, Subscriber, start_camera};
+use crate::namespace::{run_isolated, wait_until};
+use crate::show::{CAMERA, Show};
+
+const RELAY: (&str, Nat, &str) = ("relay", Nat::None, r#"role = "relay""#);
+
+/// Creates `alice` and `bob`, who subscribe to each other's cameras, and `others`.
+fn create_show(nats: [Nat; 2], alice_keys: &str, others: &[(&'static str, Nat, &str)]) -> Show {
+    let alice = format!("{CAMERA}\nsubscriptions = ['bob/camera']\n{alice_keys}");
+    let bob = format!("{CAMERA}\nsubscriptions = ['alice/camera']");
+    Show::create(&[&[("alice", nats[0], &*alice), ("bob", nats[1], &*bob)], others].concat())
+}
+
+/// The video between `alice` and `bob`, in both directions.
+struct Exchange([(Subscriber, &'static str); 2]);
+
+impl Exchange {
+    async fn start(show: &mut Show) -> Self {
+        let start = Instant::now();
+        show.start_all_hosts();
+        start_camera(show, "alice", CAMERA_FRAME_BYTES).await;
+        start_camera(show, "bob", CAMERA_FRAME_BYTES).await;
+        let exchange = Self([
+            (Subscriber::start(show, "alice").await, "bob/camera"),
+            (Subscriber::start(show, "bob").await, "alice/camera"),
+        ]);
+        exchange.wait_for_frames("process start", start).await;
+        exchange
+    }
+
+    async fn wait_for_frames(&self, event: &str, start: Instant) {
+        for (subscriber, track) in &self.0 {
+            subscriber.wait_for_frames(track).await;
+        }
+        let gaps =
+            self.0.iter().map(|(subscriber, track)| subscriber.measure_max_gap(track, start));
+        println!("event={event:?} max_gap_ms={}", gaps.max().unwrap().as_millis());
+    }
+}
+
+#[test]
+fn hosts_connect_through_single_and_double_nat_at_mtu_1280_and_then_stop_their_checks() {
+    run_isolated(async || {
+        let others = [("carol", Nat::PortPreserving, ""), ("dave", Nat::SharedWith("alice"), "")];
+        let mut show = create_show([Nat::PortPreserving, Nat::Double], "", &others);
+        show.homes["bob"].drop_packets("meta length > 1280");
+        let ips = ["alice", "bob"].map(|name| show.homes[name].get_public_ip());
+        let capture = Capture::start();
+        let count_checks = || {
+            let packets = capture.take_packets().into_iter();
+            packets
+                .filter(|packet| packet.is_stun && packet.find_peer(ips[0]) == Some(ips[1]))
+                .count()
+        };
+        let exchange = Exchange::start(&mut show).await;
+        show.wait_for_links("carol", &["alice", "bob", "dave"]).await;
+        show.wait_for_links("dave", &["alice", "bob", "carol"]).await;
+        assert_ne!(count_checks(), 0);
+        wait_until("media flows for longer than the check interval without a check", async || {
+            for _ in 0..3 {
+                exchange.wait_for_frames("none", Instant::now()).await;
+            }
+            count_checks() == 0
+        })
+        .await;
+    });
+}
+
+#[test]
+fn port_randomizing_hosts_connect_over_ipv6_or_else_through_a_relay_node() {
+    run_isolated(async || {
+        let others = [("carol", Nat::PortRandomizing, ""), RELAY];
+        let mut show = create_show([Nat::PortRandomizing, Nat::PortPreserving], "", &others);
+        show.homes["alice"].enable_ipv6();
+        show.homes["carol"].enable_ipv6();
+        Exchange::start(&mut show).await;
+        show.wait_for_links("alice", &["carol", "relay"]).await;
+        show.wait_for_links("bob", &["relay"]).await;
+    });
+}
+
+#[test]
+fn a_new_port_or_ip_address_keeps_the_incarnation_and_the_media() {
+    run_isolated(async || {
+        let mut show = create_show([Nat::PortPreserving; 2], "", &[]);
+        let exchange = Exchange::start(&mut show).await;
+        let changes = [("new port", 0, 20_001), ("new IP address", 100, 20_002)];
+        for ((event, ip_offset, port), change_count) in changes.into_iter().zip(1..) {
+            let start = Instant::now();
+            show.homes["alice"].rebind_router(ip_offset, port);
+            exchange.wait_for_frames(event, start).await;
+            let status = show.get_host_status("bob").await;
+            assert_eq!(status["transport"]["address_changes"], change_count);
+        }
+        assert_eq!(show.get_host_status("alice").await["incarnation"], 1);
+    });
+}
+
+#[test]
+fn a_host_without_udp_uses_tls_to_a_relay_node_and_follows_changes_of_its_firewall() {
+    run_isolated(async || {
+        let mut show = create_show([Nat::PortPreserving; 2], "", &[RELAY]);
+        let [alice_ip, relay_ip] = ["alice", "relay"].map(|name| show.homes[name].get_public_ip());
+        show.homes["alice"].drop_packets("meta l4proto udp");
+        let exchange = Exchange::start(&mut show).await;
+        show.wait_for_links("alice", &["relay"]).await;
+
+        show.kill_node("relay");
+        let addresses = format!("--listen [::]:443 --advertise {relay_ip}:443");
+        show.start_host("relay", &format!("{addresses} --uplink-limit 1Gbps"));
+        exchange.wait_for_frames("relay node restart", Instant::now()).await;
+
+        let capture = Capture::start();
+        show.homes["alice"].stop_dropping_packets();
+        wait_until("the tunnel is closed", async || {
+            exchange.wait_for_frames("UDP allowed", Instant::now()).await;
+            let mut packets = capture.take_packets().into_iter();
+            packets.all(|packet| packet.is_udp || packet.find_peer(alice_ip) != Some(relay_ip))
+        })
+        .await;
+        show.wait_for_links("alice", &["bob", "relay"]).await;
+
+        show.homes["alice"].drop_packets("meta l4proto udp");
+        exchange.wait_for_frames("UDP blocked", Instant::now()).await;
+        DIRECTOR_IPS.into_iter().for_each(|name| show.kill_node(name));
+        exchange.wait_for_frames("all directors killed", Instant::now()).await;
+    });
+}
+
+#[test]
+fn a_private_host_exchanges_packets_only_with_relay_nodes_and_directors() {
+    run_isolated(async || {
+        let others = [("carol", Nat::None, "subscriptions = ['alice/camera']"), RELAY];
+        let mut show = create_show([Nat::PortPreserving; 2], "private = true", &others);
+        let capture = Capture::start();
+        let exchange = Exchange::start(&mut show).await;
+        let start = Instant::now();
+        show.homes["alice"].rebind_router(100, 20_001);
+        exchange.wait_for_frames("new IP address", start).await;
+        show.kill_node("relay");
+        show.wait_for_links("alice", &[]).await;
+        show.start_host("relay", "--uplink-limit 1Gbps");
+        exchange.wait_for_frames("relay node restart", Instant::now()).await;
+
+        let packets = capture.take_packets();
+        let relay_ip = show.homes["relay"].get_public_ip();
+        let list_peers = |ip: IpAddr| -> BTreeSet<IpAddr> {
+            let peers = packets.iter().filter_map(|packet| packet.find_peer(ip));
+            peers.filter(|peer| !DIRECTOR_IPS.contains(&&*peer.to_string())).collect()
+        };
+        for ip in [show.homes["alice"].get_public_ip(), [198, 51, 100, 101].into()] {
+            assert_eq!(list_peers(ip), [relay_ip].into(), "ip={ip}");
+        }
+        let [bob_ip, carol_ip] = ["bob", "carol"].map(|name| show.homes[name].get_public_ip());
+        assert!(list_peers(carol_ip).contains(&bob_ip));
+        // A host that had learned the private host's LAN address would have sent checks to it.
+        assert!(list_peers([192, 168, 1, 1].into()).is_subset(&[relay_ip].into()));
+        for name in ["bob", "carol", "relay"] {
+            let text = show.read_log(name) + &show.get_host_status(name).await.to_string();
+            assert!(!text.contains("198.51.100.1") && !text.contains("192.168."), "text={text}");
+        }
+    });
+}

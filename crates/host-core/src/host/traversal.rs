@@ -1,0 +1,81 @@
+//! The part of [`HostCore`] that the driver's NAT traversal uses.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use trackmesh_protocol::control::Peer;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_transport::{PeerPath, decode_tunnel_address};
+
+use super::{HostCore, Member};
+
+/// This host and the hosts to which it may link.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    pub host: HostId,
+    pub is_relay: bool,
+    pub neighbors: BTreeMap<HostId, Neighbor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Neighbor {
+    pub peer: Peer,
+    pub is_relay: bool,
+}
+
+impl HostCore {
+    /// Returns the address of `peer` while its link is established and not suspected.
+    pub fn get_reachable_address(&self, peer: HostId) -> Option<SocketAddr> {
+        self.member.as_ref()?.endpoint.get_reachable_address(peer)
+    }
+
+    /// Returns the topology if a peer or a link has changed since the last call.
+    pub fn take_topology(&mut self) -> Option<Topology> {
+        let member = self.member.as_mut()?;
+        std::mem::take(&mut member.has_topology_change).then(|| member.build_topology())
+    }
+
+    /// Replaces `HostConfig::addresses` and reports them, without a new incarnation.
+    pub fn set_addresses(&mut self, now: MonotonicTime, addresses: Vec<SocketAddr>) {
+        if let Some(member) = &mut self.member {
+            member.addresses.replace_configured(addresses.clone());
+            member.request_address_report(now);
+        }
+        self.config.addresses = addresses;
+    }
+
+    pub fn set_peer_path(&mut self, now: MonotonicTime, peer: HostId, path: PeerPath) {
+        if let Some(member) = &mut self.member {
+            member.endpoint.set_peer_path(now, peer, path);
+        }
+    }
+
+    /// Queues `datagram` within the uplink limit. Returns false before the host has a scheduler,
+    /// which it gets when it joins.
+    pub fn send_raw_datagram(&mut self, destination: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(member) = &mut self.member else { return false };
+        member.endpoint.send_raw_datagram(destination, datagram.to_vec());
+        true
+    }
+}
+
+impl Member {
+    pub(super) fn has_only_tunneled_links(&self) -> bool {
+        let get_address = |peer: &HostId| self.endpoint.get_reachable_address(*peer);
+        let mut addresses = self.peers.keys().filter_map(get_address).peekable();
+        addresses.peek().is_some()
+            && addresses.all(|address| decode_tunnel_address(address).is_some())
+    }
+
+    fn build_topology(&self) -> Topology {
+        let is_relay =
+            |id| self.manifest.hosts.get(&id).is_some_and(|host| host.role == HostRole::Relay);
+        let neighbors = self
+            .peers
+            .iter()
+            .map(|(&id, peer)| (id, Neighbor { peer: peer.clone(), is_relay: is_relay(id) }));
+        Topology { host: self.host, is_relay: is_relay(self.host), neighbors: neighbors.collect() }
+    }
+}

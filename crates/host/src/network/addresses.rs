@@ -1,0 +1,90 @@
+//! The addresses of this machine and of the directors.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+use anyhow::ensure;
+use futures_util::future::join_all;
+use itertools::Itertools;
+use trackmesh_support::bind_udp_socket;
+use url::{Position, Url};
+
+const MAX_LOCAL_ADDRESSES: usize = 6;
+
+/// Returns a free port on IPv4 and, if the system has it, IPv6.
+pub fn find_default_listen_address() -> SocketAddr {
+    let dual_stack = (Ipv6Addr::UNSPECIFIED, 0).into();
+    bind_udp_socket(dual_stack).map_or((Ipv4Addr::UNSPECIFIED, 0).into(), |_| dual_stack)
+}
+
+/// Validates `configured`. Returns `None` if the addresses must be discovered.
+pub fn resolve_static_addresses(
+    configured: Vec<SocketAddr>,
+    bound_address: SocketAddr,
+) -> anyhow::Result<Option<Vec<SocketAddr>>> {
+    for address in &configured {
+        ensure!(
+            !address.ip().is_unspecified() && address.port() != 0,
+            "advertised address={address} needs a specific IP address and port"
+        );
+    }
+    if configured.is_empty() {
+        return Ok(bound_address.ip().is_loopback().then(|| vec![bound_address]));
+    }
+    Ok(Some(configured))
+}
+
+/// Returns the addresses of the replicas whose names resolve, IPv4 first.
+pub async fn resolve_directors(urls: &[Url]) -> anyhow::Result<Vec<SocketAddr>> {
+    let format_name = |url: &Url| {
+        let port = url.port_or_known_default().unwrap_or_default();
+        format!("{}:{port}", &url[Position::BeforeHost..Position::AfterHost])
+    };
+    let names = urls.iter().map(format_name).collect_vec();
+    let results = join_all(names.clone().into_iter().map(tokio::net::lookup_host)).await;
+    let addresses = results.into_iter().flatten().flatten().sorted().dedup().collect_vec();
+    ensure!(!addresses.is_empty(), "no name in directors={names:?} resolves to an address");
+    Ok(addresses)
+}
+
+/// Lists the addresses of a socket at `bound_address` on the interfaces that route to `directors`.
+///
+/// Other interfaces are left out, because their addresses would identify the user of a VPN.
+pub fn list_local_addresses(
+    bound_address: SocketAddr,
+    directors: &[SocketAddr],
+) -> Vec<SocketAddr> {
+    if !bound_address.ip().is_unspecified() {
+        return vec![bound_address];
+    }
+    let source_ips = directors.iter().filter_map(|address| find_source_ip(*address)).collect_vec();
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    let routed = interfaces.iter().filter(|interface| source_ips.contains(&interface.ip()));
+    let routed_names = routed.map(|interface| &interface.name).collect_vec();
+    let other_ips = (interfaces.iter())
+        .filter(|interface| routed_names.contains(&&interface.name) && !interface.is_link_local())
+        .map(|interface| interface.ip());
+    (source_ips.iter().copied().chain(other_ips).unique())
+        .filter(|ip| ip.is_ipv4() || bound_address.is_ipv6())
+        .take(MAX_LOCAL_ADDRESSES)
+        .map(|ip| SocketAddr::new(ip, bound_address.port()))
+        .collect()
+}
+
+/// Returns whether `address` works only within one site.
+pub fn is_site_local(address: SocketAddr) -> bool {
+    match address.ip() {
+        IpAddr::V4(ip) => ip.is_private(),
+        IpAddr::V6(ip) => ip.is_unique_local(),
+    }
+}
+
+/// Looks the route up by connecting a UDP socket, which sends nothing.
+fn find_source_ip(destination: SocketAddr) -> Option<IpAddr> {
+    let unspecified: IpAddr = match destination {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = UdpSocket::bind((unspecified, 0)).ok()?;
+    socket.connect(destination).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}

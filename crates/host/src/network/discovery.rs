@@ -1,0 +1,111 @@
+//! Keeps this host's addresses current by asking the directors from the media socket.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use is::stun::{StunMessage, TransId};
+use itertools::Itertools;
+use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_support::stun::{BindingClient, MIN_REQUEST_BYTES};
+use url::Url;
+
+use super::addresses::{list_local_addresses, resolve_directors};
+
+/// Below the 30 s after which common routers remove an idle UDP mapping.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// The least time between two queries. It doubles while no director answers.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_MAPPED_ADDRESSES: usize = 4;
+
+pub struct Discovery {
+    client: BindingClient,
+    bound_address: SocketAddr,
+    directors: Vec<SocketAddr>,
+    local_addresses: Vec<SocketAddr>,
+    /// Each director that answered and the address that it saw, oldest first.
+    mappings: Vec<(SocketAddr, SocketAddr)>,
+    transaction_id: TransId,
+    queried_at: MonotonicTime,
+    next_query_at: MonotonicTime,
+    /// `None` once the current transaction has a response.
+    retry_interval: Option<Duration>,
+}
+
+impl Discovery {
+    pub async fn start(bound_address: SocketAddr, director_urls: &[Url]) -> anyhow::Result<Self> {
+        Ok(Self::new(bound_address, resolve_directors(director_urls).await?))
+    }
+
+    fn new(bound_address: SocketAddr, directors: Vec<SocketAddr>) -> Self {
+        Self {
+            client: BindingClient::default(),
+            bound_address,
+            local_addresses: list_local_addresses(bound_address, &directors),
+            directors,
+            mappings: Vec::new(),
+            transaction_id: TransId::new(),
+            queried_at: MonotonicTime::MIN,
+            next_query_at: MonotonicTime::MIN,
+            retry_interval: None,
+        }
+    }
+
+    /// Returns the local addresses, then one mapped address for each public IP address.
+    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+        let mapped = self.mappings.iter().map(|(_, mapped)| *mapped).unique_by(SocketAddr::ip);
+        let mapped = mapped.take(MAX_MAPPED_ADDRESSES);
+        self.local_addresses.iter().copied().chain(mapped).unique().collect()
+    }
+
+    /// Queries soon, because a lost link can mean that this host's address has changed.
+    pub fn request_refresh(&mut self) {
+        self.next_query_at = self.next_query_at.min(self.queried_at + MIN_RETRY_INTERVAL);
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.next_query_at
+    }
+
+    /// Returns the requests to send.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) -> Vec<(SocketAddr, Vec<u8>)> {
+        if now < self.next_query_at {
+            return Vec::new();
+        }
+        let retry_interval = match self.retry_interval {
+            Some(previous) => MAX_RETRY_INTERVAL.min(2 * previous),
+            None => {
+                self.transaction_id = TransId::new();
+                MIN_RETRY_INTERVAL
+            }
+        };
+        self.retry_interval = Some(retry_interval);
+        (self.queried_at, self.next_query_at) = (now, now + retry_interval);
+        self.local_addresses = list_local_addresses(self.bound_address, &self.directors);
+        let request = self.client.create_request(self.transaction_id, MIN_REQUEST_BYTES);
+        self.directors.iter().map(|director| (*director, request.clone())).collect()
+    }
+
+    /// Returns false if `message` is not a response to the current query.
+    pub fn handle_message(&mut self, source: SocketAddr, message: &StunMessage) -> bool {
+        let Some(response) = self.client.read_response(message) else { return false };
+        if response.transaction_id != self.transaction_id || !self.directors.contains(&source) {
+            return false;
+        }
+        if self.retry_interval.take().is_some() {
+            self.next_query_at = self.queried_at + KEEPALIVE_INTERVAL;
+        }
+        let mapping = (source, response.mapped_address);
+        if !self.mappings.contains(&mapping) {
+            if self.mappings.iter().any(|(director, _)| *director == source) {
+                // The router has replaced its mappings, so the other answers are outdated.
+                self.mappings.retain(|(director, _)| director.is_ipv4() != source.is_ipv4());
+            }
+            self.mappings.push(mapping);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests;

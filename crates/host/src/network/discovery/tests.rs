@@ -1,0 +1,46 @@
+use trackmesh_support::stun::answer_request;
+
+use super::*;
+
+const START: MonotonicTime = MonotonicTime(0);
+
+fn create_discovery() -> Discovery {
+    let directors = ["192.0.2.1:7400", "192.0.2.2:7400"].map(|text| text.parse().unwrap());
+    Discovery::new("10.0.0.2:5000".parse().unwrap(), directors.into())
+}
+
+fn deliver_response(
+    discovery: &mut Discovery,
+    (director, request): &(SocketAddr, Vec<u8>),
+    mapped_address: &str,
+) -> bool {
+    let response = answer_request(request, mapped_address.parse().unwrap()).unwrap();
+    discovery.handle_message(*director, &StunMessage::parse(&response).unwrap())
+}
+
+#[test]
+fn a_new_mapping_replaces_all_old_ones_and_a_replayed_response_is_ignored() {
+    let mut discovery = create_discovery();
+    let old_requests = discovery.handle_timeout(START);
+    assert!(deliver_response(&mut discovery, &old_requests[0], "203.0.113.1:61000"));
+    assert!(deliver_response(&mut discovery, &old_requests[1], "203.0.113.1:62000"));
+    assert_eq!(discovery.list_addresses().iter().join(" "), "10.0.0.2:5000 203.0.113.1:61000");
+    assert_eq!(discovery.poll_timeout(), START + KEEPALIVE_INTERVAL);
+
+    discovery.request_refresh();
+    let requests = discovery.handle_timeout(START + MIN_RETRY_INTERVAL);
+    assert!(deliver_response(&mut discovery, &requests[1], "203.0.113.9:63000"));
+    assert!(!deliver_response(&mut discovery, &old_requests[0], "203.0.113.1:61000"));
+    assert_eq!(discovery.list_addresses().iter().join(" "), "10.0.0.2:5000 203.0.113.9:63000");
+}
+
+#[test]
+fn unanswered_queries_back_off_to_a_limit() {
+    let (mut discovery, mut now) = (create_discovery(), START);
+    for expected_interval_ms in [100, 200, 400, 800, 1600, 2000, 2000] {
+        assert_eq!(discovery.handle_timeout(now).len(), 2);
+        assert!(discovery.handle_timeout(now).is_empty());
+        assert_eq!((discovery.poll_timeout() - now).as_millis(), expected_interval_ms);
+        now = discovery.poll_timeout();
+    }
+}

@@ -1,0 +1,292 @@
+//! Finds a path for each link that lacks one: UDP through ICE, or else TLS to a relay node.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use is::stun::StunMessage;
+use trackmesh_host_core::{
+    HostConfig, HostCore, Neighbor, PeerPath, Topology, decode_tunnel_address,
+    encode_tunnel_address,
+};
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::discovery::Discovery;
+use super::ice::{IceSession, SESSION_LIFETIME, parse_sender};
+use super::peer_keys::PeerKeys;
+use super::tunnel::{TunnelEvent, Tunnels};
+use crate::clock::Clock;
+use crate::director_link::DirectorLink;
+use crate::socket::MediaSocket;
+
+/// A shorter outage of a link starts no checks.
+const CHECK_DELAY: Duration = Duration::from_millis(200);
+/// After an address change, checks run this long even on a link whose outage is not yet detected.
+const FORCED_CHECK_DURATION: Duration = Duration::from_millis(200);
+/// How long a link to a relay node lacks a UDP path before this host opens a tunnel.
+const TUNNEL_DELAY: Duration = Duration::from_millis(600);
+
+struct PeerState {
+    neighbor: Neighbor,
+    /// `None` while the link works over UDP.
+    outage_started_at: Option<MonotonicTime>,
+    session: Option<IceSession>,
+    /// When `session` expires, and the next one may start.
+    next_session_at: MonotonicTime,
+    forced_until: MonotonicTime,
+}
+
+impl PeerState {
+    fn new(now: MonotonicTime, neighbor: Neighbor) -> Self {
+        let outage_started_at = Some(now);
+        Self { neighbor, outage_started_at, session: None, next_session_at: now, forced_until: now }
+    }
+
+    fn restart_checks(&mut self, now: MonotonicTime) {
+        self.next_session_at = now;
+        self.forced_until = now + FORCED_CHECK_DURATION;
+    }
+
+    /// Returns true if an outage starts.
+    fn update_outage(&mut self, now: MonotonicTime, address: Option<SocketAddr>) -> bool {
+        if address.is_some_and(|address| decode_tunnel_address(address).is_none()) {
+            self.outage_started_at = None;
+        } else if self.outage_started_at.is_none() {
+            self.outage_started_at = Some(now);
+            self.next_session_at = now + CHECK_DELAY;
+            return true;
+        }
+        false
+    }
+}
+
+pub struct Traversal {
+    clock: Clock,
+    /// `None` if the addresses are configured. The host then only answers checks and tunnels.
+    discovery: Option<Discovery>,
+    addresses: Vec<SocketAddr>,
+    /// Valid while `peers` is not empty.
+    host: HostId,
+    is_relay: bool,
+    peers: BTreeMap<HostId, PeerState>,
+    keys: Arc<PeerKeys>,
+    pub tunnels: Tunnels,
+    outgoing: Vec<(SocketAddr, Vec<u8>)>,
+    timeout: MonotonicTime,
+}
+
+impl Traversal {
+    pub fn new(
+        clock: Clock,
+        config: &HostConfig,
+        bound_address: SocketAddr,
+        discovery: Option<Discovery>,
+    ) -> Self {
+        let keys = Arc::new(PeerKeys::new(config));
+        Self {
+            clock,
+            discovery,
+            addresses: config.addresses.clone(),
+            host: HostId(0),
+            is_relay: false,
+            peers: BTreeMap::new(),
+            tunnels: Tunnels::new(bound_address, keys.clone()),
+            keys,
+            outgoing: Vec::new(),
+            timeout: clock.now(),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.timeout
+    }
+
+    pub fn handle_stun_datagram(&mut self, now: MonotonicTime, source: SocketAddr, bytes: &[u8]) {
+        let Ok(message) = StunMessage::parse(bytes) else { return };
+        let instant = self.clock.to_instant(now).into_std();
+        let mut sessions = self.peers.values_mut().filter_map(|peer| peer.session.as_mut());
+        if self.discovery.as_mut().is_some_and(|state| state.handle_message(source, &message))
+            || sessions.any(|session| session.handle_message(instant, source, message))
+            || self.accept_session(now, source, message).is_some()
+        {
+            self.timeout = now;
+        }
+    }
+
+    pub fn handle_tunnel_event(
+        &mut self,
+        now: MonotonicTime,
+        event: TunnelEvent,
+        core: &mut HostCore,
+    ) {
+        match event {
+            TunnelEvent::Opened(peer, queue) if self.peers.contains_key(&peer) => {
+                self.tunnels.insert_tunnel(peer, queue);
+                // Selecting the tunnel again then starts a handshake at once.
+                core.set_peer_path(now, peer, PeerPath::Current);
+                self.timeout = now;
+            }
+            TunnelEvent::Opened(..) | TunnelEvent::Closed => self.timeout = now,
+            TunnelEvent::Datagrams(peer, datagrams) => {
+                let source = encode_tunnel_address(peer);
+                for datagram in datagrams {
+                    if let Err(error) = core.handle_datagram(now, source, &datagram) {
+                        tracing::trace!(%peer, %error, "tunneled datagram discarded");
+                    }
+                }
+            }
+        }
+    }
+
+    /// Call after each input to `core`. Returns at once unless a timeout or a change is pending.
+    pub fn update_paths(
+        &mut self,
+        now: MonotonicTime,
+        core: &mut HostCore,
+        socket: &MediaSocket,
+        director: &mut DirectorLink,
+    ) {
+        match core.take_topology() {
+            Some(topology) => self.apply_topology(now, topology),
+            None if now < self.timeout => return,
+            None => {}
+        }
+        self.timeout = MonotonicTime::MAX;
+        for (id, peer) in &mut self.peers {
+            if peer.update_outage(now, core.get_reachable_address(*id)) {
+                self.discovery.iter_mut().for_each(Discovery::request_refresh);
+            }
+        }
+        self.run_discovery(now, core, director);
+        for id in Vec::from_iter(self.peers.keys().copied()) {
+            let nominated_address = self.run_checks(now, id);
+            core.set_peer_path(now, id, self.select_path(now, id, nominated_address));
+        }
+        for (destination, datagram) in self.outgoing.drain(..) {
+            if !core.send_raw_datagram(destination, &datagram) {
+                socket.send_datagrams(destination, &datagram, datagram.len());
+            }
+        }
+    }
+
+    fn apply_topology(&mut self, now: MonotonicTime, topology: Topology) {
+        (self.host, self.is_relay) = (topology.host, topology.is_relay);
+        self.keys.replace_peers(&topology);
+        self.tunnels.set_listening(topology.is_relay);
+        let has_ended = |id: &HostId, state: &mut PeerState| {
+            let incarnation = topology.neighbors.get(id).map(|neighbor| neighbor.peer.incarnation);
+            incarnation != Some(state.neighbor.peer.incarnation)
+        };
+        for (id, _) in self.peers.extract_if(.., has_ended) {
+            self.tunnels.close_tunnel(id);
+        }
+        for (id, neighbor) in topology.neighbors {
+            let peer =
+                self.peers.entry(id).or_insert_with(|| PeerState::new(now, neighbor.clone()));
+            if peer.neighbor != neighbor {
+                if neighbor.is_relay {
+                    self.tunnels.close_tunnel(id);
+                }
+                peer.neighbor = neighbor;
+                peer.restart_checks(now);
+            }
+        }
+    }
+
+    fn run_discovery(
+        &mut self,
+        now: MonotonicTime,
+        core: &mut HostCore,
+        director: &mut DirectorLink,
+    ) {
+        let Some(discovery) = &mut self.discovery else { return };
+        self.outgoing.extend(discovery.handle_timeout(now));
+        self.timeout = self.timeout.min(discovery.poll_timeout());
+        let addresses = discovery.list_addresses();
+        if addresses == self.addresses {
+            return;
+        }
+        if self.addresses.iter().any(|old| addresses.iter().all(|new| new.ip() != old.ip())) {
+            // The old connection would take seconds to time out.
+            tracing::info!("this host's IP address has changed; reconnecting to the directors");
+            director.disconnect();
+        }
+        core.set_addresses(now, addresses.clone());
+        self.addresses = addresses;
+        self.peers.values_mut().for_each(|peer| peer.restart_checks(now));
+    }
+
+    fn create_session(&self, id: HostId) -> Option<IceSession> {
+        let remote = (id, self.peers.get(&id)?.neighbor.peer.addresses.as_slice());
+        Some(IceSession::new(&self.keys.get_key(id)?, (self.host, &self.addresses), remote))
+    }
+
+    /// Starts a session for an authentic check from a peer to which there is no UDP path.
+    fn accept_session(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        message: StunMessage,
+    ) -> Option<()> {
+        let id = parse_sender(&message)?;
+        (self.peers.get(&id))
+            .filter(|peer| peer.outage_started_at.is_some() && peer.session.is_none())?;
+        let mut session = self.create_session(id)?;
+        let peer = self.peers.get_mut(&id)?;
+        session.handle_message(self.clock.to_instant(now).into_std(), source, message).then(|| {
+            (peer.session, peer.next_session_at) = (Some(session), now + SESSION_LIFETIME);
+        })
+    }
+
+    /// Starts, continues or ends the checks with `id`. Returns the address that they nominated.
+    fn run_checks(&mut self, now: MonotonicTime, id: HostId) -> Option<SocketAddr> {
+        let peer = self.peers.get_mut(&id)?;
+        let has_expired = now >= peer.next_session_at;
+        if peer.outage_started_at.is_none() && now >= peer.forced_until
+            || has_expired && self.discovery.is_none()
+        {
+            peer.session = None;
+            return None;
+        }
+        let new_session = has_expired.then(|| self.create_session(id));
+        let peer = self.peers.get_mut(&id)?;
+        if let Some(session) = new_session {
+            (peer.session, peer.next_session_at) = (session, now + SESSION_LIFETIME);
+        }
+        self.timeout = self.timeout.min(peer.next_session_at);
+        let session = peer.session.as_mut()?;
+        let delay = session.run_checks(self.clock.to_instant(now).into_std(), &mut self.outgoing);
+        self.timeout = self.timeout.min(now + delay);
+        session.nominated_address
+    }
+
+    /// Opens or closes the tunnel to `id`, and returns where its link sends handshakes.
+    fn select_path(
+        &mut self,
+        now: MonotonicTime,
+        id: HostId,
+        nominated_address: Option<SocketAddr>,
+    ) -> PeerPath {
+        let peer = &self.peers[&id];
+        let may_connect = self.discovery.is_some() && peer.neighbor.is_relay && !self.is_relay;
+        if let Some(address) = nominated_address {
+            self.tunnels.close_tunnel(id);
+            return PeerPath::Selected(address);
+        }
+        match peer.outage_started_at.map(|started_at| started_at + TUNNEL_DELAY) {
+            _ if !may_connect => {}
+            None => self.tunnels.close_tunnel(id),
+            Some(connect_at) if now < connect_at => self.timeout = self.timeout.min(connect_at),
+            Some(_) => self.tunnels.maintain_tunnel(self.host, id, &peer.neighbor.peer.addresses),
+        }
+        if peer.outage_started_at.is_some() && self.tunnels.is_open(id) {
+            PeerPath::Selected(encode_tunnel_address(id))
+        } else if self.discovery.is_some() {
+            PeerPath::Current
+        } else {
+            PeerPath::Listed
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The operations with which NAT traversal steers the links.
+
+use std::net::SocketAddr;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::Endpoint;
+use crate::PeerPath;
+
+impl Endpoint {
+    pub fn set_peer_path(&mut self, now: MonotonicTime, peer: HostId, path: PeerPath) {
+        let now = self.advance_clock(now);
+        if let Some(&index) = self.link_indexes.get(&peer) {
+            self.modify_link(index, |link, _| link.set_path(now, path));
+        }
+    }
+
+    /// Returns the address of `peer` while its link is established and not suspected.
+    pub fn get_reachable_address(&self, peer: HostId) -> Option<SocketAddr> {
+        let connection = self.find_connection(*self.link_indexes.get(&peer)?)?;
+        (!connection.liveness.is_suspected()).then_some(connection.address)
+    }
+
+    /// Queues a datagram of another protocol, so that it counts toward the uplink limit.
+    pub fn send_raw_datagram(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
+        self.context.enqueue_handshake(destination, datagram);
+    }
+}
