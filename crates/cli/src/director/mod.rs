@@ -3,7 +3,7 @@
 mod members;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -26,15 +26,16 @@ use trackmesh_support::wait_for_shutdown_signal;
 pub struct DirectorArguments {
     #[command(subcommand)]
     command: Option<DirectorCommand>,
+    /// The file that `trackmesh director init` wrote.
+    // In `replica`, its environment variable would make subcommands require the other fields.
+    #[arg(long, env = "TRACKMESH_GROUP_FILE", value_name = "FILE", required = true)]
+    group_file: Option<PathBuf>,
     #[command(flatten)]
     replica: Option<ReplicaArguments>,
 }
 
 #[derive(Args)]
 struct ReplicaArguments {
-    /// The file that `trackmesh director init` wrote.
-    #[arg(long, env = "TRACKMESH_GROUP_FILE", value_name = "FILE")]
-    group_file: PathBuf,
     /// This replica's log and snapshot; created if missing.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: PathBuf,
@@ -144,15 +145,18 @@ impl DirectorArguments {
         tokio::runtime::Runtime::new()?.block_on(async {
             match self.command {
                 Some(command) => run_operator_command(command).await,
-                None => run_replica(self.replica.context("--group-file is required")?).await,
+                None => {
+                    let group_file = self.group_file.context("--group-file is required")?;
+                    run_replica(&group_file, self.replica.context("--listen is required")?).await
+                }
             }
         })
     }
 }
 
-async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<ExitCode> {
+async fn run_replica(group_file: &Path, arguments: ReplicaArguments) -> anyhow::Result<ExitCode> {
     let config = ServerConfig {
-        group: GroupFile::read_file(&arguments.group_file)?,
+        group: GroupFile::read_file(group_file)?,
         data_directory: arguments.data_directory,
         listen_address: arguments.listen,
         advertised_address: arguments.advertise,
