@@ -28,6 +28,8 @@ pub struct HostStatus {
 pub struct PeerStatus {
     pub peer: String,
     pub reachable: bool,
+    /// Whether the link is reachable over TLS instead of UDP.
+    pub tunneled: bool,
     pub round_trip_us: u32,
     pub loss_permille: u16,
 }

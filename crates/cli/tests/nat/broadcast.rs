@@ -62,7 +62,7 @@ fn count_uplink_drops(show: &Show, name: &str) -> u64 {
 }
 
 #[test]
-fn a_tcp_broadcast_keeps_its_rate_while_its_host_takes_over_from_a_failed_relay() {
+fn each_tcp_broadcast_keeps_its_rate_through_a_relay_failure() {
     run_isolated(async || {
         let track = r#"tracks.camera = { kind = "video", bitrate = "3 Mbps" }"#;
         let subscription = format!("subscriptions = ['{TRACK}']");
@@ -85,25 +85,28 @@ fn a_tcp_broadcast_keeps_its_rate_while_its_host_takes_over_from_a_failed_relay(
         })
         .await;
         let node = relayed_node.unwrap();
-        let [orphan, parent, backup] = [Some(node.host), node.parent, node.backup]
-            .map(|name| show.homes[&*name.unwrap()].name);
-        let broadcast = Broadcast::start(backup);
+        let [orphan, parent] =
+            [node.host, node.parent.unwrap()].map(|name| show.homes[&*name].name);
+        let survivors = show.homes.keys().copied().filter(|name| *name != parent);
+        let broadcasts = Vec::from_iter(
+            survivors.map(|name| (name, count_uplink_drops(&show, name), Broadcast::start(name))),
+        );
         let subscriber = Subscriber::start(&show, orphan).await;
         subscriber.wait_for_frames(TRACK).await;
 
-        let drop_count = count_uplink_drops(&show, backup);
         show.homes[parent].drop_packets("");
         let start = Instant::now();
         for _ in 0..8 {
             subscriber.wait_for_frames(TRACK).await;
         }
-        let (rate_bps, max_delay) = broadcast.measure_flow(start);
-        let max_gap = subscriber.measure_max_gap(TRACK, start);
-        let limit_bps = &show.get_host_status(backup).await["uplink_limit_bps"];
-        println!("uplink_limit_bps={limit_bps} media_max_gap={max_gap:?}");
-        println!("broadcast_bps={rate_bps:.0} broadcast_max_delay={max_delay:?}");
+        let flows = Vec::from_iter(broadcasts.iter().map(|(.., flow)| flow.measure_flow(start)));
+        println!("media_max_gap={:?}", subscriber.measure_max_gap(TRACK, start));
         assert_ne!(show.get_host_status(orphan).await["counters"]["repair_requests"], 0);
-        assert_eq!(count_uplink_drops(&show, backup), drop_count);
-        assert!(rate_bps > 0.9 * BROADCAST_BPS);
+        for ((name, drop_count, _), (rate_bps, max_delay)) in broadcasts.into_iter().zip(flows) {
+            let limit_bps = &show.get_host_status(name).await["uplink_limit_bps"];
+            println!("{name}: limit_bps={limit_bps} tcp_bps={rate_bps:.0} tcp_delay={max_delay:?}");
+            assert_eq!(count_uplink_drops(&show, name), drop_count);
+            assert!(rate_bps > 0.9 * BROADCAST_BPS);
+        }
     });
 }

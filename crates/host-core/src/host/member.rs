@@ -292,6 +292,7 @@ impl Member {
             Some(PeerStatus {
                 peer: get_host_name(peer)?,
                 reachable: link.reachable,
+                tunneled: self.is_link_tunneled(*peer) == Some(true),
                 round_trip_us: link.round_trip_us,
                 loss_permille: link.loss_permille,
             })

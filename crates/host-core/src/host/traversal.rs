@@ -62,11 +62,14 @@ impl HostCore {
 }
 
 impl Member {
+    /// Returns `None` unless `peer` is reachable.
+    pub(super) fn is_link_tunneled(&self, peer: HostId) -> Option<bool> {
+        Some(decode_tunnel_address(self.endpoint.get_reachable_address(peer)?).is_some())
+    }
+
     pub(super) fn has_only_tunneled_links(&self) -> bool {
-        let get_address = |peer: &HostId| self.endpoint.get_reachable_address(*peer);
-        let mut addresses = self.peers.keys().filter_map(get_address).peekable();
-        addresses.peek().is_some()
-            && addresses.all(|address| decode_tunnel_address(address).is_some())
+        let mut links = self.peers.keys().filter_map(|peer| self.is_link_tunneled(*peer));
+        links.next() == Some(true) && links.all(|is_tunneled| is_tunneled)
     }
 
     fn build_topology(&self) -> Topology {

@@ -36,8 +36,6 @@ const TCP_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub director: SocketAddr,
-    /// The size of the request as a UDP packet.
-    pub ip_bytes: usize,
     pub round_trip: Duration,
     /// The local system clock minus the director's.
     pub clock_offset_us: i64,
@@ -115,7 +113,7 @@ impl Prober {
             let transaction_id = TransId::new();
             let request = self.client.create_request(transaction_id, length);
             let ip_bytes = compute_ip_bytes(director, request.len());
-            pending.insert(transaction_id, (director, ip_bytes, Instant::now()));
+            pending.insert(transaction_id, (director, Instant::now()));
             self.channel.send_request(director, request).await?;
             next_send_at += Duration::from_secs_f64(8.0 * ip_bytes as f64 / rate_bps as f64);
         }
@@ -133,7 +131,7 @@ impl Prober {
 
     async fn receive_samples(
         &mut self,
-        pending: &mut HashMap<TransId, (SocketAddr, usize, Instant)>,
+        pending: &mut HashMap<TransId, (SocketAddr, Instant)>,
         deadline: Instant,
     ) -> anyhow::Result<Vec<Sample>> {
         let Ok(messages) = timeout_at(deadline, self.channel.receive_messages()).await else {
@@ -141,11 +139,11 @@ impl Prober {
         };
         let create_sample = |message: &Vec<u8>| {
             let response = self.client.read_response(&StunMessage::parse(message).ok()?)?;
-            let (director, ip_bytes, sent_at) = pending.remove(&response.transaction_id)?;
+            let (director, sent_at) = pending.remove(&response.transaction_id)?;
             let round_trip = sent_at.elapsed();
             let local_time_us = read_unix_time_us() - round_trip.as_micros() as i64 / 2;
             let clock_offset_us = local_time_us.saturating_sub(response.server_time_us);
-            Some(Sample { director, ip_bytes, round_trip, clock_offset_us, response })
+            Some(Sample { director, round_trip, clock_offset_us, response })
         };
         Ok(messages?.iter().filter_map(create_sample).collect())
     }

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::ensure;
+use itertools::Itertools;
 use trackmesh_host_core::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
 use trackmesh_protocol::invitation::Invitation;
 
-use super::prober::{Prober, Sample};
+use super::prober::Prober;
 use crate::MIN_UPLINK_LIMIT_BPS;
 
 /// The rate doubles from here until the uplink no longer delivers it.
@@ -59,12 +60,13 @@ pub async fn measure_capacity(
     director: SocketAddr,
     datagram_bytes: usize,
 ) -> anyhow::Result<u64> {
-    let packet_bits = 8.0 * compute_ip_bytes(director, datagram_bytes) as f64;
+    let packet_bits = 8 * compute_ip_bytes(director, datagram_bytes) as u64;
     let (mut rate_bps, mut capacity_bps, mut saturated_count) = (MIN_TRAIN_RATE_BPS, 0, 0);
     while rate_bps <= MAX_TRAIN_RATE_BPS && saturated_count < SATURATED_TRAIN_COUNT {
-        let count = (rate_bps as f64 * TRAIN_DURATION.as_secs_f64() / packet_bits) as usize;
+        let count = (rate_bps * TRAIN_DURATION.as_millis() as u64 / 1000 / packet_bits) as usize;
         let samples = prober.send_train(&vec![(director, datagram_bytes); count], rate_bps).await?;
-        let arrival_bps = compute_arrival_rate(&samples).min(rate_bps);
+        let times_us = samples.iter().map(|sample| sample.response.server_time_us).collect_vec();
+        let arrival_bps = compute_arrival_rate(&times_us, packet_bits).min(rate_bps);
         if arrival_bps >= rate_bps / 100 * SATURATION_PERCENT {
             (rate_bps, saturated_count) = (2 * rate_bps, 0);
         } else {
@@ -83,13 +85,16 @@ pub async fn measure_capacity(
     Ok(capacity_bps)
 }
 
-/// Skips the first half of `samples`, which a shaper may have passed as a burst.
-fn compute_arrival_rate(samples: &[Sample]) -> u64 {
-    let [first, rest @ ..] = &samples[samples.len() / 2..] else { return 0 };
-    let Some(last) = rest.last() else { return 0 };
-    let duration_us = last.response.server_time_us.abs_diff(first.response.server_time_us);
-    let bits: u64 = rest.iter().map(|sample| 8 * sample.ip_bytes as u64).sum();
-    bits * 1_000_000 / duration_us.max(1)
+/// Returns the median rate over all windows of a third of the train. The median rejects the
+/// timestamps of a stalled director. The first third is skipped, because a shaper passes a burst.
+fn compute_arrival_rate(arrival_times_us: &[i64], packet_bits: u64) -> u64 {
+    let window_length = arrival_times_us.len() / 3;
+    let windows = arrival_times_us[window_length..].windows(window_length + 1);
+    let durations_us = windows.map(|window| window[0].abs_diff(window[window_length]));
+    let durations_us = durations_us.sorted().collect_vec();
+    let window_bits = window_length as u64 * packet_bits;
+    (durations_us.get(durations_us.len() / 2))
+        .map_or(0, |duration_us| window_bits * 1_000_000 / duration_us.max(&1))
 }
 
 pub fn compute_uplink_limit(capacity_bps: u64, broadcast_bps: u64) -> u64 {
@@ -100,3 +105,6 @@ pub fn compute_uplink_limit(capacity_bps: u64, broadcast_bps: u64) -> u64 {
 pub fn compute_max_broadcast(capacity_bps: u64) -> u64 {
     capacity_bps / 100 * (USABLE_PERCENT - MIN_LIMIT_PERCENT)
 }
+
+#[cfg(test)]
+mod tests;
