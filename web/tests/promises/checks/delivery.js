@@ -1,0 +1,144 @@
+// Checks of P2, P3 and P5. Each yields one message per violation.
+import {
+  DEADLINE_MS,
+  formatDelivery,
+  formatSubscription,
+  groupItems,
+  listAdjacentPairs,
+  listSubscriptionPeriods,
+  matchDeliveries,
+  overlapsInterval,
+  RECOVERY_MS,
+} from "./common.js";
+
+/** Time in the encoder's and the player's sockets, which no host can measure. */
+const CLIENT_DELAY_MS = 100;
+const SUBSCRIPTION_START_MS = 1000;
+const LOSSLESS_STEPS = ["restartAllNodes", "removeRelay"];
+
+export function* checkFrameContents(record) {
+  for (const [delivery, frame] of matchDeliveries(record)) {
+    const isIntact =
+      frame?.track === delivery.track &&
+      (frame.timestampUs ?? delivery.timestamp_us) === delivery.timestamp_us &&
+      (delivery.byteCount === 0 ||
+        (frame.checksum === delivery.checksum && frame.keyframe === delivery.keyframe));
+    if (!isIntact) yield `${formatDelivery(delivery)} differs from the published frame`;
+  }
+}
+
+function* listConsecutiveDeliveries(record) {
+  for (const deliveries of groupItems(record.deliveries, formatSubscription).values()) {
+    yield* listAdjacentPairs(deliveries);
+  }
+}
+
+export function* checkFrameOrder(record) {
+  for (const [previous, next] of listConsecutiveDeliveries(record)) {
+    const isOrdered =
+      (next.incarnation - previous.incarnation || next.sequence - previous.sequence) > 0 &&
+      next.timestamp_us > previous.timestamp_us &&
+      (next.frameIndex ?? Infinity) > (previous.frameIndex ?? -1);
+    if (!isOrdered) yield `${formatDelivery(next)} follows ${formatDelivery(previous)}`;
+  }
+}
+
+export function* checkGapFlags(record) {
+  for (const [previous, next] of listConsecutiveDeliveries(record)) {
+    const isSameStream =
+      previous.connectedMs === next.connectedMs && previous.incarnation === next.incarnation;
+    if (isSameStream && next.sequence > previous.sequence + 1 && !next.gap) {
+      yield `${formatDelivery(next)} has gap=false after sequence=${previous.sequence}`;
+    }
+  }
+}
+
+export function* checkLateFrames(record) {
+  const pauses = record.faults.filter(({ isPause }) => isPause);
+  for (const [delivery, frame] of matchDeliveries(record)) {
+    const delayMs = delivery.timeMs - frame?.timeMs;
+    if (!(delayMs > DEADLINE_MS + CLIENT_DELAY_MS)) continue;
+    // SIGSTOP can arrive between a subscriber's deadline test and its socket write.
+    const isInterruptedWrite = pauses.some(
+      ({ host, startMs }) =>
+        host === delivery.host &&
+        Math.abs(frame.timeMs + delivery.delay_us / 1000 - startMs) < 5 &&
+        frame.timeMs < startMs,
+    );
+    const isStalled = record.stalls.some((stall) =>
+      overlapsInterval(stall, frame.timeMs, delivery.timeMs),
+    );
+    if (!isInterruptedWrite && !isStalled) yield `${formatDelivery(delivery)} delayMs=${delayMs}`;
+  }
+}
+
+/** A route needs a leader and both hosts, so each of their faults postpones the first frame. */
+function getExpectedStartMs(faults, change) {
+  let startMs = change.endMs + SUBSCRIPTION_START_MS;
+  for (const fault of faults.toSorted((a, b) => a.startMs - b.startMs)) {
+    if (fault.startMs < startMs) startMs = Math.max(startMs, fault.endMs + RECOVERY_MS);
+  }
+  return startMs;
+}
+
+/** Returns `{subscription, frames}` per subscription period. A frame is `{timeMs, isMissed}`. */
+export function listExpectedFrames(record) {
+  const onTime = groupItems(
+    matchDeliveries(record).filter(([{ timeMs }, frame]) => timeMs - frame?.timeMs <= DEADLINE_MS),
+    ([, frame]) => frame,
+  );
+  const framesByTrack = groupItems(record.frames, ({ track }) => track);
+  return listSubscriptionPeriods(record).map(({ host, track, added, removed }) => {
+    const ownFaults = record.faults.filter(
+      (fault) => fault.host === host || track.startsWith(`${fault.host}/`),
+    );
+    const faults = [...ownFaults, ...record.faults.filter((fault) => !fault.host)];
+    const startMs = Math.max(record.steps[0].startMs, getExpectedStartMs(faults, added));
+    const endMs = Math.min(record.steps.at(-1).endMs, removed?.startMs ?? Infinity) - DEADLINE_MS;
+    const isExpected = ({ timeMs }) =>
+      overlapsInterval({ startMs, endMs }, timeMs) &&
+      !ownFaults.some((fault) =>
+        overlapsInterval(fault, timeMs - RECOVERY_MS, timeMs + DEADLINE_MS),
+      );
+    const frames = framesByTrack
+      .get(track)
+      .filter(isExpected)
+      .map((frame) => ({
+        timeMs: frame.timeMs,
+        isMissed: !onTime.get(frame)?.some(([delivery]) => delivery.host === host),
+      }));
+    return { subscription: formatSubscription({ host, track }), frames };
+  });
+}
+
+/** Returns the runs of missed frames. Runs under 500 ms apart are one. */
+export function listFreezes(record) {
+  return listExpectedFrames(record).flatMap(({ subscription, frames }) => {
+    const freezes = [];
+    for (const { timeMs } of frames.filter(({ isMissed }) => isMissed)) {
+      if (!(timeMs - freezes.at(-1)?.endMs < 500)) {
+        freezes.push({ subscription, startMs: timeMs, frameCount: 0 });
+      }
+      freezes.at(-1).endMs = timeMs;
+      freezes.at(-1).frameCount += 1;
+    }
+    return freezes;
+  });
+}
+
+export function* checkFreezes(record) {
+  for (const freeze of listFreezes(record)) {
+    if (freeze.endMs - freeze.startMs > RECOVERY_MS) yield `freeze=${JSON.stringify(freeze)}`;
+  }
+}
+
+export function* checkLosslessSteps(record) {
+  const steps = record.steps.filter(({ name }) => LOSSLESS_STEPS.includes(name));
+  for (const freeze of listFreezes(record)) {
+    const step = steps.find((other) => overlapsInterval(other, freeze.startMs, freeze.endMs));
+    const isStalled = record.stalls.some((stall) =>
+      overlapsInterval(stall, freeze.startMs, freeze.startMs + DEADLINE_MS),
+    );
+    if (step && !isStalled) yield `step=${step.name} freeze=${JSON.stringify(freeze)}`;
+  }
+}

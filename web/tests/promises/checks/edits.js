@@ -1,0 +1,62 @@
+// Checks of P4. Each yields one message per violation.
+import { isDeepStrictEqual } from "node:util";
+
+import { formatDelivery, groupItems } from "./common.js";
+
+function listResponses({ attempts }) {
+  return attempts.filter(({ body }) => body?.verdict);
+}
+
+/** Returns the last response to each edit command. */
+export function listVerdicts(record) {
+  return record.edits.flatMap((edit) => listResponses(edit).at(-1)?.body ?? []);
+}
+
+export function* checkVerdictsAreFinal(record) {
+  for (const edit of record.edits) {
+    const views = listResponses(edit).map(({ body }) => body);
+    const last = views.at(-1);
+    if (!last) continue;
+    views.push(...record.finalEdits.filter(({ id }) => id === last.id));
+    const isConsistent = (view) =>
+      view.verdict === "pending" ? view.id === last.id : isDeepStrictEqual(view, last);
+    const { target_timestamp_us: targetUs = last.target_timestamp_us } = edit.request;
+    const isFinal = views.at(-1).verdict !== "pending" && views.every(isConsistent);
+    if (!isFinal || targetUs !== last.target_timestamp_us) {
+      yield `edit=${JSON.stringify(edit.request)} has responses=${JSON.stringify(views)}`;
+    }
+  }
+}
+
+export function* checkEditedFrames(record) {
+  const inForce = listVerdicts(record).filter(({ verdict }) => verdict !== "refused");
+  const clears = groupItems(inForce, ({ operation }) => operation.edit_id);
+  const editsByTrack = groupItems(clears.get(undefined), ({ track }) => track);
+  for (const delivery of record.deliveries) {
+    const hasStarted = (edit) => edit.target_timestamp_us <= delivery.timestamp_us;
+    const expected = (editsByTrack.get(delivery.track) ?? [])
+      .filter((edit) => hasStarted(edit) && !clears.get(edit.id)?.some(hasStarted))
+      .map(({ id, target_timestamp_us, operation }) => ({ id, target_timestamp_us, operation }));
+    if (!isDeepStrictEqual(new Set(delivery.edits), new Set(expected))) {
+      const [actualIds, expectedIds] = [delivery.edits, expected].map((list) =>
+        list.map(({ id }) => id),
+      );
+      yield `${formatDelivery(delivery)} has edits=[${actualIds}], expected [${expectedIds}]`;
+    }
+    const isRemoved = expected.some(({ operation }) => ["blank", "mute"].includes(operation.type));
+    if (isRemoved !== (delivery.byteCount === 0)) {
+      yield `${formatDelivery(delivery)} has byteCount=${delivery.byteCount}`;
+    }
+  }
+}
+
+export function* checkRefusalsAreJustified(record) {
+  const framesByTrack = groupItems(record.frames, ({ track }) => track);
+  for (const { body, endMs } of record.edits.flatMap(listResponses)) {
+    if (body.reason !== "too_late") continue;
+    const { timestampUs } = framesByTrack.get(body.track).findLast(({ timeMs }) => timeMs < endMs);
+    if (timestampUs < body.target_timestamp_us) {
+      yield `edit=${JSON.stringify(body)} is too_late, but the last timestamp is ${timestampUs}`;
+    }
+  }
+}

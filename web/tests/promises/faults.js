@@ -1,0 +1,230 @@
+import assert from "node:assert/strict";
+import { cp, rename, rm } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { getTimeMs } from "./clock.js";
+import { MARKER_TRACK } from "./crew-client.js";
+import { pollUntil, sendRequest } from "./http.js";
+import { NodeProcess } from "./node-process.js";
+
+/** Exceeds the 2 s of P3, so that the victim's return cannot hide a missing repair. */
+const FAULT_DURATION_MS = 2700;
+
+async function recordFault(run, properties, injectFault) {
+  const fault = { ...properties, startMs: getTimeMs() };
+  await injectFault(fault);
+  run.record.faults.push({ ...fault, endMs: getTimeMs() });
+}
+
+async function startNodes(...nodes) {
+  for (const node of nodes) node.startProcess();
+  await Promise.all(nodes.map((node) => node.waitUntilReady()));
+}
+
+function killNodes(...nodes) {
+  return Promise.all(nodes.map((node) => node.stopProcess("SIGKILL")));
+}
+
+async function pauseNode(node) {
+  node.sendSignal("SIGSTOP");
+  await sleep(FAULT_DURATION_MS);
+  node.sendSignal("SIGCONT");
+}
+
+async function crashHost(run, host, downtimeMs) {
+  await killNodes(host);
+  await sleep(downtimeMs);
+  run.record.hostStarts.push({ host: host.name, timeMs: getTimeMs() });
+  await startNodes(host);
+}
+
+/** Returns the host of `candidates` that forwards the highest bitrate for other publishers. */
+function findBusiestRelay(run, candidates = run.hosts) {
+  return pollUntil("the plan has a relaying host", async () => {
+    const { routes } = await run.crew.getResource("plan");
+    const getRelayedBps = ({ name }) =>
+      routes
+        .filter((route) => !route.track.startsWith(`${name}/`))
+        .flatMap((route) => route.nodes.map(({ parent }) => (parent === name) * route.bitrate_bps))
+        .reduce((sum, bitrateBps) => sum + bitrateBps, 0);
+    const [relay] = candidates.toSorted((a, b) => getRelayedBps(b) - getRelayedBps(a));
+    return getRelayedBps(relay) > 0 && relay;
+  });
+}
+
+function findLeader(run) {
+  return pollUntil("exactly one replica is the leader", async () => {
+    const replies = await Promise.all(run.directors.map((node) => sendRequest(node, "/v1/status")));
+    const leaders = run.directors.filter((_, index) => replies[index].body?.role === "leader");
+    return leaders.length === 1 && leaders[0];
+  });
+}
+
+/** Submits edits to the tracks of `host` for 120 ms, and returns after half of that time. */
+function startEditBurst(run, host) {
+  const tracks = run.record.tracks.filter((track) => track.publisher === host.name);
+  for (let delayMs = 0; delayMs < 120; delayMs += 8) {
+    run.startTask(sleep(delayMs).then(() => run.crew.editAndClear(run.chooseItem(tracks))));
+  }
+  return sleep(60);
+}
+
+async function killRelay(run) {
+  const host = await findBusiestRelay(run);
+  await recordFault(run, { host: host.name }, () => crashHost(run, host, FAULT_DURATION_MS));
+}
+
+async function pauseRelay(run) {
+  const host = await findBusiestRelay(run);
+  await startEditBurst(run, host);
+  await recordFault(run, { host: host.name, isPause: true }, () => pauseNode(host));
+}
+
+/** A process can be killed before the edits in flight to its predecessor are settled. */
+async function killPublisher(run) {
+  const host = run.chooseItem(run.hosts);
+  for (let count = 0; count < 3; count += 1) {
+    await startEditBurst(run, host);
+    await recordFault(run, { host: host.name }, () => crashHost(run, host, 0));
+    await sleep(400 * run.drawNumber());
+  }
+}
+
+async function killLeader(run) {
+  const leader = await findLeader(run);
+  await recordFault(run, {}, async () => {
+    await killNodes(leader);
+    await sleep(1000);
+    await startNodes(leader);
+  });
+}
+
+async function pauseLeader(run) {
+  const leader = await findLeader(run);
+  await recordFault(run, {}, () => pauseNode(leader).then(() => leader.waitUntilReady()));
+}
+
+async function killAllDirectors(run) {
+  const host = await findBusiestRelay(run);
+  await recordFault(run, {}, async () => {
+    await killNodes(...run.directors);
+    await sleep(300);
+    await recordFault(run, { host: host.name, isPause: true }, () => pauseNode(host));
+    await startNodes(...run.directors);
+  });
+}
+
+/**
+ * Saves changes on the smallest majority, kills it, and restarts one of its followers without those
+ * changes. That follower and the other replicas are then a majority in which no disk has them.
+ */
+async function loseDisk(run, isRollback) {
+  const leader = await findLeader(run);
+  const [victim, ...followers] = run.shuffleItems(run.directors.filter((node) => node !== leader));
+  const minority = followers.splice(0, (run.directors.length - 1) / 2);
+  const copyDirectory = `${victim.data_directory}.copy`;
+  await recordFault(run, {}, async () => {
+    if (isRollback) {
+      victim.sendSignal("SIGSTOP");
+      await cp(victim.data_directory, copyDirectory, { recursive: true });
+      victim.sendSignal("SIGCONT");
+    }
+    for (const node of minority) node.sendSignal("SIGSTOP");
+    // The leader has given up its append to the paused replicas before these changes.
+    await sleep(700);
+    const changes = Array.from({ length: 10 }, () => run.crew.submitChange([]));
+    run.startTask(Promise.all(changes));
+    await Promise.any(changes);
+    await killNodes(leader, victim, ...followers);
+    await rm(victim.data_directory, { recursive: true });
+    if (isRollback) await rename(copyDirectory, victim.data_directory);
+    await recordFault(run, { hasNoQuorum: true }, async () => {
+      victim.startProcess();
+      for (const node of minority) node.sendSignal("SIGCONT");
+      await sleep(FAULT_DURATION_MS);
+    });
+    await startNodes(leader, ...followers);
+    await victim.waitUntilReady();
+  });
+}
+
+const rollBackDisk = (run) => loseDisk(run, true);
+const eraseDisk = (run) => loseDisk(run, false);
+
+async function restartAllNodes(run) {
+  for (const director of run.shuffleItems(run.directors)) {
+    await recordFault(run, {}, async () => {
+      await director.stopProcess("SIGTERM");
+      await startNodes(director);
+    });
+  }
+  for (const host of run.shuffleItems(run.hosts)) {
+    await recordFault(run, { host: host.name }, async () => {
+      await host.stopProcess("SIGTERM");
+      await crashHost(run, host, 0);
+    });
+    await sleep(1000);
+  }
+}
+
+/** Publishes video at twice the uplink limit, so that only the host's pacer enforces P6. */
+async function saturateUplink(run) {
+  const track = run.record.tracks.find(({ kind }) => kind === "video");
+  const client = run.hostClients.get(track.publisher);
+  await recordFault(run, { host: track.publisher }, async () => {
+    client.bitrateFactor = (2 * run.record.uplinkLimitBps) / track.bitrateBps;
+    await sleep(FAULT_DURATION_MS);
+    client.bitrateFactor = 1;
+  });
+}
+
+async function useInvalidCredentials(run) {
+  const { refusals } = run.record;
+  const body = { name: "revoked", role: "administrator" };
+  const { token } = (await run.crew.retryRequest("/v1/tokens", { body, key: "create" })).body;
+  const recordStatus = async (node, path, expected) => {
+    const { status } = await sendRequest({ ...node, token }, path);
+    refusals.push({ subject: `token at ${node.name}`, actual: status, expected });
+  };
+  await Promise.all(run.directors.map((node) => recordStatus(node, "/v1/sessions", 200)));
+  await run.crew.retryRequest("/v1/tokens/revoked", { method: "DELETE", key: "revoke" });
+  await Promise.all(run.directors.map((node) => recordStatus(node, "/v1/sessions", 401)));
+  await recordStatus(run.hosts[0], "/v1/manifest", 401);
+
+  const host = new NodeProcess(run.hosts[0]);
+  host.setOption("--key-file", `${host.getOption("--key-file")}.other`);
+  for (const option of ["--listen", "--api-listen"]) host.setOption(option, "127.0.0.1:0");
+  host.startProcess();
+  const actual = await host.waitForExit().finally(() => host.killChild());
+  refusals.push({ subject: "used invitation with another key", actual, expected: 1 });
+}
+
+async function removeRelay(run) {
+  const candidates = run.hosts.filter(({ name }) => !MARKER_TRACK.startsWith(`${name}/`));
+  const host = await findBusiestRelay(run, candidates);
+  const recordExit = async (subject) =>
+    run.record.refusals.push({ subject, actual: await host.waitForExit(), expected: 1 });
+  const fault = { host: host.name, startMs: getTimeMs(), endMs: Number.MAX_SAFE_INTEGER };
+  const response = await run.crew.submitChange([{ op: "remove_host", host: host.name }]);
+  assert.equal(response.status, 200);
+  run.record.faults.push({ ...fault, removedMs: response.endMs });
+  await recordExit("removed host");
+  host.startProcess();
+  await recordExit("restart of the removed host");
+  await sleep(1000);
+}
+
+/** Steps that can run in any order and any number of times. */
+export const REPEATABLE_STEPS = [
+  killRelay,
+  killLeader,
+  pauseRelay,
+  pauseLeader,
+  killPublisher,
+  rollBackDisk,
+  killAllDirectors,
+  eraseDisk,
+  restartAllNodes,
+];
+
+export const FINAL_STEPS = [useInvalidCredentials, removeRelay, saturateUplink];

@@ -1,0 +1,118 @@
+import { randomBytes } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { crc32 } from "node:zlib";
+
+import WebSocket from "ws";
+
+import { getTimeMs } from "./clock.js";
+import { readEventFeed, sendRequest } from "./http.js";
+
+export const PAYLOAD_MARKER = "plaintext payload";
+const KEYFRAME_INTERVAL = 30;
+const KEYFRAME_SIZE_RATIO = 3;
+
+/** The encoder and the player of one host. Both reconnect when the host restarts. */
+export class HostClient {
+  /** Factor by which video frames exceed the declared bitrate. */
+  bitrateFactor = 1;
+  #run;
+  #host;
+  #clockSamples = [];
+
+  constructor(run, host) {
+    this.#run = run;
+    this.#host = host;
+  }
+
+  async startClients() {
+    const { record, signal } = this.#run;
+    await this.#sampleClock();
+    this.#run.repeatTask(200, () => this.#sampleClock());
+    this.#run.repeatTask(20, () => this.#readFrames());
+    this.#run.repeatTask(20, async () => {
+      record.hostFeeds.push(await readEventFeed(this.#host, "/v1/events", signal));
+    });
+    this.#run.repeatTask(300, async () => {
+      const read = await sendRequest(this.#host, "/v1/manifest");
+      if (read.status === 200) record.hostReads.push(read);
+    });
+    for (const track of record.tracks) {
+      if (track.publisher === this.#host.name) this.#run.startTask(this.#publishTrack(track));
+    }
+  }
+
+  /** Returns a lower bound of the host's session clock. */
+  getTimestampUs() {
+    return Math.round(getTimeMs() * 1000 + Math.max(...this.#clockSamples));
+  }
+
+  async #sampleClock() {
+    const { status, body, endMs } = await sendRequest(this.#host, "/v1/clock");
+    if (status !== 200) return;
+    this.#clockSamples = [...this.#clockSamples.slice(-4), body.timestamp_us - endMs * 1000];
+  }
+
+  #openSocket(path) {
+    const headers = { authorization: `Bearer ${this.#host.token}` };
+    const socket = new WebSocket(this.#host.api_url + path, { headers });
+    const terminateSocket = () => socket.terminate();
+    this.#run.signal.addEventListener("abort", terminateSocket);
+    // A `close` event follows every `error` event.
+    const closed = new Promise((resolve) => socket.on("error", () => {}).on("close", resolve));
+    closed.then(() => this.#run.signal.removeEventListener("abort", terminateSocket));
+    return { socket, closed };
+  }
+
+  #readFrames() {
+    const { socket, closed } = this.#openSocket("/v1/frames");
+    const connectedMs = getTimeMs();
+    socket.on("message", (message) => {
+      const payloadOffset = 4 + message.readUInt32BE();
+      const payload = message.subarray(payloadOffset);
+      this.#run.record.deliveries.push({
+        ...JSON.parse(message.subarray(4, payloadOffset)),
+        host: this.#host.name,
+        connectedMs,
+        timeMs: getTimeMs(),
+        frameIndex: payload.length >= 4 ? payload.readUInt32BE() : null,
+        byteCount: payload.length,
+        checksum: crc32(payload),
+      });
+    });
+    return closed;
+  }
+
+  async #publishTrack(track) {
+    let socket;
+    this.#run.repeatTask(20, () => {
+      const connection = this.#openSocket(`/v1/publish/${track.name.split("/")[1]}?feedback=true`);
+      socket = connection.socket.on("message", (message) => {
+        const reply = { ...JSON.parse(message), track: track.name, timeMs: getTimeMs() };
+        if (reply.type === "error") this.#run.record.publishErrors.push(reply);
+      });
+      return connection.closed;
+    });
+    for (let frameCount = 0; !this.#run.signal.aborted; frameCount += 1) {
+      const message = this.#captureFrame(track, frameCount);
+      if (socket.readyState === WebSocket.OPEN) socket.send(message);
+      await sleep(track.frameIntervalMs);
+    }
+  }
+
+  /** Records one frame, whether or not the host is connected, and returns its message. */
+  #captureFrame(track, frameCount) {
+    const { frames } = this.#run.record;
+    const keyframe = track.kind === "audio" || frameCount % KEYFRAME_INTERVAL === 0;
+    let byteCount = (0.9 * track.bitrateBps * track.frameIntervalMs) / 8000;
+    if (track.kind === "video") byteCount *= keyframe ? KEYFRAME_SIZE_RATIO : this.bitrateFactor;
+    const payload = randomBytes(Math.round(byteCount));
+    payload.write(PAYLOAD_MARKER, payload.writeUInt32BE(frames.length));
+    const timestampUs = track.hasTimestamps ? this.getTimestampUs() : undefined;
+    const checksum = crc32(payload);
+    frames.push({ track: track.name, timeMs: getTimeMs(), timestampUs, keyframe, checksum });
+    const metadata = Buffer.from(JSON.stringify({ keyframe, timestamp_us: timestampUs }));
+    const header = Buffer.alloc(4);
+    header.writeUInt32BE(metadata.length);
+    return Buffer.concat([header, metadata, payload]);
+  }
+}

@@ -1,0 +1,171 @@
+// For each check, mutations of a valid record that it must reject. Each returns the fields to replace.
+import { listSavedChanges } from "./checks/common.js";
+
+/** Returns a mutation that applies `mutateItem` to a copy of the last match in `record[field]`. */
+function mutateLast(field, isMatch, mutateItem) {
+  return (record) => {
+    const index = record[field].findLastIndex((item) => isMatch(item, record));
+    const item = structuredClone(record[field][index]);
+    mutateItem(item, record);
+    return { [field]: record[field].with(index, item) };
+  };
+}
+
+const mutateTraffic = (mutateCopy) => (record) => {
+  const traffic = structuredClone(record.traffic);
+  mutateCopy(traffic, record);
+  return { traffic };
+};
+
+/** Removes all deliveries for `durationMs` before the end of a step. */
+const dropDeliveries = (stepName, durationMs) => (record) => {
+  const { endMs } = record.steps.find(({ name }) => name === stepName);
+  const isKept = ({ timeMs }) => timeMs < endMs - durationMs || timeMs > endMs;
+  return { deliveries: record.deliveries.filter(isKept), stalls: [] };
+};
+
+const matchAny = () => true;
+const isSaved = ({ attempts }) => attempts.at(-1).status === 200;
+const hasPayload = ({ byteCount }) => byteCount > 0;
+const hasEdits = ({ edits }) => edits.length > 0;
+const hasEvents = ({ events }) => events.length > 10;
+
+export const MUTATIONS = {
+  checkChangeVersions: {
+    "a retry that is saved twice": mutateLast("changes", isSaved, ({ attempts }) =>
+      attempts.push({ status: 200, body: { version: 1e6 } }),
+    ),
+    "two changes with one version": ({ changes }) => ({ changes: [...changes, changes[0]] }),
+  },
+  checkExpectedVersions: {
+    "an ignored expected_version": mutateLast("changes", isSaved, ({ request }) => {
+      request.expected_version = 1;
+    }),
+  },
+  checkManifestContents: {
+    "a lost subscription": mutateLast("hostReads", matchAny, ({ body }) =>
+      body.subscriptions.pop(),
+    ),
+    "another change's version": mutateLast("directorReads", matchAny, ({ body }) => body.version--),
+    "rewritten history": mutateLast("history", matchAny, (change) => change.version--),
+  },
+  checkLinearizability: {
+    "a stale read": mutateLast("directorReads", matchAny, ({ body }) => body.version--),
+  },
+  checkQuorum: {
+    "a read without a quorum": mutateLast("directorReads", matchAny, (read, { faults }) => {
+      read.startMs = read.endMs = faults.find(({ hasNoQuorum }) => hasNoQuorum).startMs + 1;
+    }),
+  },
+  checkDirectorFeeds: {
+    "a repeated event": mutateLast("directorFeeds", hasEvents, ({ events }) =>
+      events.push(events.find(({ type }) => type === "manifest_changed")),
+    ),
+  },
+  checkHostVersions: {
+    "a reverted host": mutateLast("hostFeeds", hasEvents, ({ events }) => events.push(events[0])),
+    "hosts that stop applying": ({ hostFeeds, steps }) => ({
+      hostFeeds: hostFeeds.map(({ node, events }) => ({
+        node,
+        events: events.filter(({ timeMs }) => timeMs < steps[0].endMs),
+      })),
+    }),
+  },
+  checkRestartedHosts: {
+    "a restart with an old manifest": ({ hostFeeds, hostStarts: [{ host, timeMs }] }) => ({
+      hostFeeds: [{ node: host, events: [{ version: 1, timeMs: timeMs + 1 }] }, ...hostFeeds],
+    }),
+  },
+  checkFrameContents: {
+    "a corrupt payload": mutateLast("deliveries", hasPayload, (frame) => frame.checksum++),
+    "a changed timestamp": mutateLast(
+      "deliveries",
+      ({ track }) => track.endsWith("camera"),
+      (frame) => frame.timestamp_us++,
+    ),
+  },
+  checkFrameOrder: {
+    "a duplicate": ({ deliveries }) => ({ deliveries: [...deliveries, deliveries.at(-1)] }),
+    "an older incarnation": mutateLast("deliveries", matchAny, (frame) => frame.incarnation--),
+  },
+  checkGapFlags: {
+    "an unflagged gap": mutateLast(
+      "deliveries",
+      ({ gap }) => !gap,
+      (frame) => frame.sequence++,
+    ),
+  },
+  checkLateFrames: {
+    "a delay of 501 ms": ({ deliveries: [first] }) => ({
+      deliveries: [{ ...first, timeMs: first.timeMs + 501 }],
+      stalls: [],
+    }),
+  },
+  checkFreezes: {
+    "2.5 s without frames after a host failure": dropDeliveries("killRelay", 2500),
+    "2.5 s without frames after a director outage": dropDeliveries("killAllDirectors", 2500),
+  },
+  checkLosslessSteps: {
+    "50 ms without frames in a rolling restart": dropDeliveries("restartAllNodes", 50),
+    "50 ms without frames after a removal": dropDeliveries("removeRelay", 50),
+  },
+  checkVerdictsAreFinal: {
+    "a changed verdict": mutateLast(
+      "finalEdits",
+      ({ verdict }) => verdict === "accepted",
+      (edit) => (edit.verdict = "refused"),
+    ),
+  },
+  checkEditedFrames: {
+    "a frame without its edit": mutateLast("deliveries", hasEdits, ({ edits }) => edits.pop()),
+    "an edit 1 µs early": mutateLast("deliveries", hasEdits, (frame) => {
+      frame.timestamp_us = frame.edits[0].target_timestamp_us - 1;
+    }),
+    "a payload under blank or mute": mutateLast(
+      "deliveries",
+      (frame) => !hasPayload(frame),
+      (frame) => frame.byteCount++,
+    ),
+  },
+  checkRefusalsAreJustified: {
+    "too_late for a future target": mutateLast(
+      "edits",
+      ({ request, attempts }) =>
+        request.track.endsWith("camera") && attempts.at(-1).body.reason === "too_late",
+      ({ attempts }) => (attempts.at(-1).body.target_timestamp_us += 60e6),
+    ),
+  },
+  checkUplinkLimit: {
+    "3% over the limit": mutateTraffic(({ samples }, { uplinkLimitBps }) => {
+      for (const { sentBytes, timeMs } of samples) {
+        sentBytes[0] = (1.03 * uplinkLimitBps * timeMs) / 8000;
+      }
+    }),
+  },
+  checkDatagrams: {
+    "a plaintext payload": mutateTraffic((traffic) => traffic.plaintextCount++),
+    "an oversized datagram": mutateTraffic((traffic) => (traffic.maxPacketBytes = 1281)),
+  },
+  checkRecipients: {
+    "a frame before its subscription": mutateLast("deliveries", matchAny, (frame, record) => {
+      frame.timeMs = listSavedChanges(record)[0].startMs - 1;
+    }),
+    "a frame at a removed host": mutateLast(
+      "deliveries",
+      ({ track }, { faults }) => !track.startsWith(faults.at(-1).host),
+      (frame, { faults }) => (frame.host = faults.find(({ removedMs }) => removedMs).host),
+    ),
+  },
+  checkRemovedHosts: {
+    "a datagram to a removed host": mutateTraffic(({ samples }) => {
+      samples.at(-1).receivedBytes = samples.at(-1).receivedBytes.map((count) => count + 100);
+    }),
+  },
+  checkCredentials: {
+    "an accepted revoked token": mutateLast(
+      "refusals",
+      ({ expected }) => expected === 401,
+      (refusal) => (refusal.actual = 200),
+    ),
+  },
+};

@@ -1,0 +1,61 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { closeSync, openSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+
+import { pollUntil, sendRequest } from "./http.js";
+
+/** One director or host of cluster.json. */
+export class NodeProcess {
+  #child;
+  #exit;
+
+  constructor(description) {
+    Object.assign(this, description);
+  }
+
+  getOption(option) {
+    return this.argv[this.argv.indexOf(option) + 1];
+  }
+
+  setOption(option, value) {
+    this.argv = this.argv.with(this.argv.indexOf(option) + 1, value);
+  }
+
+  startProcess() {
+    const log = openSync(this.log_file, "a");
+    this.#child = spawn(this.argv[0], this.argv.slice(1), { stdio: ["ignore", log, log] });
+    this.#exit = once(this.#child, "exit");
+    closeSync(log);
+  }
+
+  sendSignal(signal) {
+    if (this.#child) this.#child.kill(signal);
+    else process.kill(this.pid, signal);
+  }
+
+  /** Returns the exit status, or `undefined` for a process that `trackmesh up` started. */
+  async waitForExit() {
+    await pollUntil(`${this.name} exits`, async () => {
+      if (this.#child) return this.#child.exitCode !== null || this.#child.signalCode !== null;
+      const status = await readFile(`/proc/${this.pid}/status`, "utf8").catch(() => "");
+      return !status || /State:\tZ.*Threads:\t1\n/s.test(status);
+    });
+    return this.#child?.exitCode;
+  }
+
+  stopProcess(signal) {
+    this.sendSignal(signal);
+    return this.waitForExit();
+  }
+
+  waitUntilReady() {
+    const isReady = async () => (await sendRequest(this, "/readyz")).status === 200;
+    return pollUntil(`${this.name} is ready`, isReady);
+  }
+
+  async killChild() {
+    this.#child?.kill("SIGKILL");
+    await this.#exit;
+  }
+}

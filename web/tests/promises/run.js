@@ -1,0 +1,196 @@
+import assert from "node:assert/strict";
+import { hash } from "node:crypto";
+import { once, setMaxListeners } from "node:events";
+import { cp, mkdir, writeFile } from "node:fs/promises";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
+
+import { Cluster } from "../support/cluster.js";
+import { getTimeMs, recordStalls } from "./clock.js";
+import { CrewClient, MARKER_TRACK } from "./crew-client.js";
+import { FINAL_STEPS, REPEATABLE_STEPS } from "./faults.js";
+import { HostClient, PAYLOAD_MARKER } from "./host-client.js";
+import { pollUntil } from "./http.js";
+import { NodeProcess } from "./node-process.js";
+
+const STEP_INTERVAL_MS = 2500;
+/** The uplink limit is this much per peer: less than one copy of a large camera for each. */
+const UPLINK_BPS_PER_PEER = 900_000;
+const LARGE_CAMERA_BPS = 900_000;
+
+function buildTracks(host, index) {
+  return [
+    ["camera", "video", index < 2 ? LARGE_CAMERA_BPS : 120_000, 33],
+    ["voice", "audio", 32_000, 20],
+    ["music", "audio", 32_000, 40],
+  ].map(([name, kind, bitrateBps, frameIntervalMs]) => ({
+    name: `${host.name}/${name}`,
+    publisher: host.name,
+    kind,
+    bitrateBps,
+    frameIntervalMs,
+    hasTimestamps: kind === "video" || index % 2 === 0,
+    isToggled: name === "music",
+  }));
+}
+
+/** One show under faults. `record` holds what its clients sent and received. */
+class Run {
+  record = {
+    changes: [],
+    deliveries: [],
+    directorFeeds: [],
+    directorReads: [],
+    edits: [],
+    errors: [],
+    faults: [],
+    finalEdits: [],
+    frames: [],
+    history: [],
+    hostFeeds: [],
+    hostReads: [],
+    hostStarts: [],
+    publishErrors: [],
+    refusals: [],
+    stalls: [],
+    steps: [],
+  };
+  #controller = new AbortController();
+  signal = this.#controller.signal;
+  #tasks = [];
+  #drawCount = 0;
+  #seed;
+  #proxy;
+
+  constructor(cluster, seed, uplinkLimitBps) {
+    this.#seed = seed;
+    setMaxListeners(0, this.signal);
+    this.directors = cluster.directors.map(
+      (node, index) =>
+        new NodeProcess({ ...node, name: `director-${index}`, token: cluster.token }),
+    );
+    this.hosts = cluster.hosts.map((node) => new NodeProcess(node));
+    this.hostClients = new Map(this.hosts.map((host) => [host.name, new HostClient(this, host)]));
+    this.crew = new CrewClient(this, cluster.session);
+    this.record.hosts = this.hosts.map((host) => host.name);
+    this.record.tracks = this.hosts.flatMap(buildTracks);
+    this.record.uplinkLimitBps = uplinkLimitBps;
+  }
+
+  /** Returns a number in [0, 1) that depends on the seed and the number of earlier draws. */
+  drawNumber() {
+    return hash("sha256", `${this.#seed} ${this.#drawCount++}`, "buffer").readUInt32BE() / 2 ** 32;
+  }
+
+  chooseItem(items) {
+    return items[Math.floor(this.drawNumber() * items.length)];
+  }
+
+  shuffleItems(items) {
+    const ranks = new Map(items.map((item) => [item, this.drawNumber()]));
+    return items.toSorted((a, b) => ranks.get(a) - ranks.get(b));
+  }
+
+  startTask(promise) {
+    this.#tasks.push(promise.catch((error) => this.record.errors.push(error.stack)));
+  }
+
+  repeatTask(intervalMs, runTask) {
+    const runLoop = async () => {
+      while (!this.signal.aborted) {
+        await runTask();
+        await sleep(intervalMs);
+      }
+    };
+    this.startTask(runLoop());
+  }
+
+  async routeHostsThroughProxy() {
+    const listenPorts = this.hosts.map((host) => Number(host.getOption("--listen").split(":")[1]));
+    const workerData = { listenPorts, payloadMarker: PAYLOAD_MARKER };
+    this.#proxy = new Worker(new URL("udp-proxy.js", import.meta.url), { workerData });
+    const [proxyPorts] = await once(this.#proxy, "message");
+    for (const [index, host] of this.hosts.entries()) {
+      await host.stopProcess("SIGKILL");
+      host.setOption("--advertise", `127.0.0.1:${proxyPorts[index]}`);
+    }
+    for (const host of this.hosts) host.startProcess();
+    for (const host of this.hosts) await host.waitUntilReady();
+  }
+
+  async startShow() {
+    const { tracks, hosts } = this.record;
+    const listSubscriptions = ({ name, publisher }) =>
+      hosts.filter((host) => host !== publisher).map((host) => ({ host, track: name }));
+    const constant = tracks.filter((track) => !track.isToggled).flatMap(listSubscriptions);
+    const response = await this.crew.submitChange([
+      ...[...tracks, { name: MARKER_TRACK, kind: "video", bitrateBps: 100_000 }].map((track) => ({
+        op: "add_track",
+        track: track.name,
+        kind: track.kind,
+        bitrate_bps: track.bitrateBps,
+      })),
+      ...constant.map((subscription) => ({ op: "subscribe", ...subscription })),
+    ]);
+    assert.equal(response.status, 200, JSON.stringify(response.body));
+    for (const client of this.hostClients.values()) await client.startClients();
+    await pollUntil("every subscription has delivered a frame", () => {
+      const keys = this.record.deliveries.map(({ host, track }) => `${host} ${track}`);
+      return new Set(keys).size === constant.length;
+    });
+    this.crew.startClients(tracks.filter((track) => track.isToggled).flatMap(listSubscriptions));
+    await sleep(STEP_INTERVAL_MS);
+  }
+
+  async playShow(roundCount) {
+    const rounds = Array.from({ length: roundCount }, () => this.shuffleItems(REPEATABLE_STEPS));
+    await this.routeHostsThroughProxy();
+    await this.startShow();
+    for (const runStep of [...rounds.flat(), ...FINAL_STEPS]) {
+      const startMs = getTimeMs();
+      const plan = await this.crew.getResource("plan");
+      await runStep(this);
+      await sleep(STEP_INTERVAL_MS);
+      this.record.steps.push({ name: runStep.name, plan, startMs, endMs: getTimeMs() });
+    }
+  }
+
+  async stopClients() {
+    this.#controller.abort();
+    await Promise.all(this.#tasks);
+    this.#proxy.postMessage("report");
+    [this.record.traffic] = await once(this.#proxy, "message");
+    this.record.stalls.push(...this.record.traffic.stalls);
+    await this.#proxy.terminate();
+  }
+
+  async writeOutput(outputDirectory) {
+    await mkdir(outputDirectory, { recursive: true });
+    await writeFile(path.join(outputDirectory, "record.json"), JSON.stringify(this.record));
+    for (const node of [...this.directors, ...this.hosts]) {
+      await cp(node.log_file, path.join(outputDirectory, `${node.name}.log`));
+    }
+  }
+}
+
+/** Plays a show under every fault on a new cluster, and returns its record. */
+export async function recordRun({ seed, hostCount, directorCount, roundCount, outputDirectory }) {
+  const uplinkLimitBps = UPLINK_BPS_PER_PEER * (hostCount - 1);
+  const extraArguments = [`--uplink-limit=${uplinkLimitBps}bps`];
+  const cluster = await Cluster.start({ hostCount, directorCount, extraArguments });
+  const run = new Run(cluster, seed, uplinkLimitBps);
+  const recordError = (error) => run.record.errors.push(error.stack);
+  const stallTimer = recordStalls(run.record.stalls);
+  try {
+    await run.playShow(roundCount).catch(recordError);
+    await run.stopClients();
+    await run.crew.readFinalState().catch(recordError);
+    clearInterval(stallTimer);
+    if (outputDirectory) await run.writeOutput(outputDirectory);
+    return run.record;
+  } finally {
+    await Promise.all([...run.directors, ...run.hosts].map((node) => node.killChild()));
+    await cluster.stop();
+  }
+}
