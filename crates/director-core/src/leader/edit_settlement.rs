@@ -183,8 +183,8 @@ impl PendingEdit {
 
     /// Lists the hosts that may have received a deciding frame and have not answered.
     ///
-    /// A subscriber that is up must answer, however long its director connection is down. Any
-    /// other performer may have been a subscriber, and must answer if it is connected.
+    /// Any performer may have been a subscriber. One that is up must answer, however long its
+    /// director connection is down.
     fn list_outstanding_hosts(
         &self,
         now: MonotonicTime,
@@ -192,12 +192,10 @@ impl PendingEdit {
         hosts: &HostTrackers,
         record: &EditRecord,
     ) -> Vec<HostId> {
-        let track = session.manifest.tracks.get(&record.edit.track);
         let candidates = hosts.iter().filter(|(id, host)| {
-            let is_subscriber = track.is_none_or(|track| track.subscriptions.contains_key(id));
             **id != record.publisher
                 && session.manifest.hosts[id].role == HostRole::Performer
-                && (host.is_reporting(now) || host.is_up && is_subscriber)
+                && (host.is_reporting(now) || host.is_up)
         });
         candidates.map(|(id, _)| *id).filter(|id| !self.responders.contains(id)).collect()
     }
