@@ -115,3 +115,6 @@ impl fmt::Display for CampaignReport {
         )
     }
 }
+
+#[cfg(test)]
+mod tests;

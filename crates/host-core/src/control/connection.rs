@@ -8,7 +8,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Doubles after each timeout, so that a slow path eventually connects.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -17,6 +17,8 @@ use crate::message::{RepairCause, Signal};
 const BUDGET_PERCENT: u64 = 97;
 /// The share under congestion, which lets the queue drain.
 const CONGESTED_BUDGET_PERCENT: u64 = 90;
+/// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
+const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
 /// Why a copy is sent, in the order of admission.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,7 +116,9 @@ fn find_copies_over_budget(
     let mut remaining_bps = estimate_bps / 100 * percent;
     let mut over_budget = BTreeSet::new();
     for candidate in candidates {
-        if candidate.bitrate_bps <= remaining_bps {
+        let is_unplanned = matches!(candidate.precedence, Precedence::OtherLease(_));
+        let headroom_bps = if is_unplanned { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
+        if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
         } else {
             over_budget.insert((candidate.stream, candidate.host));

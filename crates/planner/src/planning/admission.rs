@@ -137,7 +137,7 @@ impl Draft<'_> {
         failed
     }
 
-    fn is_overloaded(&self) -> bool {
+    pub fn is_overloaded(&self) -> bool {
         let demand_bps: f64 = (self.streams.iter().filter(|stream| stream.id.rendition == 0))
             .filter_map(|stream| {
                 Some(stream.track?.subscriptions.len() as f64 * stream.usage.copy_bps as f64)

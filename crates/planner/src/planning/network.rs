@@ -16,8 +16,13 @@ const BUDGET_PERMILLE: i64 = 955;
 /// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
 const CONGESTED_BUDGET_PERMILLE: i64 = 850;
 const CEILING_PERMILLE: i64 = 960;
+/// Heartbeats and routes take about this much of any uplink, which is a large share of a slow one.
+const MIN_HEADROOM_BPS: i64 = 80_000;
 /// Jitter and forwarding time of one hop.
 const HOP_DELAY_MS: f32 = 4.0;
+/// On a slow uplink, a hop instead takes the time to send a small keyframe, up to a limit.
+const HOP_BURST_BITS: f32 = 64_000.0;
+const MAX_HOP_DELAY_MS: f32 = 60.0;
 /// Assumed for a committed edge that neither end currently reports.
 const UNKNOWN_ROUND_TRIP_US: f32 = 60_000.0;
 /// Reported loss up to this value is sampling noise.
@@ -52,7 +57,8 @@ impl HostCapacity {
             id,
             is_relay: role == HostRole::Relay,
             is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
-            budget_bps: uplink_bps * permille / 1000,
+            budget_bps: (uplink_bps * permille / 1000)
+                .min(uplink_bps - MIN_HEADROOM_BPS.min(uplink_bps / 8)),
             ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,
             is_isolated: false,
         }
@@ -61,7 +67,7 @@ impl HostCapacity {
 
 #[derive(Clone, Copy)]
 pub struct Link {
-    /// One-way delay, including `HOP_DELAY_MS`.
+    /// One-way delay, including the hop delay of the slower end.
     pub delay_ms: f32,
     /// `delay_ms` plus a penalty for loss.
     pub cost_ms: f32,
@@ -72,7 +78,11 @@ pub struct Link {
 }
 
 impl Link {
-    fn new(reports: [Option<LinkMeasurement>; 2], is_permitted: bool) -> Self {
+    fn new(
+        reports: [Option<LinkMeasurement>; 2],
+        is_permitted: bool,
+        uplink_limit_bps: u64,
+    ) -> Self {
         let round_trip_us = match reports {
             [Some(left), Some(right)] => {
                 f32::midpoint(left.round_trip_us as f32, right.round_trip_us as f32)
@@ -82,7 +92,8 @@ impl Link {
         };
         let loss_permille = reports.iter().flatten().map(|report| report.loss_permille).max();
         let excess_loss = loss_permille.unwrap_or(0).saturating_sub(IGNORED_LOSS_PERMILLE);
-        let delay_ms = round_trip_us / 2000.0 + HOP_DELAY_MS;
+        let burst_ms = HOP_BURST_BITS * 1000.0 / uplink_limit_bps as f32;
+        let delay_ms = round_trip_us / 2000.0 + burst_ms.clamp(HOP_DELAY_MS, MAX_HOP_DELAY_MS);
         let is_reachable = reports.iter().all(|report| report.is_some_and(|link| link.reachable));
         Self {
             delay_ms,
@@ -124,7 +135,9 @@ impl Network {
             let (mut reported_count, mut usable_count) = (0, 0);
             for peer in 0..count {
                 let pair = [reports[host * count + peer], reports[peer * count + host]];
-                let link = Link::new(pair, members[host].1.may_link_to(members[peer].1));
+                let limit_bps =
+                    members[host].2.uplink_limit_bps.min(members[peer].2.uplink_limit_bps);
+                let link = Link::new(pair, members[host].1.may_link_to(members[peer].1), limit_bps);
                 reported_count += usize::from(link.is_permitted && pair != [None, None]);
                 usable_count += usize::from(link.is_usable);
                 network.links.push(link);

@@ -27,7 +27,8 @@ impl Draft<'_> {
         rank: Rank,
         parents: &[HostIndex],
     ) -> bool {
-        let mut attempts = [false, true].into_iter().flat_map(|may_interrupt| {
+        let interruptions = std::iter::once(false).chain(self.is_overloaded().then_some(true));
+        let mut attempts = interruptions.flat_map(|may_interrupt| {
             parents.iter().map(move |&parent| Preemption { parent, rank, may_interrupt })
         });
         attempts.any(|preemption| {

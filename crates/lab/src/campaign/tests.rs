@@ -1,0 +1,23 @@
+use super::*;
+
+fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> CampaignReport {
+    let report = run_campaign(seeds, thread::available_parallelism().unwrap(), |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    report
+}
+
+#[test]
+fn first_seeds_pass_and_exercise_repair_and_shedding() {
+    let report = assert_seeds_pass(1..=60);
+    let count_labels =
+        |prefix| report.coverage.keys().filter(|label| label.starts_with(prefix)).count();
+    let counts = ["fault:", "repair:", "plan:", "edit:", "change:"].map(count_labels);
+    assert_eq!(counts, [24, 4, 4, 4, 1], "{report}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
+    assert!(assert_seeds_pass(seeds).schedule_count > 0);
+}
