@@ -10,13 +10,10 @@ latency. The planner keeps no state between runs, so it cannot remember for whom
 
 The draft keeps two load tables. The *transitional* table takes the maximum over each stream's unretired routes; the *settled*
 table counts only the new trees. An edge enters a route if it fits both. If it fits only the settled table, the subscriber
-becomes a staged node: it holds its capacity but stays out of the route. Every run derives the same staged nodes again, which
-replaces the missing state, and the two tables distinguish `staged` from `shed`.
+becomes a staged node: it holds its capacity but stays out of the route. The two tables distinguish `staged` from `shed`.
 
-Two relaxations were chosen by reasoning, without measuring the strict alternatives:
+One relaxation was chosen by reasoning, without measuring the strict alternative:
 
-- A stream with two unretired routes may gain leaves. The extended route contains every edge of the one it replaces, so no
-  load goes uncounted. Otherwise two subscriptions to one track within a retirement period would always stage the second.
 - An orphan may take capacity that its new parent reserves as a backup. The alternative interrupts a running subscription
   with certainty, to protect another against a failure within the next retirement period.
 
@@ -36,6 +33,7 @@ that replaces another of the same stream on the same uplink fits at once, so mos
 
 ## Retirement with a slow publisher
 
+The first design allowed two unretired routes a stream, and a stream with two could only gain leaves.
 At first a route retired only after the adoption of the stream's newest route, and appends stopped once a removal was waiting.
 Each unsubscription still issued a route, so a publisher that hears the director later than the next change never retired
 one: former subscribers kept their capacity and kept receiving. The retirement now waits only for the first successor, because
@@ -48,3 +46,30 @@ each later route contains its edges.
 | Wait for the newest route | 13,341 | 14.2 s | 211 |
 | Wait for the first successor | 101 | 0.77 s | 14 |
 | Also append while a removal waits | 0 | 0 | 18 |
+
+## Several unretired routes, and reservations
+
+Simulated `heavy` still froze new subscriptions for 500 ms after a scene change: they were staged twice. There were two causes.
+
+- The assumption that every run derives the same staged nodes was wrong. A later run packs the uplinks in another order. The plan now
+  records the parent and backup of each staged subscription, and the next run restores them before it admits anything else.
+- A leaf appended to a stream postponed that stream's retirement. The section above fixed this within the limit of two routes, but a
+  removal still waited for two adoptions. Each route now retires by itself, which also removed the append-only state from the planner
+  and its exceptions from the validator.
+
+`heavy`, 30 hosts, 6 s, a change every second. The first two rows predate the fix above.
+
+| Version | Subscribe latency p99, ms: seeds 3, 4, 5 | Missed frames |
+|---|---|---|
+| Two routes | 1,119, 1,142, 1,094 | 5, 2, 14 |
+| Two routes and reservations (seed 3) | 1,524 | 76 |
+| Several routes | 1,032, 1,110, 663 | 0, 3, 0 |
+| Several routes and reservations | 766, 686, 684 | 0, 0, 0 |
+
+Reservations alone made it worse, because a subscription then waits for the one retirement that keeps being postponed.
+
+## Brief reports of shedding
+
+`lossy` reported 11 subscriptions as shed without missing a frame, and `heavy` one audio subscription. A loss burst makes a host report a
+link as unreachable for some tens of milliseconds, and a run for any other reason in that time saw a subscriber without a link. The
+leader now hides outages shorter than 500 ms from the planner. Host liveness still sees them at once.
