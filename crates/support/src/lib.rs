@@ -18,5 +18,7 @@ pub use permit_pool::{Permit, PermitPool};
 pub use secret_file::{
     generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };
-pub use service::{bind_tcp_listener, bind_udp_socket, wait_for_shutdown_signal};
+pub use service::{
+    bind_tcp_listener, bind_udp_socket, raise_open_file_limit, wait_for_shutdown_signal,
+};
 pub use text_file::read_text_file;

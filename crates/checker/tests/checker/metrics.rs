@@ -191,3 +191,23 @@ fn resource_use_excludes_the_warm_up_and_spans_restarts() {
     assert_eq!(metrics.wire_bytes_per_payload_byte, Some(0.5));
     assert_eq!(metrics.host_rss_max_mib, Some(3.0));
 }
+
+#[test]
+fn plan_latency_ends_at_the_first_route_from_the_change_and_is_infinite_without_one() {
+    let mut run = Fixture::new();
+    run.add_event(500, Event::RoutesReceived { host: RELAY, manifest_version: 1 });
+    run.save_change(5000, 2, build_subscribe(1));
+    assert_eq!(run.build_report().metrics.plan_latency_p99_ms, None);
+    run.add_event(5070, Event::RoutesReceived { host: LEAF, manifest_version: 2 });
+    run.add_event(5030, Event::RoutesReceived { host: RELAY, manifest_version: 2 });
+    assert_eq!(run.build_report().metrics.plan_latency_p99_ms, Some(30.0));
+}
+
+#[test]
+fn election_count_is_the_increase_of_the_term() {
+    let mut run = Fixture::new();
+    assert_eq!(run.assert_passes().election_count, None);
+    run.add_event(0, Event::LeaderObserved { replica: 0, term: 2 });
+    run.add_event(9000, Event::LeaderObserved { replica: 0, term: 5 });
+    assert_eq!(run.assert_passes().election_count, Some(3));
+}

@@ -42,6 +42,7 @@ pub struct ControlHostArguments {
 }
 
 impl ControlHostArguments {
+    #[tokio::main(flavor = "current_thread")]
     pub(super) async fn play_hosts(&self) -> anyhow::Result<()> {
         let shard = Shard::new(self.shard_index, self.shard_count)?;
         let mut roster = Roster::read_file(&self.roster_file)?;

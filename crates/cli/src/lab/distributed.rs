@@ -48,8 +48,6 @@ pub enum DistributedCommand {
         #[arg(long, required = true, num_args = 3, value_names = ["NAME", "API_URL", "TOKEN_FILE"])]
         host: Vec<String>,
     },
-    /// Separate machines: run and record many hosts without media in this process
-    PlayControlHosts(super::control_hosts::ControlHostArguments),
     /// Separate machines: add a fault that you applied to the recording
     RecordFault(FaultArguments),
 }
@@ -157,7 +155,6 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
             let player = play.player.connect_player(&workload).await?;
             player.play_hosts(&hosts, play.start_at_us).await?;
         }
-        DistributedCommand::PlayControlHosts(arguments) => arguments.play_hosts().await?,
         DistributedCommand::RecordFault(arguments) => record_fault(arguments)?,
     }
     Ok(ExitCode::SUCCESS)

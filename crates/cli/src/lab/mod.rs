@@ -30,6 +30,8 @@ pub enum LabCommand {
     Explain(explain::ExplainArguments),
     /// Print a recording as JSON Lines
     Export(recording::ExportArguments),
+    /// Separate machines: run and record many hosts without media in this process
+    PlayControlHosts(control_hosts::ControlHostArguments),
     #[command(flatten)]
     Distributed(distributed::DistributedCommand),
 }
@@ -42,6 +44,7 @@ impl LabCommand {
             Self::Check(arguments) => recording::check_recording(arguments),
             Self::Distributed(command) => distributed::run_command(command),
             Self::Explain(arguments) => explain::print_explanation(arguments),
+            Self::PlayControlHosts(arguments) => arguments.play_hosts().map(|()| ExitCode::SUCCESS),
             Self::Export(arguments) => recording::export_recording(arguments),
         }
     }

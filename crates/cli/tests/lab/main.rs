@@ -3,6 +3,7 @@
 
 mod distributed;
 mod engine;
+mod fleet;
 mod launcher;
 
 use std::path::Path;

@@ -31,7 +31,7 @@ impl Launcher {
     /// Creates the first missing one of `parent_directory/nodes-1`, `nodes-2` and so on, so the
     /// files of an earlier cluster are neither reused nor deleted.
     pub fn create(executable: &Path, parent_directory: &Path) -> anyhow::Result<Self> {
-        operating_system::raise_open_file_limit();
+        trackmesh_support::raise_open_file_limit();
         let parent_directory = std::path::absolute(parent_directory)?;
         let directory = (1..)
             .map(|number| parent_directory.join(format!("nodes-{number}")))

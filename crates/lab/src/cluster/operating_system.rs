@@ -122,17 +122,3 @@ pub fn list_tcp_ports(pid: u32) -> Option<Vec<u16>> {
 pub fn list_tcp_ports(_pid: u32) -> Option<Vec<u16>> {
     None
 }
-
-/// Raises the soft limit on open files, often 1,024, to the hard limit. A run needs about 20
-/// descriptors per host.
-pub fn raise_open_file_limit() {
-    #[cfg(unix)]
-    {
-        use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-        let result =
-            getrlimit(RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(RLIMIT_NOFILE, hard, hard));
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
-        }
-    }
-}

@@ -148,7 +148,7 @@ pub async fn play_control_hosts(
     output_directory: &Path,
     start_at_us: impl Future<Output = anyhow::Result<i64>>,
 ) -> anyhow::Result<()> {
-    crate::cluster::operating_system::raise_open_file_limit();
+    trackmesh_support::raise_open_file_limit();
     let machine = MachineRecorder::connect(reference).await?;
     let offset_us = machine.record_clock_offset().await?;
     let writer = RecordingWriter::create(output_directory, &format!("control-{}", shard.index))?;

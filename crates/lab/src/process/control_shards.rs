@@ -16,8 +16,8 @@ use crate::distributed::serve_reference_clock;
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
-/// Stays below a limit of 4,096 open files per process.
-const HOSTS_PER_SHARD: usize = 4000;
+/// A shard has one thread, which this many hosts load to less than half.
+const HOSTS_PER_SHARD: usize = 1000;
 const START_FILE_NAME: &str = "control-hosts.start";
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
