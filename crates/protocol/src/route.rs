@@ -22,7 +22,9 @@ pub struct Route {
     pub nodes: Vec<RouteNode>,
 }
 
+/// Serialized as a tuple, because field names would make up most of the replicated log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "(HostId, Option<u8>, Option<u8>, bool)")]
 pub struct RouteNode {
     pub host: HostId,
     /// Index in `Route::nodes`; `None` for the publisher.
@@ -32,6 +34,12 @@ pub struct RouteNode {
     pub backup: Option<u8>,
     /// Whether the host delivers the stream; false for the publisher and relay nodes.
     pub subscriber: bool,
+}
+
+impl From<RouteNode> for (HostId, Option<u8>, Option<u8>, bool) {
+    fn from(RouteNode { host, parent, backup, subscriber }: RouteNode) -> Self {
+        (host, parent, backup, subscriber)
+    }
 }
 
 impl Route {

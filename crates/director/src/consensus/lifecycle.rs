@@ -23,8 +23,9 @@ const LEADERSHIP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The log is held in memory, so it is also compacted when its commands exceed this size.
-const MAX_LOG_BYTES: usize = 64 << 20;
+/// The log is held in memory, so it is also compacted when its commands exceed both this size and
+/// that of the snapshot. The second bound keeps the cost of snapshots proportional to the writes.
+const LOG_COMPACTION_BYTES: usize = 32 << 20;
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Runs the replica until its storage fails.
@@ -111,7 +112,9 @@ impl<S: ReplicatedState> Consensus<S> {
     async fn run_maintenance(&self, raft: &Raft<S>) -> Infallible {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            if self.inner.log_store.count_command_bytes() > MAX_LOG_BYTES {
+            let snapshot_bytes = self.inner.state_machine.get_snapshot_bytes();
+            if self.inner.log_store.count_command_bytes() > LOG_COMPACTION_BYTES.max(snapshot_bytes)
+            {
                 self.compact_log(raft).await.ok();
             }
             if self.get_leadership().is_leader

@@ -21,6 +21,8 @@ use super::types::{LogId, ReplicaId, Snapshot, TypeConfig, Vote};
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 /// The slowest snapshot transfer that does not time out.
 const MIN_SNAPSHOT_BYTES_PER_SECOND: usize = 500_000;
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const SNAPSHOT_RELOAD_INTERVAL: Duration = Duration::from_secs(30);
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
@@ -48,6 +50,19 @@ impl RaftClient {
     ) -> Result<T, Unreachable<TypeConfig>> {
         let request = Request::Raft { target: self.target, request };
         let result = call_replica(&*self.transport, &self.address, request, timeout).await;
+        result.map_err(|error| Unreachable::new(&error))
+    }
+
+    /// openraft loads the snapshot again for each attempt, so a transfer to a replica that is down
+    /// must not fail at once.
+    async fn wait_until_reachable(&self) -> Result<(), Unreachable<TypeConfig>> {
+        let send_probe = || self.transport.send_request(&self.address, Request::GetStatus);
+        let repeat_probes = async {
+            while !matches!(tokio::time::timeout(RPC_TIMEOUT, send_probe()).await, Ok(Ok(_))) {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(SNAPSHOT_RELOAD_INTERVAL, repeat_probes).await;
         result.map_err(|error| Unreachable::new(&error))
     }
 }
@@ -100,10 +115,14 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
             Duration::from_secs((state.len() / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
         let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
         let request = RaftRequest::InstallSnapshot { vote, meta, state };
+        let transfer = async {
+            self.wait_until_reachable().await?;
+            self.call_target(request, timeout).await
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            result = self.call_target(request, timeout) => Ok(result?),
+            result = transfer => Ok(result?),
         }
     }
 }

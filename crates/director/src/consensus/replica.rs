@@ -39,7 +39,7 @@ impl ReplicaConfig {
             address,
             seed_addresses,
             new_replica_id: ReplicaId::generate_random(),
-            snapshot_interval_entries: 5000,
+            snapshot_interval_entries: 100_000,
             #[cfg(test)]
             floor_mutation: None,
         }

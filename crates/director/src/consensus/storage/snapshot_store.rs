@@ -1,5 +1,7 @@
 //! The on-disk form of the latest snapshot. Every function here blocks.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::disk::{RECORDS, check_format_version, read_record, write_record};
@@ -12,6 +14,7 @@ const CHUNK_BYTES: usize = (256 << 10) - 256;
 
 pub(super) struct SnapshotStore {
     database: Database,
+    pub saved_bytes: AtomicUsize,
 }
 
 impl SnapshotStore {
@@ -19,7 +22,7 @@ impl SnapshotStore {
         let transaction = database.begin_write()?;
         check_format_version(&mut transaction.open_table(RECORDS)?)?;
         transaction.commit()?;
-        Ok(Self { database })
+        Ok(Self { database, saved_bytes: AtomicUsize::new(0) })
     }
 
     pub fn load_snapshot(&self) -> anyhow::Result<Option<Snapshot>> {
@@ -49,6 +52,7 @@ impl SnapshotStore {
             chunks.insert(index, chunk)?;
         }
         drop((records, chunks));
+        self.saved_bytes.store(snapshot.snapshot.len(), Ordering::Relaxed);
         Ok(transaction.commit()?)
     }
 }

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use redb::Database;
 use tokio::sync::broadcast;
 use trackmesh_protocol::codec::{decode, encode_stored};
@@ -60,15 +61,22 @@ impl<S: ReplicatedState> StateMachine<S> {
         self.applied.read().meta.clone()
     }
 
+    /// Returns the size of the snapshot that this process saved last, or 0.
+    pub fn get_snapshot_bytes(&self) -> usize {
+        self.snapshot_store.saved_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn subscribe_updates(&self) -> broadcast::Receiver<Applied<S::Update>> {
         self.updates.subscribe()
     }
 
     /// Returns the encoded response. Updates are sent under the write lock, so the feed already
-    /// holds every update of the state that a reader sees.
+    /// holds every update of the state that a reader sees. The entry is applied to a copy, because
+    /// readers would otherwise wait for one entry at each read.
     pub fn apply_entry(&self, entry: Entry) -> io::Result<Bytes> {
-        let mut applied = self.applied.write();
-        let mut encoded_response = Bytes::new();
+        let current = self.applied.upgradable_read();
+        let mut applied = current.clone();
+        let (mut encoded_response, mut updates) = (Bytes::new(), Vec::new());
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
@@ -77,14 +85,18 @@ impl<S: ReplicatedState> StateMachine<S> {
             }
             EntryPayload::Normal(command) => {
                 let command = decode(&command.0).map_err(io::Error::other)?;
-                let (response, updates) = applied.state.apply_command(command);
-                for update in updates {
-                    self.updates.send(Applied::Update(update)).ok();
-                }
+                let response;
+                (response, updates) = applied.state.apply_command(command);
                 encoded_response = encode_stored(&response).into();
             }
         }
         applied.meta.last_log_id = Some(entry.log_id);
+        // Dropped before `applied`, so the previous state is freed outside the lock.
+        let mut current = RwLockUpgradableReadGuard::upgrade(current);
+        std::mem::swap(&mut *current, &mut applied);
+        for update in updates {
+            self.updates.send(Applied::Update(update)).ok();
+        }
         Ok(encoded_response)
     }
 
