@@ -12,4 +12,5 @@ The log is left out of Raft snapshots, which it would enlarge by up to 4,096 ent
 Sessions use persistent maps (`imbl`): a reader or a snapshot clones in constant time, and each command
 runs on a copy that is dropped on error, so a refused command changes nothing.
 
-The cost is that an update wakes every connection of its session, also those that skip it.
+An update first woke every connection of its session, also those that skip it. It now wakes only its
+audience; see [director-scaling.md](director-scaling.md).

@@ -18,5 +18,5 @@ pub use command::*;
 pub use gateway::*;
 pub use leader::*;
 pub use preview::preview_change;
-pub use rate_limit::RateLimiter;
+pub use rate_limit::{RateLimit, RateLimiter};
 pub use state::*;

@@ -1,6 +1,7 @@
 //! The control WebSocket of a single replica, on a real socket and disk.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
@@ -9,17 +10,20 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use trackmesh_director::driver::Driver;
 use trackmesh_director::group::{GroupFile, NewGroup};
 use trackmesh_director::server::{ReplicaServer, ServerConfig};
-use trackmesh_director_core::{Action, CrewRequest, DirectorState};
+use trackmesh_director_core::{Action, CrewRequest, DirectorState, SessionId};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::DirectorMessage::{self, *};
-use trackmesh_protocol::control::{CONTROL_PATH, Hello, HelloIntent, HostMessage, Rejection};
+use trackmesh_protocol::control::{
+    CONTROL_PATH, Hello, HelloIntent, HostMessage, HostReport, Rejection,
+};
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::keys::{PublicKey, Secret};
 use trackmesh_protocol::operation::Operation;
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 type Socket = WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>;
 
+/// The replica has the session `show`, whose host `a` has the invitation `valid`.
 async fn start_replica(directory: &std::path::Path) -> (Driver, SocketAddr) {
     let listen_address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let files = NewGroup {
@@ -37,6 +41,15 @@ async fn start_replica(directory: &std::path::Path) -> (Driver, SocketAddr) {
     let driver = Driver::start(server.consensus.clone(), messages);
     tokio::spawn(server.serve(driver.create_control_router(), std::future::pending()));
     leadership.wait_for(|leadership| leadership.is_leader).await.unwrap();
+    driver.submit_action(Action::CreateSession { session: "show".into() }).await.unwrap();
+    add_host(&driver, "a").await;
+    let invitation = Action::CreateInvitation {
+        session: "show".into(),
+        host: "a".into(),
+        hash: Secret("valid".into()).compute_hash(),
+        expires_at: SessionTimestamp(u64::MAX),
+    };
+    driver.submit_action(invitation).await.unwrap();
     (driver, listen_address)
 }
 
@@ -49,6 +62,10 @@ async fn add_host(driver: &Driver, host: &str) {
         .submit_action(Action::ChangeManifest { request, operations, expected_version: None })
         .await
         .unwrap();
+}
+
+fn create_join(nonce: u64) -> HelloIntent {
+    HelloIntent::Join { nonce, addresses: Vec::new() }
 }
 
 async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent) -> Socket {
@@ -80,16 +97,6 @@ async fn receive_message(socket: &mut Socket) -> DirectorMessage {
 async fn host_joins_resumes_and_is_fenced() {
     let directory = tempfile::tempdir().unwrap();
     let (driver, address) = start_replica(directory.path()).await;
-    driver.submit_action(Action::CreateSession { session: "show".into() }).await.unwrap();
-    add_host(&driver, "a").await;
-    let invitation = Action::CreateInvitation {
-        session: "show".into(),
-        host: "a".into(),
-        hash: Secret("valid".into()).compute_hash(),
-        expires_at: SessionTimestamp(u64::MAX),
-    };
-    driver.submit_action(invitation).await.unwrap();
-    let create_join = |nonce| HelloIntent::Join { nonce, addresses: Vec::new() };
 
     let mut socket = connect_host(address, "invalid", create_join(1)).await;
     assert!(matches!(receive_message(&mut socket).await, Rejected(Rejection::Unauthorized(_))));
@@ -114,4 +121,39 @@ async fn host_joins_resumes_and_is_fenced() {
 
     let _successor = connect_host(address, "valid", create_join(2)).await;
     assert_eq!(receive_message(&mut socket).await, Rejected(Rejection::Fenced(Incarnation(2))));
+}
+
+#[tokio::test]
+async fn messages_beyond_the_burst_are_delayed_but_not_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_driver, address) = start_replica(directory.path()).await;
+    let mut socket = connect_host(address, "valid", create_join(1)).await;
+    let started_at = std::time::Instant::now();
+    let report = HostMessage::Report(HostReport::RoutesAdopted { through: Default::default() });
+    for _ in 0..5500 {
+        socket.feed(Message::binary(encode_wire(&report))).await.unwrap();
+    }
+    let ping = HostMessage::Ping { sent_at: MonotonicTime(0) };
+    socket.send(Message::binary(encode_wire(&ping))).await.unwrap();
+    while !matches!(receive_message(&mut socket).await, Pong { .. }) {}
+    assert!(started_at.elapsed() >= Duration::from_secs(1), "500 messages exceed the burst");
+}
+
+#[tokio::test]
+async fn ended_session_disconnects_its_hosts_and_releases_its_state() {
+    let directory = tempfile::tempdir().unwrap();
+    let (driver, address) = start_replica(directory.path()).await;
+    let mut socket = connect_host(address, "valid", create_join(1)).await;
+    while !matches!(receive_message(&mut socket).await, Snapshot(_)) {}
+    // Every version of the session shares this allocation.
+    let name = Arc::downgrade(&driver.watch_session(SessionId(0)).borrow().as_ref().unwrap().name);
+
+    driver.submit_action(Action::EndSession { session: "show".into() }).await.unwrap();
+    assert_eq!(receive_message(&mut socket).await, Rejected(Rejection::Removed));
+    let wait_for_release = async {
+        while name.strong_count() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_release).await.unwrap();
 }

@@ -108,6 +108,12 @@ impl HostConnection {
         }
     }
 
+    /// Returns whether a query waits for a revision. Any session change may then release a
+    /// message, also one that `Session::list_concerned_hosts` assigns to other hosts.
+    pub fn has_unsent_query(&self) -> bool {
+        !self.unsent_queries.is_empty()
+    }
+
     /// Returns the next message. Poll after `open`, each `handle_*` call and each session change.
     ///
     /// `session` is `None` once the session has ended, and never older than in an earlier call or

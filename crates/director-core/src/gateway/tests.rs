@@ -116,3 +116,26 @@ fn edit_query_waits_for_its_revision() {
     replica.connect_host(&create_join(0, 1)).unwrap();
     assert!(matches!(replica.drain_messages(&mut connection)[..], [Update { .. }, EditQuery(_)]));
 }
+
+#[test]
+fn concerned_hosts_include_every_connection_that_has_a_message() {
+    let mut replica = Replica::new(3);
+    let mut connections =
+        [0, 1, 2].map(|index| replica.connect_host(&create_join(index, 1)).unwrap());
+    connections.iter_mut().for_each(|connection| drop(replica.drain_messages(connection)));
+    let mut apply_step = |step: &dyn Fn(&mut Replica)| {
+        let previous = replica.get_session().clone();
+        step(&mut replica);
+        let recipients = connections.iter_mut().filter_map(|connection| {
+            (!replica.drain_messages(connection).is_empty()).then_some(connection.host.0)
+        });
+        (replica.get_session().list_concerned_hosts(&previous), recipients.collect::<Vec<_>>())
+    };
+    let submit_edit =
+        |replica: &mut Replica| _ = replica.submit_edit(None, "h1/video", EditOperation::Blank);
+    assert_eq!(apply_step(&submit_edit), (Some(vec![HostId(1)]), vec![1]));
+    let change_manifest =
+        |replica: &mut Replica| replica.change_manifest(create_subscribe_operations());
+    assert_eq!(apply_step(&change_manifest), (None, vec![0, 1, 2]));
+    assert_eq!(apply_step(&|replica| replica.invite_host(2)), (None, vec![0, 1, 2]));
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
-use super::host_tracker::{HostTrackers, REPORT_TIMEOUT};
+use super::host_tracker::{HostTracker, HostTrackers, REPORT_TIMEOUT};
 use crate::Session;
 
 /// The time for which one host must have been reporting before the absence of other hosts'
@@ -23,6 +23,11 @@ pub(super) fn find_status_changes(
     session: &Session,
     hosts: &HostTrackers,
 ) -> BTreeMap<HostId, bool> {
+    // Without a suspicion no vote can change a status, and counting votes is the leader's most
+    // expensive periodic work.
+    if hosts.values().all(|host| host.is_up && reaches_all_peers(now, host)) {
+        return BTreeMap::new();
+    }
     let has_complete_view = hosts
         .values()
         .any(|host| host.is_reporting(now) && host.reporting_since + RECONNECT_PERIOD <= now);
@@ -32,6 +37,11 @@ pub(super) fn find_status_changes(
         evaluation.changes.insert(host, !hosts[&host].is_up);
     }
     evaluation.changes
+}
+
+fn reaches_all_peers(now: MonotonicTime, host: &HostTracker) -> bool {
+    let measurement = host.get_fresh_measurement(now);
+    measurement.is_some_and(|measurement| measurement.links.values().all(|link| link.reachable))
 }
 
 struct Evaluation<'a> {

@@ -39,11 +39,29 @@ pub enum LeaderOutput {
 
 type Outputs = VecDeque<LeaderOutput>;
 
+/// The sessions whose ID is `index` modulo `count`. Each shard can have a `Leader` on its own core.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionShard {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl SessionShard {
+    pub fn find_index(id: SessionId, count: usize) -> usize {
+        (id.0 % count as u64) as usize
+    }
+
+    pub fn contains_session(self, id: SessionId) -> bool {
+        Self::find_index(id, self.count) == self.index
+    }
+}
+
 /// Exists for one term.
 ///
 /// After each call of another method, drain `poll_output`, take a job from `poll_plan_job` for
 /// each idle worker, and set the timer from `poll_timeout`.
 pub struct Leader {
+    shard: SessionShard,
     sessions: BTreeMap<SessionId, SessionLeader>,
     timers: BTreeSet<(MonotonicTime, SessionId)>,
     /// The sessions that wait for a planner worker.
@@ -54,11 +72,18 @@ pub struct Leader {
 impl Leader {
     /// `state` must contain every command of earlier terms.
     pub fn new(now: MonotonicTime, state: &DirectorState) -> Self {
+        Self::with_shard(now, state, SessionShard { index: 0, count: 1 })
+    }
+
+    /// Ignores the sessions of other shards. Shard 0 requests the reports of all hosts.
+    pub fn with_shard(now: MonotonicTime, state: &DirectorState, shard: SessionShard) -> Self {
+        let request = (shard.index == 0).then_some(LeaderOutput::Notify(Notice::ReportRequested));
         let mut leader = Self {
+            shard,
             sessions: BTreeMap::new(),
             timers: BTreeSet::new(),
             plan_queue: BTreeSet::new(),
-            outputs: [LeaderOutput::Notify(Notice::ReportRequested)].into(),
+            outputs: Outputs::from_iter(request),
         };
         leader.synchronize_state(now, state);
         leader
@@ -83,10 +108,10 @@ impl Leader {
         self.unschedule_session(id);
         match (session, self.sessions.get_mut(&id)) {
             (Some(session), Some(leader)) => leader.handle_session_changed(now, session.clone()),
-            (Some(session), None) => {
+            (Some(session), None) if self.shard.contains_session(id) => {
                 _ = self.sessions.insert(id, SessionLeader::new(now, session.clone()))
             }
-            (None, _) => _ = self.sessions.remove(&id),
+            _ => _ = self.sessions.remove(&id),
         }
         self.schedule_session(id);
     }

@@ -4,6 +4,11 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::RateLimit;
+
+/// Bounds the share of the planner workers and of the log that one session takes.
+const RUNS_PER_SECOND: u32 = 20;
+const BURST_RUNS: u32 = 60;
 /// A delta that is invalid, or not committed within this time, is planned again.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -18,6 +23,8 @@ pub(super) enum PlanPriority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PlanCause {
     HostStatusChanged,
+    /// A host came up and has opened its links.
+    HostConnected,
     ManifestChanged,
     UplinkChanged,
     /// A link or retired route became available while subscriptions are degraded.
@@ -31,7 +38,7 @@ impl PlanCause {
     fn get_priority_and_delay(self) -> (PlanPriority, Duration) {
         let (priority, delay_ms) = match self {
             Self::HostStatusChanged | Self::UplinkChanged => (PlanPriority::Failure, 0),
-            Self::ManifestChanged => (PlanPriority::Change, 0),
+            Self::ManifestChanged | Self::HostConnected => (PlanPriority::Change, 0),
             // The reports of other hosts about the same event arrive within the delay.
             Self::CapacityReleased => (PlanPriority::Change, 20),
             Self::RouteRetirable => (PlanPriority::Routine, 20),
@@ -63,6 +70,7 @@ pub(super) struct PlanSchedule {
     /// The highest priority and earliest due time of the requests since the last run started.
     request: Option<(PlanPriority, MonotonicTime)>,
     phase: Phase,
+    run_limit: RateLimit<RUNS_PER_SECOND, BURST_RUNS>,
 }
 
 impl PlanSchedule {
@@ -82,7 +90,7 @@ impl PlanSchedule {
 
     pub fn poll_timeout(&self) -> MonotonicTime {
         match (self.phase, self.request) {
-            (Phase::Idle, Some((_, due_at))) => due_at,
+            (Phase::Idle, Some((_, due_at))) => due_at.max(self.run_limit.get_available_time()),
             (Phase::Blocked { until } | Phase::Committing { until }, _) => until,
             _ => MonotonicTime::MAX,
         }
@@ -106,8 +114,9 @@ impl PlanSchedule {
         }
     }
 
-    pub fn start_run(&mut self) {
-        *self = Self { request: None, phase: Phase::Running };
+    pub fn start_run(&mut self, now: MonotonicTime) {
+        (self.request, self.phase) = (None, Phase::Running);
+        self.run_limit.consume_units(now, 1);
     }
 
     pub fn finish_run(&mut self, now: MonotonicTime, has_delta: bool) {

@@ -124,7 +124,7 @@ impl SessionLeader {
             self.schedule.block_until(timeout);
             return None;
         }
-        self.schedule.start_run();
+        self.schedule.start_run(now);
         if self.hosts.values().any(|host| host.iter_recent_outages(now).next().is_some()) {
             self.schedule.request_run(now, PlanCause::LinkLost);
         }
@@ -207,7 +207,7 @@ impl SessionLeader {
         for (id, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_connecting) {
             if connected_ids.contains(id) {
                 host.is_connecting = false;
-                self.schedule.request_run(now, PlanCause::HostStatusChanged);
+                self.schedule.request_run(now, PlanCause::HostConnected);
             } else {
                 self.evaluate_at = self.evaluate_at.min(host.status_since + CONNECT_TIMEOUT);
             }

@@ -108,6 +108,19 @@ impl Session {
         }
     }
 
+    /// Lists the hosts whose connections have a message since the earlier state `previous`.
+    /// Returns `None` if that may be any host.
+    pub fn list_concerned_hosts(&self, previous: &Self) -> Option<Vec<HostId>> {
+        if !Arc::ptr_eq(&self.members, &previous.members) {
+            return None;
+        }
+        let find_host = |revision| match self.updates.get(revision)?.audience {
+            Audience::Host(host) => Some(host),
+            Audience::All | Audience::NeighborsOf(_) => None,
+        };
+        (previous.revision + 1..=self.revision).map(find_host).collect()
+    }
+
     pub(crate) fn is_in_audience(&self, host: HostId, audience: Audience) -> bool {
         match audience {
             Audience::All => true,

@@ -10,7 +10,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::*;
 use crate::test_harness::*;
-use crate::{RateLimiter, SessionClock};
+use crate::{RateLimiter, SessionClock, prepare_hello};
 
 fn create_replica_with_publisher() -> Replica {
     let mut replica = Replica::new(2);
@@ -173,4 +173,23 @@ fn a_command_fails_if_its_token_was_revoked_earlier_in_the_log() {
         Err(CommandError::UnknownToken)
     );
     assert!(replica.state.find_session("second").is_none());
+}
+
+#[test]
+fn rate_limiter_rejects_only_the_session_or_host_that_floods() {
+    let (mut replica, mut limiter) = (Replica::new(2), RateLimiter::default());
+    replica.apply_action(Action::CreateSession { session: "other".into() }).unwrap();
+    let change = create_change(None, None, create_subscribe_operations());
+    let mut other_change = change.clone();
+    let Action::ChangeManifest { request, .. } = &mut other_change else { unreachable!() };
+    request.session = "other".into();
+    let [join, other_join] = [0, 1].map(|index| {
+        prepare_hello(&replica.state, &create_join(index, 1), replica.timestamp).unwrap().unwrap()
+    });
+    let admitted_counts = [change, other_change, join, other_join].map(|action| {
+        let results =
+            (0..5000).map(|_| limiter.admit_action(MonotonicTime(0), &replica.state, &action));
+        results.flatten().count()
+    });
+    assert_eq!(admitted_counts, [2000, 2000, 20, 20]);
 }

@@ -1,5 +1,6 @@
 //! The control WebSocket: one task per host, which waits for no other host.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -8,9 +9,12 @@ use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use axum::routing::get;
+use bytes::Bytes;
 use futures_util::SinkExt;
-use tokio::time::{Instant, interval_at, timeout};
-use trackmesh_director_core::{CommandError, DirectorState, HostConnection, prepare_hello};
+use tokio::time::{Instant, sleep, timeout};
+use trackmesh_director_core::{
+    CommandError, DirectorState, HostConnection, RateLimit, prepare_hello,
+};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, Hello, HostMessage, Rejection};
 
@@ -22,11 +26,18 @@ const SOCKET_BUFFER_BYTES: usize = 2048;
 /// A measurement of 249 links takes about 3 KiB.
 const MAX_HOST_MESSAGE_BYTES: usize = 16 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than the time for which a host waits for its `Welcome`.
+const JOIN_QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Applies to a host that neither sends nor reads.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A replica that has no leader at two consecutive checks may be partitioned from the others, so
-/// it sends its hosts to them.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that has no leader for this long may be partitioned from the others, so it sends its
+/// hosts to them. Slightly less than the interval of the pings at which it is checked.
+const LEADERLESS_TIMEOUT: Duration = Duration::from_millis(900);
+/// Above this rate the replica stops reading a host's socket, so no message is lost.
+const MESSAGES_PER_SECOND: u32 = 500;
+const BURST_MESSAGES: u32 = 5000;
+/// A message counts as one more for each such number of bytes.
+const BYTES_PER_MESSAGE: usize = 256;
 
 impl Driver {
     /// Returns the route of [`CONTROL_PATH`]. Hosts authenticate with their `Hello`.
@@ -46,6 +57,10 @@ impl Driver {
             }
         };
         if let Some(join) = prepare_hello(&state, hello, self.get_timestamp())? {
+            let permit = timeout(JOIN_QUEUE_TIMEOUT, self.inner.join_permits.acquire()).await;
+            let _permit = permit.map_err(|_| {
+                Rejection::Unavailable(format!("other joins took over {JOIN_QUEUE_TIMEOUT:?}"))
+            })?;
             self.submit_action(join).await.map_err(convert_error)?;
         }
         HostConnection::open(&self.read_state(), hello, self.get_timestamp())
@@ -73,7 +88,8 @@ async fn upgrade_connection(State(driver): State<Driver>, upgrade: WebSocketUpgr
 }
 
 async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result<()> {
-    let HostMessage::Hello(hello) = timeout(HELLO_TIMEOUT, receive_message(socket)).await?? else {
+    let bytes = timeout(HELLO_TIMEOUT, receive_message(socket)).await??;
+    let HostMessage::Hello(hello) = decode(&bytes)? else {
         bail!("the first message must be Hello");
     };
     // Boxed, so that the task does not keep the memory of this large future.
@@ -90,35 +106,38 @@ async fn serve_host(
     socket: &mut WebSocket,
     mut connection: HostConnection,
 ) -> anyhow::Result<Rejection> {
-    let mut subscription = driver.inner.hub.subscribe(connection.session);
-    let mut received_at = Instant::now();
-    let mut health_check = interval_at(received_at + HEALTH_CHECK_INTERVAL, HEALTH_CHECK_INTERVAL);
-    let mut had_leader = true;
+    let mut subscription = driver.inner.hub.subscribe_host(connection.session, connection.host);
+    let mut message_limit = RateLimit::<MESSAGES_PER_SECOND, BURST_MESSAGES>::default();
+    let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
+    let mut leaderless_since = None;
     loop {
         let flush = send_messages(socket, &mut connection, &mut subscription);
         if let Some(rejection) = timeout(IDLE_TIMEOUT, flush).await?? {
             return Ok(rejection);
         }
+        let read_delay = message_limit.get_available_time() - driver.get_monotonic_time();
         tokio::select! {
-            message = receive_message(socket) => {
-                received_at = Instant::now();
-                if let Some(report) = connection.handle_message(message?, driver.get_timestamp()) {
+            bytes = receive_message(socket), if read_delay.is_zero() => {
+                let (bytes, now) = (bytes?, driver.get_monotonic_time());
+                idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
+                message_limit.consume_units(now, 1 + bytes.len() / BYTES_PER_MESSAGE);
+                let message = decode(&bytes)?;
+                if let Some(report) = connection.handle_message(message, driver.get_timestamp()) {
                     driver.inner.reports.send(report).await?;
                 }
+                if driver.inner.consensus.get_leadership().leader.is_some() {
+                    leaderless_since = None;
+                } else if now - *leaderless_since.get_or_insert(now) >= LEADERLESS_TIMEOUT {
+                    return Ok(Rejection::Unavailable("it has no contact with a leader".to_owned()));
+                }
             }
-            _ = subscription.state.changed() => {}
+            () = sleep(read_delay), if !read_delay.is_zero() => {}
+            _ = subscription.wakeup.changed() => {}
+            _ = subscription.state.changed(), if connection.has_unsent_query() => {}
             notice = subscription.notices.recv() => {
                 notice.iter().for_each(|notice| connection.handle_notice(notice));
             }
-            _ = health_check.tick() => {
-                let has_leader = driver.inner.consensus.get_leadership().leader.is_some();
-                if !std::mem::replace(&mut had_leader, has_leader) && !has_leader {
-                    return Ok(Rejection::Unavailable("it has no contact with a leader".to_owned()));
-                }
-                if received_at.elapsed() > IDLE_TIMEOUT {
-                    bail!("the host sent no message within {IDLE_TIMEOUT:?}");
-                }
-            }
+            () = &mut idle_timer => bail!("the host sent no message within {IDLE_TIMEOUT:?}"),
         }
     }
 }
@@ -150,10 +169,10 @@ async fn send_rejection(socket: &mut WebSocket, rejection: Rejection) -> anyhow:
 }
 
 /// Safe to cancel.
-async fn receive_message(socket: &mut WebSocket) -> anyhow::Result<HostMessage> {
+async fn receive_message(socket: &mut WebSocket) -> anyhow::Result<Bytes> {
     loop {
         match socket.recv().await.context("the host closed the connection")?? {
-            Message::Binary(bytes) => return Ok(decode(&bytes)?),
+            Message::Binary(bytes) => return Ok(bytes),
             Message::Text(_) => bail!("control messages must be binary"),
             Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
         }

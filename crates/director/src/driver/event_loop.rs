@@ -1,32 +1,36 @@
-//! Dispatches applied commands, leadership changes and replica messages.
+//! Dispatches applied commands, leadership changes and replica messages for one shard of the
+//! sessions.
 
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::sync::{broadcast, mpsc};
-use trackmesh_director_core::{Notice, SessionId};
-use trackmesh_protocol::codec::{decode, encode_wire};
+use trackmesh_director_core::{Notice, SessionId, SessionShard};
+use trackmesh_protocol::codec::encode_wire;
 
 use super::Driver;
 use super::leader_task::LeaderTask;
-use super::replica_messages::DriverMessage;
-use crate::consensus::{Applied, Leadership, ReplicaMessage};
+use super::replica_messages::ShardMessage;
+use crate::consensus::{Applied, Leadership};
 
 pub(super) struct EventLoop {
     driver: Driver,
+    shard: SessionShard,
     updates: broadcast::Receiver<Applied<SessionId>>,
     /// Present while this replica is the leader.
     leader: Option<LeaderTask>,
 }
 
 impl EventLoop {
-    pub fn new(driver: Driver) -> Self {
-        Self { updates: driver.inner.consensus.subscribe_updates(), leader: None, driver }
+    pub fn new(driver: Driver, shard: SessionShard) -> Self {
+        Self { updates: driver.inner.consensus.subscribe_updates(), leader: None, driver, shard }
     }
 
-    pub async fn run(mut self, mut messages: mpsc::Receiver<ReplicaMessage>) {
+    pub async fn run(mut self, mut messages: mpsc::Receiver<ShardMessage>) {
         let mut leadership = self.driver.inner.consensus.watch_leadership();
         leadership.mark_changed();
         loop {
             tokio::select! {
+                // The first reports of a term must find the leader.
+                biased;
                 Ok(()) = leadership.changed() => {
                     let current = *leadership.borrow_and_update();
                     self.handle_leadership(current);
@@ -34,6 +38,11 @@ impl EventLoop {
                 update = self.updates.recv() => self.handle_update(update.unwrap_or(Applied::Reset)),
                 Some(message) = messages.recv() => self.handle_message(message),
                 () = wait_for_leader_event(&mut self.leader) => {}
+            }
+            // A timeout must not treat a host as silent while its report is in this queue.
+            for _ in 0..messages.len() {
+                let Ok(message) = messages.try_recv() else { break };
+                self.handle_message(message);
             }
             self.drain_updates();
             if let Some(leader) = &mut self.leader {
@@ -46,16 +55,18 @@ impl EventLoop {
     fn handle_leadership(&mut self, leadership: Leadership) {
         self.leader.take_if(|leader| !leadership.is_leader || leader.term != leadership.term);
         if leadership.is_leader {
-            self.leader
-                .get_or_insert_with(|| LeaderTask::new(self.driver.clone(), leadership.term));
-        } else if leadership.leader.is_some() {
+            self.leader.get_or_insert_with(|| {
+                LeaderTask::new(self.driver.clone(), self.shard, leadership.term)
+            });
+        } else if leadership.leader.is_some() && self.shard.index == 0 {
             // This replica dropped its hosts' reports while it knew no leader.
             self.driver.inner.hub.publish_notice(Notice::ReportRequested);
         }
     }
 
+    /// Leaves the updates that arrive meanwhile, so that they cannot starve reports and planning.
     fn drain_updates(&mut self) {
-        loop {
+        for _ in 0..self.updates.len() {
             match self.updates.try_recv() {
                 Ok(update) => self.handle_update(update),
                 Err(TryRecvError::Lagged(_)) => self.handle_update(Applied::Reset),
@@ -65,10 +76,10 @@ impl EventLoop {
     }
 
     fn handle_update(&mut self, update: Applied<SessionId>) {
-        self.driver.observe_clock_floor();
         match update {
             Applied::Update(id) => self.handle_session_changed(id),
             Applied::Reset => {
+                self.driver.observe_clock_floor();
                 for id in self.driver.inner.hub.list_sessions() {
                     self.handle_session_changed(id);
                 }
@@ -83,6 +94,10 @@ impl EventLoop {
     }
 
     fn handle_session_changed(&mut self, id: SessionId) {
+        if !self.shard.contains_session(id) {
+            return;
+        }
+        self.driver.observe_clock_floor();
         let session = self.driver.inner.hub.publish_session(id);
         if session.is_none() {
             self.driver.inner.rate_limiter.lock().remove_session(id);
@@ -96,26 +111,18 @@ impl EventLoop {
         }
     }
 
-    fn handle_message(&mut self, message: ReplicaMessage) {
+    fn handle_message(&mut self, message: ShardMessage) {
         // A report may refer to a join, route or edit whose update is still queued.
         self.drain_updates();
         let now = self.driver.get_monotonic_time();
-        match (decode(&message.body), &mut self.leader) {
-            (Ok(DriverMessage::Notices(notices)), _) => {
-                notices.into_iter().for_each(|notice| self.driver.inner.hub.publish_notice(notice));
-            }
-            (Ok(DriverMessage::Reports(reports)), Some(leader)) => {
+        match (message, &mut self.leader) {
+            (ShardMessage::Reports(reports), Some(leader)) => {
                 reports.into_iter().for_each(|report| leader.core.handle_report(now, report));
             }
-            (Ok(DriverMessage::GetMeasurements(session)), Some(leader)) => {
-                if let Some(reply) = message.reply {
-                    reply.send(encode_wire(&leader.core.get_measurements(now, session))).ok();
-                }
+            (ShardMessage::GetMeasurements { session, reply }, Some(leader)) => {
+                reply.send(encode_wire(&leader.core.get_measurements(now, session))).ok();
             }
-            (Ok(_), None) => {}
-            (Err(error), _) => {
-                tracing::warn!(sender = %message.sender, %error, "ignored a replica message")
-            }
+            (_, None) => {}
         }
     }
 }

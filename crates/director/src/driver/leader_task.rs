@@ -1,13 +1,14 @@
 //! The timer, proposals and planner workers of the leader of one term.
 
-use std::num::NonZero;
 use std::time::{Duration, Instant};
 
-use tokio::task::JoinSet;
-use trackmesh_director_core::{Action, Command, Leader, LeaderOutput, PlanJob, PlanOutcome};
+use tokio::task::{JoinError, JoinSet};
+use trackmesh_director_core::{
+    Action, Command, Leader, LeaderOutput, PlanJob, PlanOutcome, SessionShard,
+};
 
-use super::Driver;
 use super::replica_messages::broadcast_notices;
+use super::{Driver, count_cores};
 
 /// Further proposals are dropped, and `Leader` repeats them.
 const MAX_PROPOSALS_IN_FLIGHT: usize = 8192;
@@ -23,16 +24,15 @@ pub(super) struct LeaderTask {
 }
 
 impl LeaderTask {
-    pub fn new(driver: Driver, term: u64) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    pub fn new(driver: Driver, shard: SessionShard, term: u64) -> Self {
         Self {
-            core: Leader::new(driver.get_monotonic_time(), &driver.read_state()),
+            core: Leader::with_shard(driver.get_monotonic_time(), &driver.read_state(), shard),
             term,
             driver,
             proposals: JoinSet::new(),
             plan_jobs: JoinSet::new(),
             // The other cores keep Raft heartbeats on time when all sessions change at once.
-            worker_count: core_count.div_ceil(2),
+            worker_count: count_cores().div_ceil(2 * shard.count),
         }
     }
 
@@ -41,15 +41,15 @@ impl LeaderTask {
         let delay = self.core.poll_timeout() - self.driver.get_monotonic_time();
         tokio::select! {
             () = tokio::time::sleep(delay.min(MAX_SLEEP)) => {}
-            Some(result) = self.plan_jobs.join_next() => match result {
-                Ok(outcome) => self.handle_plan_outcome(outcome),
-                Err(error) => tracing::error!(%error, "a planner run did not finish"),
-            },
+            Some(result) = self.plan_jobs.join_next() => self.handle_plan_result(result),
         }
     }
 
     /// Handles an expired timer and starts everything that `core` requests.
     pub fn dispatch_outputs(&mut self) {
+        while let Some(result) = self.plan_jobs.try_join_next() {
+            self.handle_plan_result(result);
+        }
         let now = self.driver.get_monotonic_time();
         self.core.handle_timeout(now);
         while self.plan_jobs.len() < self.worker_count
@@ -69,7 +69,11 @@ impl LeaderTask {
         }
     }
 
-    fn handle_plan_outcome(&mut self, outcome: PlanOutcome) {
+    fn handle_plan_result(&mut self, result: Result<PlanOutcome, JoinError>) {
+        let outcome = match result {
+            Ok(outcome) => outcome,
+            Err(error) => return tracing::error!(%error, "a planner run did not finish"),
+        };
         let session_id = outcome.session;
         if let Err(violation) =
             self.core.handle_plan_outcome(self.driver.get_monotonic_time(), outcome)

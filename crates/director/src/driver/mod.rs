@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, Command, CommandError, CommandResult, DirectorState, ForwardedReport, Measurements,
-    RateLimiter, Response, Session, SessionClock, SessionId, preview_change,
+    RateLimiter, Response, Session, SessionClock, SessionId, SessionShard, preview_change,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
@@ -23,6 +23,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
+use self::event_loop::EventLoop;
 use self::replica_messages::DriverMessage;
 use self::session_hub::SessionHub;
 use crate::consensus::{Consensus, ConsensusError, ReplicaMessage, ReplicatedState};
@@ -32,6 +33,12 @@ const REPORT_QUEUE_CAPACITY: usize = 65_536;
 /// Dry runs have their own workers, so that they never delay the plan of a running show.
 const PREVIEW_WORKER_COUNT: usize = 2;
 const PREVIEW_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Further joins wait, so that a surge of them fills neither the log nor the queue to the leader.
+const MAX_JOINS_IN_FLIGHT: usize = 32;
+/// Gives each shard two planner workers, so that one long run delays no other session.
+const CORES_PER_SHARD: usize = 4;
+/// Every shard wakes for every applied command.
+const MAX_SHARD_COUNT: usize = 4;
 
 impl ReplicatedState for DirectorState {
     type Command = Command;
@@ -66,6 +73,7 @@ struct Shared {
     clock: Mutex<SessionClock>,
     rate_limiter: Mutex<RateLimiter>,
     preview_workers: Arc<Semaphore>,
+    join_permits: Semaphore,
 }
 
 impl Driver {
@@ -84,10 +92,19 @@ impl Driver {
             clock: Mutex::new(SessionClock::new(MonotonicTime(0), read_unix_time())),
             rate_limiter: Mutex::default(),
             preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
+            join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
         };
         let driver = Self { inner: Arc::new(shared) };
         driver.observe_clock_floor();
-        tokio::spawn(event_loop::EventLoop::new(driver.clone()).run(messages));
+        let count = count_cores().div_ceil(CORES_PER_SHARD).min(MAX_SHARD_COUNT);
+        let spawn_shard = |index| {
+            let (sender, receiver) = mpsc::channel(REPORT_QUEUE_CAPACITY);
+            let event_loop = EventLoop::new(driver.clone(), SessionShard { index, count });
+            tokio::spawn(event_loop.run(receiver));
+            sender
+        };
+        let shards = (0..count).map(spawn_shard).collect();
+        tokio::spawn(replica_messages::route_messages(driver.clone(), messages, shards));
         driver
     }
 
@@ -117,7 +134,7 @@ impl Driver {
 
     /// Follows the local state of a session, from its current value; `None` means that it ended.
     pub fn watch_session(&self, session: SessionId) -> watch::Receiver<Option<Arc<Session>>> {
-        self.inner.hub.subscribe(session).state
+        self.inner.hub.watch_session(session)
     }
 
     /// Asks the leader for the measurements of the hosts that are up.
@@ -175,4 +192,8 @@ impl Driver {
 
 fn read_unix_time() -> SessionTimestamp {
     SessionTimestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

@@ -1,13 +1,20 @@
 //! The messages that drivers exchange outside the log.
 
-use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use trackmesh_director_core::{DirectorState, ForwardedReport, Notice, SessionId};
-use trackmesh_protocol::codec::encode_wire;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::consensus::Consensus;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use trackmesh_director_core::{DirectorState, ForwardedReport, Notice, SessionId, SessionShard};
+use trackmesh_protocol::codec::{decode, encode_wire};
+use trackmesh_protocol::control::HostReport;
+
+use super::Driver;
+use crate::consensus::{Consensus, ReplicaMessage};
 
 const MAX_REPORTS_PER_BATCH: usize = 256;
+/// How long periodic reports wait for others with which they share a message.
+const BATCH_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum DriverMessage {
@@ -19,6 +26,43 @@ pub(super) enum DriverMessage {
     GetMeasurements(SessionId),
 }
 
+/// The part of a `DriverMessage` that concerns the event loop of one shard.
+pub(super) enum ShardMessage {
+    Reports(Vec<ForwardedReport>),
+    GetMeasurements { session: SessionId, reply: oneshot::Sender<Vec<u8>> },
+}
+
+/// Passes notices to the host connections, and other messages to the shard of their session.
+pub(super) async fn route_messages(
+    driver: Driver,
+    mut messages: mpsc::Receiver<ReplicaMessage>,
+    shards: Vec<mpsc::Sender<ShardMessage>>,
+) {
+    let find_shard = |session| SessionShard::find_index(session, shards.len());
+    while let Some(ReplicaMessage { sender, body, reply }) = messages.recv().await {
+        match decode(&body) {
+            Ok(DriverMessage::Notices(notices)) => {
+                notices.into_iter().for_each(|notice| driver.inner.hub.publish_notice(notice));
+            }
+            Ok(DriverMessage::Reports(reports)) => {
+                let mut batches = BTreeMap::<_, Vec<_>>::new();
+                for report in reports {
+                    batches.entry(find_shard(report.session)).or_default().push(report);
+                }
+                for (shard, batch) in batches {
+                    shards[shard].send(ShardMessage::Reports(batch)).await.ok();
+                }
+            }
+            Ok(DriverMessage::GetMeasurements(session)) => {
+                let Some(reply) = reply else { continue };
+                let message = ShardMessage::GetMeasurements { session, reply };
+                shards[find_shard(session)].send(message).await.ok();
+            }
+            Err(error) => tracing::warn!(%sender, %error, "ignored a replica message"),
+        }
+    }
+}
+
 /// Sends all queued reports in one message. Without a leader it drops them; hosts repeat them.
 pub(super) async fn forward_reports(
     consensus: Consensus<DirectorState>,
@@ -26,11 +70,22 @@ pub(super) async fn forward_reports(
 ) {
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, MAX_REPORTS_PER_BATCH).await > 0 {
+        let extend_batch = async {
+            while batch.len() < MAX_REPORTS_PER_BATCH
+                && batch.iter().all(is_periodic)
+                && queue.recv_many(&mut batch, MAX_REPORTS_PER_BATCH).await > 0
+            {}
+        };
+        tokio::time::timeout(BATCH_DELAY, extend_batch).await.ok();
         let message = DriverMessage::Reports(std::mem::take(&mut batch));
         if let Some(leader) = consensus.get_leadership().leader {
             consensus.send_message(leader, encode_wire(&message));
         }
     }
+}
+
+fn is_periodic(report: &ForwardedReport) -> bool {
+    matches!(report.report, HostReport::Measurement(_) | HostReport::RoutesAdopted { .. })
 }
 
 pub(super) fn broadcast_notices(consensus: &Consensus<DirectorState>, notices: Vec<Notice>) {

@@ -1,4 +1,4 @@
-//! Wakes the connections and readers of a session, and no others, when it changes.
+//! Wakes the readers of a session when it changes, and the connections that the change concerns.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, watch};
 use trackmesh_director_core::{DirectorState, Notice, Session, SessionId};
+use trackmesh_protocol::ids::HostId;
 
 use crate::consensus::Consensus;
 
@@ -18,14 +19,16 @@ pub(super) struct SessionHub {
     channels: Mutex<HashMap<SessionId, SessionChannels>>,
 }
 
-#[derive(Clone)]
 struct SessionChannels {
+    wakeups: HashMap<HostId, watch::Sender<()>>,
     state: watch::Sender<Option<Arc<Session>>>,
     notices: broadcast::Sender<Arc<Notice>>,
 }
 
 pub(super) struct SessionSubscription {
     pub state: watch::Receiver<Option<Arc<Session>>>,
+    /// Changes after each change of `state` that concerns the host.
+    pub wakeup: watch::Receiver<()>,
     pub notices: broadcast::Receiver<Arc<Notice>>,
 }
 
@@ -34,17 +37,24 @@ impl SessionHub {
         Self { consensus, channels: Mutex::default() }
     }
 
-    pub fn subscribe(&self, id: SessionId) -> SessionSubscription {
-        let channels = self.synchronize_channels(id);
-        SessionSubscription {
-            state: channels.state.subscribe(),
-            notices: channels.notices.subscribe(),
-        }
+    pub fn watch_session(&self, id: SessionId) -> watch::Receiver<Option<Arc<Session>>> {
+        self.synchronize_channels(id, |channels| channels.state.subscribe())
+    }
+
+    pub fn subscribe_host(&self, id: SessionId, host: HostId) -> SessionSubscription {
+        self.synchronize_channels(id, |channels| {
+            channels.wakeups.retain(|_, wakeup| !wakeup.is_closed());
+            SessionSubscription {
+                state: channels.state.subscribe(),
+                wakeup: channels.wakeups.entry(host).or_default().subscribe(),
+                notices: channels.notices.subscribe(),
+            }
+        })
     }
 
     /// Publishes and returns the current local state of a session.
     pub fn publish_session(&self, id: SessionId) -> Option<Arc<Session>> {
-        self.synchronize_channels(id).state.borrow().clone()
+        self.synchronize_channels(id, |channels| channels.state.borrow().clone())
     }
 
     pub fn list_sessions(&self) -> Vec<SessionId> {
@@ -61,23 +71,39 @@ impl SessionHub {
         }
     }
 
-    fn synchronize_channels(&self, id: SessionId) -> SessionChannels {
+    /// Publishes the session's current state, then calls `access`. An ended session keeps no channels.
+    fn synchronize_channels<T>(
+        &self,
+        id: SessionId,
+        access: impl FnOnce(&mut SessionChannels) -> T,
+    ) -> T {
         let mut all_channels = self.channels.lock();
         let session = self.consensus.read_local(|state| state.get_session(id).cloned());
-        let create_channels = || SessionChannels {
+        let has_ended = session.is_none();
+        let channels = all_channels.entry(id).or_insert_with(|| SessionChannels {
+            wakeups: HashMap::new(),
             state: watch::Sender::new(None),
             notices: broadcast::Sender::new(NOTICE_QUEUE_CAPACITY),
-        };
-        let channels = all_channels.entry(id).or_insert_with(create_channels).clone();
-        if session.is_none() {
+        });
+        channels.publish_state(session);
+        let result = access(channels);
+        if has_ended {
             all_channels.remove(&id);
         }
-        channels.state.send_if_modified(|current| {
-            let is_modified =
-                current.as_ref().map(Arc::as_ptr) != session.as_ref().map(Arc::as_ptr);
-            *current = session;
-            is_modified
-        });
-        channels
+        result
+    }
+}
+
+impl SessionChannels {
+    fn publish_state(&self, session: Option<Arc<Session>>) {
+        if self.state.borrow().as_ref().map(Arc::as_ptr) == session.as_ref().map(Arc::as_ptr) {
+            return;
+        }
+        let previous = self.state.send_replace(session.clone());
+        let wake_host = |wakeup: &watch::Sender<()>| wakeup.send_replace(());
+        match session.zip(previous).and_then(|(new, old)| new.list_concerned_hosts(&old)) {
+            Some(hosts) => hosts.iter().filter_map(|id| self.wakeups.get(id)).for_each(wake_host),
+            None => self.wakeups.values().for_each(wake_host),
+        }
     }
 }

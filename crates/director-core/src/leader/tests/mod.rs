@@ -91,6 +91,7 @@ struct Cluster {
     hosts: BTreeMap<HostId, ScriptedHost>,
     now: MonotonicTime,
     drops_proposals: bool,
+    planner_run_count: usize,
 }
 
 impl Cluster {
@@ -98,8 +99,14 @@ impl Cluster {
     fn new(host_count: u32) -> Self {
         let (replica, now) = (Replica::new(host_count), MonotonicTime(0));
         let leader = Leader::new(now, &replica.state);
-        let mut cluster =
-            Self { replica, leader, hosts: BTreeMap::new(), now, drops_proposals: false };
+        let mut cluster = Self {
+            replica,
+            leader,
+            hosts: BTreeMap::new(),
+            now,
+            drops_proposals: false,
+            planner_run_count: 0,
+        };
         (0..host_count).for_each(|index| cluster.start_host(index));
         cluster.advance_ms(5000);
         assert_eq!(cluster.count_served_subscriptions(), host_count as usize - 1);
@@ -182,6 +189,7 @@ impl Cluster {
 
     fn run_leader(&mut self) {
         if let Some(job) = self.poll_plan_job() {
+            self.planner_run_count += 1;
             self.leader.handle_plan_outcome(self.now, job.run()).unwrap();
         }
         while let Some(output) = self.leader.poll_output() {

@@ -1,4 +1,5 @@
 use serde_json::json;
+use trackmesh_protocol::codec::{decode, encode_stored};
 
 use super::*;
 
@@ -104,4 +105,34 @@ fn planner_sees_a_link_outage_only_after_500_ms() {
         cluster.now += Duration::from_millis(step_ms);
         assert_eq!(get_measurement(&cluster).links[&HostId(0)].reachable, is_reachable);
     }
+}
+
+#[test]
+fn session_that_floods_changes_gets_20_runs_a_second_and_its_last_change_is_planned() {
+    let mut cluster = Cluster::new(3);
+    let [early_count, late_count] = [(); 2].map(|()| {
+        for _ in 0..500 {
+            cluster.replica.change_manifest(create_subscribe_operations());
+            cluster.advance_ms(STEP_MS);
+        }
+        cluster.planner_run_count
+    });
+    assert_eq!(late_count - early_count, 5 * 20);
+    cluster
+        .replica
+        .change_manifest(json!([{"op": "subscribe", "host": "h2", "track": "h1/video"}]));
+    cluster.advance_ms(60);
+    let session = cluster.replica.get_session();
+    assert_eq!(session.plan.manifest_version, session.manifest.version);
+}
+
+#[test]
+fn plan_survives_a_snapshot() {
+    let mut cluster = Cluster::new(4);
+    cluster.crash_host(3);
+    cluster.advance_ms(500);
+    let plan = &cluster.replica.get_session().plan;
+    assert!(!plan.streams.is_empty() && !plan.degradations.is_empty());
+    let restored: DirectorState = decode(&encode_stored(&cluster.replica.state)).unwrap();
+    assert_eq!(&restored.get_session(SESSION_ID).unwrap().plan, plan);
 }
