@@ -41,3 +41,16 @@ of 8 Mbps it is 7.0-7.6 Mbps from 1 s after the drop. The cost: 25% random loss 
 - Accepting a probe on one peer's loss-free report raised the estimate to 12.5 Mbps. After a decrease for loss, a probe now awaits the
   reports of all links.
 - Counting feedback intervals that began before the drop measured a capacity of 10.8 Mbps. They are now excluded.
+
+## Recovery from the minimum
+
+A host whose media was dropped for a second lowered its estimate to 500 kbps, and could stay there for
+over 10 s. At that rate packets are 20 ms apart, so often none fell within 8 ms of the end of a probe.
+
+| Version | Longest freeze in `mixed-faults --engine sim` |
+|---|---|
+| Before | 6.5 s (5 hosts, 40 s) |
+| The tolerance includes one packet time, a probe is evaluated after 500 ms, and one that met no limit doubles the next | 1.5 s (the same run); 1.6-1.8 s (8 hosts, 3 seeds) |
+| After a decrease for loss, that next probe goes to the limit | 0-0.07 s (8 hosts, 3 seeds) |
+
+Doubling after any increase raised the router queue at a real bottleneck from 28 to 66 ms.

@@ -110,7 +110,7 @@ pub struct UplinkEstimator {
     loss_monitor: LossMonitor,
     /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
     is_loss_limited: bool,
-    /// Whether the latest probe raised the estimate by a quarter. The next one doubles the rate.
+    /// Whether the latest probe raised the estimate by a quarter. The next one is then faster.
     is_increasing: bool,
 }
 
@@ -218,8 +218,12 @@ impl UplinkEstimator {
         } else if peer_count == 0 || self.get_episode_duration() >= MIN_EPISODE_DURATION * 3 {
             self.probe_at = now + MIN_PROBE_INTERVAL;
         } else {
-            let divisor = if std::mem::take(&mut self.is_increasing) { 1 } else { 2 };
-            let rate_bps = self.limit_bps.min(self.estimate_bps + self.estimate_bps / divisor);
+            let rate_bps = self.limit_bps.min(match std::mem::take(&mut self.is_increasing) {
+                false => self.estimate_bps + self.estimate_bps / 2,
+                // The loss has probably ended, and its cause has no queue that a probe could fill.
+                true if self.is_loss_limited => self.limit_bps,
+                true => 2 * self.estimate_bps,
+            });
             self.probe = Some(CapacityProbe {
                 started_at: now,
                 initial_uplink_bytes,
