@@ -126,9 +126,7 @@ impl Publisher {
                 rendition: frame.rendition.map(str::to_owned),
             });
         }
-        if frame.metadata.keyframe {
-            track.adopt_deferred_routes(links.now, Some(rendition as u8));
-        }
+        track.adopt_deferred_routes(links.now, frame.metadata.keyframe.then_some(rendition as u8));
         links.events.counters.published_frames += 1;
         Ok(PublishReceipt { incarnation: self.incarnation, sequence, timestamp })
     }

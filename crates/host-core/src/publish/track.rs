@@ -16,7 +16,9 @@ use super::stream::{DeferredRoute, PublishedStream};
 /// How many frames one rendition's encoder may run behind another's.
 const RECENT_FRAME_COUNT: usize = 64;
 /// The longest wait for a keyframe before subscribers lose their old rendition.
-const RENDITION_SWITCH_TIMEOUT: Duration = Duration::from_millis(2500);
+const UPGRADE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// Shorter, because other subscriptions wait for the capacity that a downgrade releases.
+const DOWNGRADE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct PublishedTrack {
     pub descriptor: Track,
@@ -68,6 +70,12 @@ impl PublishedTrack {
     ///
     /// `batch` holds all routes of the same plan delta.
     pub fn apply_route(&mut self, now: MonotonicTime, route: &Arc<Route>, batch: &[Arc<Route>]) {
+        // `route` may drop a subscriber whom only a deferred route of an earlier delta includes.
+        let first_id = batch.iter().map(|other| other.id).min();
+        for stream in &mut self.streams {
+            let earlier = stream.deferred.take_if(|deferred| Some(deferred.route.id) < first_id);
+            stream.route = earlier.map(|deferred| deferred.route).or(stream.route.take());
+        }
         let Some(stream) = self.streams.get_mut(usize::from(route.stream.rendition)) else {
             return;
         };
@@ -91,7 +99,8 @@ impl PublishedTrack {
         if awaited_renditions.is_empty() {
             stream.route = Some(route.clone());
         } else {
-            let expires_at = now + RENDITION_SWITCH_TIMEOUT;
+            let is_downgrade = awaited_renditions.last() > Some(&route.stream.rendition);
+            let expires_at = now + if is_downgrade { DOWNGRADE_TIMEOUT } else { UPGRADE_TIMEOUT };
             stream.deferred = Some(DeferredRoute {
                 route: route.clone(),
                 first_route_id,

@@ -175,3 +175,22 @@ fn the_publisher_requests_a_keyframe_for_a_new_subscriber() {
     let last_event = network.hosts[0].events.last();
     assert!(matches!(last_event, Some(HostEvent::KeyframeRequested { .. })), "{last_event:?}");
 }
+
+#[test]
+fn a_later_route_does_not_leave_a_subscriber_between_two_renditions() {
+    let mut network = Network::new(3);
+    let route_changes = [(0, &[(0, 1), (1, 2)][..]), (5, &[(0, 2), (1, 1)]), (10, &[(1, 1)])];
+    for index in 0..20 {
+        for (_, changes) in route_changes.iter().filter(|(frame, _)| *frame == index) {
+            let routes = (changes.iter())
+                .map(|&(rendition, host)| network.build_route(rendition, &[(host, 0, None)]))
+                .collect();
+            network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+        }
+        for rendition in [None, Some("low")] {
+            network.publish_frame(rendition, index == 0, &[0; 1000]).unwrap();
+        }
+        network.advance_time(33);
+    }
+    assert!([1, 2].iter().all(|host| network.get_sequences(*host).ends_with(&[17, 18, 19])));
+}

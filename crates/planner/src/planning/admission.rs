@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 
-use super::draft::{Draft, Rank, StreamIndex};
+use super::draft::{Draft, Rank, Stream, StreamIndex};
 use super::network::HostIndex;
 use super::placement::Guarantee;
 use super::tree::Node;
@@ -40,7 +40,7 @@ impl Draft<'_> {
                 self.streams[request.renditions.start].track.map(|track| track.subscriptions.len());
             (Reverse(request.rank), request.since_version, subscriber_count)
         });
-        let is_overloaded = self.is_overloaded();
+        let is_overloaded = self.is_overloaded;
         let mut failure_counts = vec![0; self.streams.len()];
         for same_rank in requests.chunk_by(|left, right| left.rank == right.rank) {
             let mut pending = self.admit_fairly(same_rank, is_overloaded, &mut failure_counts);
@@ -57,7 +57,13 @@ impl Draft<'_> {
             }
         }
         failure_counts.fill(0);
-        requests.iter().for_each(|request| self.upgrade_rendition(request, &mut failure_counts));
+        // The upgrade of a running subscription awaits a keyframe, which delays retirements.
+        let has_staged_node = self.streams.iter().any(Stream::has_staged_node);
+        for request in &requests {
+            if !(has_staged_node && self.is_running(request)) {
+                self.upgrade_rendition(request, &mut failure_counts);
+            }
+        }
         self.add_preempted_entries(&mut unserved);
         unserved
     }
@@ -116,10 +122,7 @@ impl Draft<'_> {
         }
         let mut queue =
             BinaryHeap::from_iter(requests.iter().enumerate().map(|(index, request)| {
-                let streams = &self.streams[request.renditions.clone()];
-                let is_new =
-                    streams.iter().all(|stream| stream.find_committed_node(request.host).is_none());
-                Reverse((is_new, track_counts[request.host], index))
+                Reverse((!self.is_running(request), track_counts[request.host], index))
             }));
         let mut failed = Vec::new();
         while let Some(Reverse((is_new, queued_count, index))) = queue.pop() {
@@ -137,7 +140,13 @@ impl Draft<'_> {
         failed
     }
 
-    pub fn is_overloaded(&self) -> bool {
+    /// Returns whether the committed plan serves `request` with any rendition.
+    fn is_running(&self, request: &Request) -> bool {
+        let streams = &self.streams[request.renditions.clone()];
+        streams.iter().any(|stream| stream.find_committed_node(request.host).is_some())
+    }
+
+    pub fn detect_overload(&self) -> bool {
         let demand_bps: f64 = (self.streams.iter().filter(|stream| stream.id.rendition == 0))
             .filter_map(|stream| {
                 Some(stream.track?.subscriptions.len() as f64 * stream.usage.copy_bps as f64)
@@ -237,6 +246,9 @@ impl Draft<'_> {
     /// Moves a served request to the best rendition that fits without interrupting any subscriber.
     fn upgrade_rendition(&mut self, request: &Request, failure_counts: &mut [u8]) {
         let Some((current, node)) = self.find_request_node(request) else { return };
+        if self.is_running(request) && self.is_track_changing(request.renditions.clone(), current) {
+            return;
+        }
         let node = node.to_detached();
         let better_renditions = request.renditions.start..current;
         for (stream, failure_count) in
@@ -254,6 +266,15 @@ impl Draft<'_> {
             }
             *failure_count += u8::from(may_search);
         }
+    }
+
+    /// Returns whether an upgrade from `current` must wait. The publisher defers the route that drops
+    /// the subscriber until a keyframe, which would also defer each host that the route adds.
+    fn is_track_changing(&self, renditions: Range<StreamIndex>, current: StreamIndex) -> bool {
+        let state = &self.streams[current];
+        self.streams[renditions].iter().any(|stream| stream.is_in_transition)
+            || (state.tree.nodes().iter())
+                .any(|node| node.is_subscriber && state.find_committed_node(node.host).is_none())
     }
 
     /// Adds the subscriptions that preemption removed to `unserved`.

@@ -45,6 +45,10 @@ pub struct Stream<'a> {
 }
 
 impl Stream<'_> {
+    pub fn has_staged_node(&self) -> bool {
+        self.tree.nodes().iter().any(|node| node.is_staged)
+    }
+
     pub fn find_committed_node(&self, host: HostIndex) -> Option<&Node> {
         self.committed_nodes.iter().find(|node| node.host == host)
     }
@@ -56,6 +60,8 @@ pub struct Draft<'a> {
     /// Sorted by ID.
     pub streams: Vec<Stream<'a>>,
     pub ledger: Ledger,
+    /// Whether full-quality demand exceeds what the uplinks can be expected to carry.
+    pub is_overloaded: bool,
     /// The host, bitrate and `is_staged` of each failed `release_capacity`; none is tried twice.
     pub failed_releases: BTreeSet<(HostIndex, i64, bool)>,
     /// The trees as they were before the open transactions edited them.
@@ -71,6 +77,7 @@ impl<'a> Draft<'a> {
             input: *input,
             ledger: Ledger::new(network.hosts.len()),
             network,
+            is_overloaded: false,
             streams: Vec::with_capacity(input.manifest.tracks.len()),
             failed_releases: BTreeSet::new(),
             undo_log: Vec::new(),

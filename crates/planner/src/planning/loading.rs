@@ -24,6 +24,7 @@ impl<'a> Draft<'a> {
             let stream = draft.create_stream(id);
             draft.add_stream(stream);
         }
+        draft.is_overloaded = draft.detect_overload();
         draft
     }
 

@@ -28,11 +28,10 @@ const INSERTION_ORDERS: [InsertionOrder; 3] =
 
 impl Draft<'_> {
     pub fn optimize_trees(&mut self) {
-        let has_staged_node = |state: &Stream| state.tree.nodes().iter().any(|node| node.is_staged);
         let (changed, unchanged): (Vec<_>, Vec<_>) = (0..self.streams.len())
             .filter(|stream| {
                 let state = &self.streams[*stream];
-                state.tree.nodes().len() > 2 && !state.is_in_transition && !has_staged_node(state)
+                state.tree.nodes().len() > 2 && !state.is_in_transition && !state.has_staged_node()
             })
             .partition(|stream| self.needs_new_route(&self.streams[*stream]));
         for order in INSERTION_ORDERS {
@@ -45,7 +44,7 @@ impl Draft<'_> {
                 .iter_previous_routes()
                 .any(|route| self.input.retirable.contains(&route.id));
         // Optional transitions would delay the subscriptions that wait for capacity.
-        if !is_retirement_only && !self.streams.iter().any(has_staged_node) {
+        if !is_retirement_only && !self.streams.iter().any(Stream::has_staged_node) {
             self.review_trees(unchanged);
         }
     }

@@ -121,12 +121,25 @@ impl Draft<'_> {
             return attach_to(parent).filter(|_| constraints.excluded_host != Some(parent));
         }
         let mut parents = self.list_parents(stream, &node, candidate_count, constraints);
-        loop {
+        let by_cost = std::iter::from_fn(|| {
             let cheapest = find_cheapest(parents.iter().map(|(cost_ms, _)| *cost_ms).zip(0..))?;
-            if let Some(node) = attach_to(parents.swap_remove(cheapest).1) {
-                return Some(node);
-            }
-        }
+            Some(parents.swap_remove(cheapest).1)
+        });
+        let mut placements = by_cost.filter_map(attach_to).peekable();
+        let cheapest = *placements.peek()?;
+        // In overload each reserve displaces a subscription, so a slower parent without one is better.
+        placements
+            .find(|node| !(self.is_overloaded && self.needs_new_reserve(stream, node)))
+            .or(Some(cheapest))
+    }
+
+    /// Returns whether the reserve of the backup of `node` would grow by more than half a copy.
+    fn needs_new_reserve(&self, stream: &Stream, node: &Node) -> bool {
+        let loads = &self.ledger.settled;
+        node.backup.zip(node.parent).is_some_and(|(backup, parent)| {
+            loads.get_failure_load_bps(backup, parent) + stream.usage.copy_bps / 2
+                > loads.get_peak_load_bps(backup)
+        })
     }
 
     /// Returns the cost and host of each feasible parent.

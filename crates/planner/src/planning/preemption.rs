@@ -27,7 +27,7 @@ impl Draft<'_> {
         rank: Rank,
         parents: &[HostIndex],
     ) -> bool {
-        let interruptions = std::iter::once(false).chain(self.is_overloaded().then_some(true));
+        let interruptions = std::iter::once(false).chain(self.is_overloaded.then_some(true));
         let mut attempts = interruptions.flat_map(|may_interrupt| {
             parents.iter().map(move |&parent| Preemption { parent, rank, may_interrupt })
         });
