@@ -7,9 +7,10 @@ mod lab;
 mod logging;
 mod up;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Peer network for live co-streams.
 #[derive(Parser)]
@@ -36,6 +37,15 @@ enum Command {
     Host(Box<host::HostArguments>),
     #[command(flatten)]
     Crew(Box<crew::CrewCommand>),
+    /// Print the completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "trackmesh", &mut script);
+    std::io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Each command builds the tokio runtime that suits it.
@@ -44,6 +54,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => lab::run_demo(arguments),
         Command::Lab(command) => command.run_command(),
         Command::Crew(command) => crew::run_crew_command(*command),
+        Command::Completions { shell } => print_completions(shell),
         Command::Up(arguments) => up::run_cluster(arguments),
         Command::Director(arguments) => arguments.run_command(),
         Command::Host(arguments) => host::run_host(*arguments),

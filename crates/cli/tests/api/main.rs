@@ -8,3 +8,4 @@ mod host_access;
 mod invalid_input;
 mod media;
 mod replicas;
+mod stored_data;

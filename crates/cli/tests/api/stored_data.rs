@@ -1,0 +1,72 @@
+//! Every release opens the data directories of earlier ones. Never regenerate a released fixture.
+//!
+//! An archive holds a one-replica group with test keys, and in `expected.json` the replies that
+//! its release gave. Both its snapshot and its log contain changes, joins, plans, edits and tokens.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::process::Command;
+use trackmesh_lab::cluster::reserve_tcp_port;
+
+use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, send_request};
+
+#[tokio::test]
+async fn a_data_directory_of_release_0_1_opens_whole_and_accepts_changes() {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/director-0.1.tar.gz");
+    let directory = tempfile::tempdir().unwrap();
+    assert!(
+        Command::new("tar")
+            .args(["-xzf", archive])
+            .current_dir(&directory)
+            .status()
+            .await
+            .unwrap()
+            .success()
+    );
+    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
+
+    let port = reserve_tcp_port().unwrap();
+    let _director = Command::new(EXECUTABLE)
+        .args([
+            "director",
+            "--group-file=group.toml",
+            "--data-directory=data",
+            "--advertise=127.0.0.1:7400",
+        ])
+        .arg(format!("--listen={}", port.address))
+        .current_dir(&directory)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
+    let format_url = |path: &str| format!("http://{}{path}", port.address);
+    let wait_until_ready = async {
+        while !client
+            .get(format_url("/readyz"))
+            .send()
+            .await
+            .is_ok_and(|reply| reply.status() == 200)
+        {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(WAIT_TIMEOUT, wait_until_ready).await.unwrap();
+
+    let token = read_file("admin.token").trim().to_owned();
+    let expected: BTreeMap<String, Value> =
+        serde_json::from_str(&read_file("expected.json")).unwrap();
+    assert_eq!(expected.len(), 5);
+    for (path, body) in expected {
+        assert_eq!(
+            send_request(client.get(format_url(&path)).bearer_auth(&token)).await,
+            (200, body),
+            "path={path}"
+        );
+    }
+    let change = json!({"operations": [{"op": "add_host", "host": "new"}]});
+    let request =
+        client.post(format_url("/v1/sessions/show/changes")).bearer_auth(&token).json(&change);
+    assert_eq!(send_request(request).await.0, 200);
+}
