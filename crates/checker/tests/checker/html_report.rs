@@ -10,6 +10,9 @@ fn the_page_has_one_plot_per_uplink_and_keeps_names_as_text() {
             host.name = format!("<script>{}", host.name);
         }
     }
+    for host in [PUBLISHER, RELAY, LEAF] {
+        fixture.add_event(3000, Event::WireSent { host, interval_us: 50_000, ip_bytes: 1000 });
+    }
     let (report, page) = check_with_plots(&fixture.recording, &fixture.criteria);
     assert!(report.passed);
     assert_eq!(page.matches("<figcaption>&lt;script&gt;").count(), 3);

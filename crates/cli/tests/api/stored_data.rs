@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tokio::process::Command;
-use trackmesh_lab::cluster::reserve_tcp_port;
+use trackmesh_lab::cluster::reserve_port;
 
 use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, send_request};
 
@@ -27,7 +27,7 @@ async fn a_data_directory_of_release_0_1_opens_whole_and_accepts_changes() {
     );
     let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
 
-    let port = reserve_tcp_port().unwrap();
+    let port = reserve_port().unwrap();
     let _director = Command::new(EXECUTABLE)
         .args([
             "director",

@@ -165,7 +165,16 @@ impl Scenario {
             );
         }
         for (host, tracks) in &settings.subscriptions {
-            setup.extend(tracks.iter().map(|track| create_subscribe_operation(host, track)));
+            for track in tracks {
+                let Some(local_name) = track.strip_prefix("*/") else {
+                    setup.push(create_subscribe_operation(host, track));
+                    continue;
+                };
+                let publishers = settings.hosts.keys().filter(|publisher| *publisher != host);
+                setup.extend(publishers.map(|publisher| {
+                    create_subscribe_operation(host, &format!("{publisher}/{local_name}"))
+                }));
+            }
         }
         for [first, second] in &settings.unreachable_pairs {
             let find_host = |name| session.require_host(name).context("unreachable_pairs");
