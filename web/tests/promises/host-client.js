@@ -18,6 +18,7 @@ export class HostClient {
   #run;
   #host;
   #clockSamples = [];
+  #timestampUs = 0;
 
   constructor(run, host) {
     this.#run = run;
@@ -41,9 +42,11 @@ export class HostClient {
     }
   }
 
-  /** Returns a lower bound of the host's session clock. */
+  /** Returns an increasing lower bound of the host's session clock. */
   getTimestampUs() {
-    return Math.round(getTimeMs() * 1000 + Math.max(...this.#clockSamples));
+    const estimateUs = Math.round(getTimeMs() * 1000 + Math.max(...this.#clockSamples));
+    this.#timestampUs = Math.max(this.#timestampUs + 1, estimateUs);
+    return this.#timestampUs;
   }
 
   async #sampleClock() {

@@ -53,6 +53,10 @@ export function* checkGapFlags(record) {
   }
 }
 
+function overlapsStall({ stalls }, startMs, endMs) {
+  return stalls.some((stall) => overlapsInterval(stall, startMs, endMs));
+}
+
 export function* checkLateFrames(record) {
   const pauses = record.faults.filter(({ isPause }) => isPause);
   for (const [delivery, frame] of matchDeliveries(record)) {
@@ -65,9 +69,7 @@ export function* checkLateFrames(record) {
         Math.abs(frame.timeMs + delivery.delay_us / 1000 - startMs) < 5 &&
         frame.timeMs < startMs,
     );
-    const isStalled = record.stalls.some((stall) =>
-      overlapsInterval(stall, frame.timeMs, delivery.timeMs),
-    );
+    const isStalled = overlapsStall(record, frame.timeMs, delivery.timeMs);
     if (!isInterruptedWrite && !isStalled) yield `${formatDelivery(delivery)} delayMs=${delayMs}`;
   }
 }
@@ -126,19 +128,23 @@ export function listFreezes(record) {
   });
 }
 
+/** Omits the freezes that start with a stall of the clients or the proxy, which no node caused. */
+function listNodeFreezes(record) {
+  return listFreezes(record).filter(
+    ({ startMs }) => !overlapsStall(record, startMs - RECOVERY_MS, startMs + DEADLINE_MS),
+  );
+}
+
 export function* checkFreezes(record) {
-  for (const freeze of listFreezes(record)) {
+  for (const freeze of listNodeFreezes(record)) {
     if (freeze.endMs - freeze.startMs > RECOVERY_MS) yield `freeze=${JSON.stringify(freeze)}`;
   }
 }
 
 export function* checkLosslessSteps(record) {
   const steps = record.steps.filter(({ name }) => LOSSLESS_STEPS.includes(name));
-  for (const freeze of listFreezes(record)) {
+  for (const freeze of listNodeFreezes(record)) {
     const step = steps.find((other) => overlapsInterval(other, freeze.startMs, freeze.endMs));
-    const isStalled = record.stalls.some((stall) =>
-      overlapsInterval(stall, freeze.startMs, freeze.startMs + DEADLINE_MS),
-    );
-    if (step && !isStalled) yield `step=${step.name} freeze=${JSON.stringify(freeze)}`;
+    if (step) yield `step=${step.name} freeze=${JSON.stringify(freeze)}`;
   }
 }
