@@ -6,6 +6,8 @@ import { pollUntil, readEventFeed, sendRequest } from "./http.js";
 export const MARKER_TRACK = "host-00/marker";
 const WRITER_COUNT = 3;
 const EDITOR_COUNT = 4;
+/** Exceeds the 4 s after which a replica responds with `pending`. */
+const EDIT_TIMEOUT_MS = 5000;
 
 /** Concurrent writers, readers and editors, which send each request to a random replica. */
 export class CrewClient {
@@ -54,10 +56,11 @@ export class CrewClient {
   }
 
   /** Submits one write. One in five is repeated with the same key after its response. */
-  async #submitWrite(resource, write) {
+  async #submitWrite(resource, write, options) {
     const key = `${resource}-${this.#run.record[resource].push(write)}`;
     const path = `${this.#sessionPath}/${resource}`;
-    const sendWrite = () => this.retryRequest(path, { body: write.request, key }, write.attempts);
+    const sendWrite = () =>
+      this.retryRequest(path, { ...options, body: write.request, key }, write.attempts);
     const response = await sendWrite();
     if (response.status === 200 && this.#run.drawNumber() < 0.2) await sendWrite();
     return response;
@@ -120,7 +123,11 @@ export class CrewClient {
     const targets = [{ target_timestamp_us: nowUs + leadUs }, { offset_us: leadUs }, {}];
     const request = { track: track.name, operation, ...this.#run.chooseItem(targets) };
     const attempts = [];
-    const { body } = await this.#submitWrite("edits", { request, attempts });
+    const { body } = await this.#submitWrite(
+      "edits",
+      { request, attempts },
+      { timeoutMs: EDIT_TIMEOUT_MS },
+    );
     if (body.verdict !== "pending") return body;
     return pollUntil(`edit id=${body.id} has a verdict`, async () => {
       const read = await this.retryRequest(`${this.#sessionPath}/edits/${body.id}`, {}, attempts);
