@@ -27,7 +27,7 @@ const SOCKET_BUFFER_BYTES: usize = 2048;
 const MAX_HOST_MESSAGE_BYTES: usize = 16 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the time for which a host waits for its `Welcome`.
-const JOIN_QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
+const JOIN_QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Applies to a host that neither sends nor reads.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replica that has no leader for this long may be partitioned from the others, so it sends its
