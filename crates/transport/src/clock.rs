@@ -20,6 +20,8 @@ const MAX_DRIFT_PPM: i64 = 1000;
 const MAX_SAMPLE_INTERVAL: i64 = 1_000_000;
 /// A minimum round trip below this cannot come from rounding, so one of the clocks has stepped.
 const STEP_THRESHOLD: i64 = -2000;
+/// A larger decrease of a minimum may be a clock step that is shorter than the round trip.
+const MAX_TRANSIT_DECREASE: i64 = 30_000;
 const MAX_ROUND_TRIP_INCREASE: i64 = 50_000;
 
 pub fn to_ticks(time: MonotonicTime) -> i64 {
@@ -45,9 +47,11 @@ impl MinimumTransit {
     /// Records `transit` and returns its excess over the minimum. A clock step, as after a system
     /// suspend, lowers one direction and raises `opposite` by the same amount.
     fn record_sample(&mut self, now: MonotonicTime, transit: i64, opposite: &mut Self) -> Duration {
-        if transit + opposite.value < STEP_THRESHOLD {
+        let has_dropped = !self.inferred && self.value - transit > MAX_TRANSIT_DECREASE;
+        if has_dropped || transit + opposite.value < STEP_THRESHOLD {
             opposite.value = (self.value + opposite.value).max(0) - transit;
             opposite.inferred = true;
+            opposite.updated_at = now;
         }
         let elapsed = (now.0 - self.updated_at.0).clamp(0, MAX_SAMPLE_INTERVAL);
         let rise = elapsed * MAX_DRIFT_PPM / 1_000_000;
@@ -90,7 +94,16 @@ impl LinkClock {
     }
 
     /// Records the `transit` that the latest inbound packet reported; returns its queueing delay.
-    pub fn record_outbound(&mut self, now: MonotonicTime, transit: i64) -> Duration {
+    pub fn record_outbound(
+        &mut self,
+        now: MonotonicTime,
+        sent_at: MonotonicTime,
+        transit: i64,
+    ) -> Duration {
+        // The packet may have arrived before the peer's clock stepped.
+        if self.outbound.inferred && sent_at < self.outbound.updated_at {
+            return Duration::ZERO;
+        }
         let queue_delay = self.outbound.record_sample(now, transit, &mut self.inbound);
         let smoothed = self.smoothed_round_trip.unwrap_or(self.sum_minimums());
         // The clamp bounds the effect of a sample that spans a pause of either process.

@@ -213,7 +213,8 @@ impl Connection {
         {
             let arrival_time = peer_time - i64::from(feedback.hold_ticks) * TICK_MICROSECONDS;
             let transit = arrival_time - interval.last_packet.sent_at.0;
-            let queue_delay = self.clock.record_outbound(now, transit);
+            let queue_delay =
+                self.clock.record_outbound(now, interval.last_packet.sent_at, transit);
             context
                 .estimator
                 .handle_report(now, DelayReport { peer: self.peer, queue_delay, interval });
