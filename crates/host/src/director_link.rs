@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,9 +19,9 @@ use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
 use trackmesh_support::DirectorUrls;
 use trackmesh_support::tls::create_client_config;
 
-/// Doubles after each timeout, so that a slow path eventually connects.
-const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
+/// An attempt that takes longer continues, while another starts on the next replica.
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
 /// The delay before an attempt is random up to a limit, which doubles after each failure.
 const MIN_RETRY_LIMIT: Duration = Duration::from_millis(50);
 const MAX_RETRY_LIMIT: Duration = Duration::from_millis(800);
@@ -120,36 +121,32 @@ async fn maintain_connection(
     events: mpsc::Sender<TaskEvent>,
 ) {
     let connector = Connector::Rustls(create_client_config(pin).into());
-    let mut connect_timeout = MIN_CONNECT_TIMEOUT;
     let mut retry_limit = MIN_RETRY_LIMIT;
     let mut next_warning_at = Instant::now();
+    let mut attempts = FuturesUnordered::new();
     let first_index = rand::random_range(0..urls.len());
-    for url in urls.iter().cycle().skip(first_index) {
-        let started_at = Instant::now();
-        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-        let attempt = connect_async_tls_with_config(
-            url.as_str(),
-            Some(config),
-            true,
-            Some(connector.clone()),
+    for next_url in urls.iter().cycle().skip(first_index) {
+        attempts.push(
+            open_connection(next_url.as_str(), connector.clone())
+                .map(move |outcome| (next_url, outcome)),
         );
-        let result = match timeout(connect_timeout, attempt).await {
-            Ok(Ok((connection, _))) => {
-                connect_timeout = MIN_CONNECT_TIMEOUT + 2 * started_at.elapsed();
+        // The interval grows, so that overloaded replicas get few simultaneous attempts.
+        let interval = ATTEMPT_INTERVAL * attempts.len() as u32;
+        let Ok(Some((url, outcome))) = timeout(interval, attempts.next()).await else { continue };
+        let result = match outcome {
+            Ok(connection) => {
+                attempts.clear();
+                let connected_at = Instant::now();
                 let result = exchange_messages(connection, &events).await;
                 if events.send(TaskEvent::Disconnected).await.is_err() {
                     return;
                 }
-                if started_at.elapsed() >= STABLE_DURATION {
+                if connected_at.elapsed() >= STABLE_DURATION {
                     retry_limit = MIN_RETRY_LIMIT;
                 }
                 result
             }
-            Ok(Err(error)) => Err(error.into()),
-            Err(elapsed) => {
-                connect_timeout = MAX_CONNECT_TIMEOUT.min(2 * connect_timeout);
-                Err(elapsed.into())
-            }
+            Err(error) => Err(error),
         };
         if let Err(error) = result
             && Instant::now() >= next_warning_at
@@ -160,6 +157,12 @@ async fn maintain_connection(
         sleep(retry_limit.mul_f64(rand::random())).await;
         retry_limit = MAX_RETRY_LIMIT.min(2 * retry_limit);
     }
+}
+
+async fn open_connection(url: &str, connector: Connector) -> anyhow::Result<Connection> {
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+    let attempt = connect_async_tls_with_config(url, Some(config), true, Some(connector));
+    Ok(timeout(CONNECT_TIMEOUT, attempt).await??.0)
 }
 
 /// Returns `Ok` if the driver ended the connection.

@@ -44,6 +44,9 @@ impl DirectorConnection {
 
     pub fn handle_connected(&mut self, now: MonotonicTime, hello: Hello) {
         self.state = State::AwaitingWelcome;
+        // On a path that delayed the connection, the welcome may take as long again.
+        let outage = MAX_SILENCE_TIMEOUT.min(now - self.last_received_at);
+        self.silence_timeout = self.silence_timeout.max(outage);
         self.last_received_at = now;
         self.outgoing = VecDeque::from([HostMessage::Hello(Box::new(hello))]);
     }
