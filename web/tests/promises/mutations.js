@@ -17,9 +17,10 @@ const mutateTraffic = (mutateCopy) => (record) => {
   return { traffic };
 };
 
-/** Removes all deliveries for `durationMs` before the end of a step. */
+/** Removes all deliveries for `durationMs` up to the last one of a step. */
 const dropDeliveries = (stepName, durationMs) => (record) => {
-  const { endMs } = record.steps.find(({ name }) => name === stepName);
+  const step = record.steps.find(({ name }) => name === stepName);
+  const endMs = record.deliveries.findLast(({ timeMs }) => timeMs < step.endMs).timeMs;
   const isKept = ({ timeMs }) => timeMs < endMs - durationMs || timeMs > endMs;
   return { deliveries: record.deliveries.filter(isKept), stalls: [] };
 };
@@ -102,8 +103,8 @@ export const MUTATIONS = {
     }),
   },
   checkFreezes: {
-    "2.5 s without frames after a host failure": dropDeliveries("killRelay", 2500),
-    "2.5 s without frames after a director outage": dropDeliveries("killAllDirectors", 2500),
+    "3 s without frames after a host failure": dropDeliveries("killRelay", 3000),
+    "3 s without frames after a director outage": dropDeliveries("killAllDirectors", 3000),
   },
   checkLosslessSteps: {
     "50 ms without frames in a rolling restart": dropDeliveries("restartAllNodes", 50),

@@ -14,6 +14,8 @@ import {
 /** Time in the encoder's and the player's sockets, which no host can measure. */
 const CLIENT_DELAY_MS = 100;
 const SUBSCRIPTION_START_MS = 1000;
+/** Hosts measure a stall of the proxy as congestion, and shed until their estimates recover. */
+const STALL_RECOVERY_MS = 10_000;
 const LOSSLESS_STEPS = ["restartAllNodes", "removeRelay"];
 
 export function* checkFrameContents(record) {
@@ -131,7 +133,9 @@ export function listFreezes(record) {
 /** Omits the freezes that start with a stall of the clients or the proxy, which no node caused. */
 function listNodeFreezes(record) {
   return listFreezes(record).filter(
-    ({ startMs }) => !overlapsStall(record, startMs - RECOVERY_MS, startMs + DEADLINE_MS),
+    ({ startMs, endMs }) =>
+      !overlapsStall(record, startMs - RECOVERY_MS, startMs + DEADLINE_MS) ||
+      !overlapsStall(record, endMs - STALL_RECOVERY_MS, endMs + DEADLINE_MS),
   );
 }
 
