@@ -73,6 +73,16 @@ export function listEditsInForce(edits) {
 }
 
 /**
+ * Returns the edits that apply to a frame captured at `timestampUs`.
+ *
+ * @param {Edit[]} edits
+ * @param {number} timestampUs
+ */
+export function listAppliedEdits(edits, timestampUs) {
+  return listEditsInForce(edits.filter((edit) => (edit.target_timestamp_us ?? 0) <= timestampUs));
+}
+
+/**
  * Returns each host's propagation delay from the publisher of `route`, in milliseconds.
  *
  * @param {Route} route

@@ -48,12 +48,19 @@ export async function callApi(path, body) {
         ...request,
         signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
       });
-      const reply = await response.json();
-      if (response.headers.get("content-type")?.includes("problem+json")) throw new ApiError(reply);
-      return reply;
+      if (response.headers.get("content-type")?.includes("problem+json"))
+        throw new ApiError(await response.json());
+      // Status 409 carries a refused edit. Any other error comes from a reverse proxy.
+      if (!response.ok && response.status !== 409)
+        throw new Error(`HTTP status ${response.status}`);
+      return await response.json();
     } catch (error) {
-      if (attempt === MAX_ATTEMPTS || (error instanceof ApiError && error.status !== 503))
-        throw error;
+      if (error instanceof ApiError && error.status !== 503) throw error;
+      if (attempt === MAX_ATTEMPTS) {
+        throw body
+          ? new Error(`The request is unconfirmed and may have taken effect (${error})`)
+          : error;
+      }
       await sleep(RETRY_DELAY_MS);
     }
   }

@@ -34,19 +34,25 @@ export async function runAction(action) {
 }
 
 /**
- * Creates a button that is disabled while `action` runs.
+ * Disables `button` while `action` runs, so that another click does not repeat the request.
  *
+ * @param {HTMLButtonElement} button
+ * @param {() => unknown} action
+ */
+async function runButtonAction(button, action) {
+  button.disabled = true;
+  await runAction(action);
+  button.disabled = false;
+}
+
+/**
  * @param {string} text
  * @param {() => unknown} action
  * @param {Partial<HTMLButtonElement>} [properties]
  */
 export function createButton(text, action, properties = {}) {
   const button = createElement("button", { type: "button", ...properties }, text);
-  button.onclick = async () => {
-    button.disabled = true;
-    await runAction(action);
-    button.disabled = false;
-  };
+  button.onclick = () => runButtonAction(button, action);
   return button;
 }
 
@@ -60,7 +66,7 @@ export function createForm(submitText, action, ...fields) {
   const form = createElement("form", { className: "toolbar" }, ...fields, button);
   form.onsubmit = (event) => {
     event.preventDefault();
-    runAction(action);
+    runButtonAction(button, action);
   };
   return form;
 }

@@ -43,6 +43,7 @@ function showLocation() {
     history.replaceState(null, "", `#${parameters}`);
   }
   currentSession?.close();
+  currentSession = undefined;
   main.replaceChildren();
   navigationBar.replaceChildren();
   renderChildren(summary, null, () => []);
@@ -139,7 +140,7 @@ function showConnectionError(error) {
   connectionError.textContent =
     error instanceof ApiError
       ? error.message
-      : `This page is out of date (${error}). It keeps retrying; any other director serves the same console.`;
+      : `This page is out of date (${error}). ${currentSession ? "It keeps retrying" : "Reload it"}; any other director serves the same console.`;
   connectionError.hidden = false;
 }
 

@@ -36,7 +36,10 @@ export class Session {
     while (!signal.aborted) {
       this.#isStale = false;
       try {
-        this.state = await this.#fetchState();
+        const previous = this.state;
+        const state = await this.#fetchState();
+        // `saveChange` may have stored a newer manifest meanwhile.
+        if (this.state === previous) this.state = state;
         if (!signal.aborted) handleState();
       } catch (error) {
         if (!signal.aborted) handleError(error);
@@ -73,7 +76,10 @@ export class Session {
   async #fetchState() {
     /** @type {Status} */
     const status = await callApi(`${this.#path}/status`);
-    const previous = /** @type {Partial<SessionState>} */ (this.state);
+    // A lower version belongs to a new session of the same name.
+    /** @type {Partial<SessionState>} */
+    const previous =
+      this.state.status?.manifest_version <= status.manifest_version ? this.state : {};
     const oldHistory = previous.history ?? [];
     const afterVersion = Math.max(
       oldHistory.at(-1)?.version ?? 0,
@@ -109,8 +115,9 @@ export class Session {
       operations,
       expected_version: expectedVersion,
     });
-    // The next action must start from the saved version.
-    this.state = { ...this.state, manifest: await callApi(`${this.#path}/manifest`) };
+    // The next action must start from the saved version. `run` reports a read that fails.
+    const manifest = await callApi(`${this.#path}/manifest`).catch(() => this.state.manifest);
+    this.state = { ...this.state, manifest };
     showNotice(`Saved as version ${version}`, "good");
     this.#requestRefresh();
   }

@@ -56,6 +56,7 @@ export interface HostStatus {
 }
 
 export interface Status extends Degradations {
+  timestamp_us: number;
   manifest_version: number;
   plan_version: number;
   hosts: HostStatus[];

@@ -1,12 +1,15 @@
 // The scenes, and every source with its tally and its cut button.
 
 import { createElement } from "../../shared/dom.js";
-import { computeTally, getLocalName, groupTracks, listEditsInForce } from "../analysis.js";
+import { computeTally, getLocalName, groupTracks, listAppliedEdits } from "../analysis.js";
 import { createBadge, createBox, createButton, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList } from "../format.js";
 import { createScenesPanel } from "./scenes.js";
 
 /** @import { Session } from "../session.js" */
+
+/** The target of a next-frame edit can follow the time of the status by this much. */
+const NEXT_FRAME_MARGIN_US = 1_000_000;
 
 /**
  * @param {Session} session
@@ -22,8 +25,8 @@ export function createShowView(session) {
     scenes.update();
     const { manifest, status, edits } = session.state;
     const tally = computeTally(manifest);
-    const cuts = listEditsInForce(edits).filter(({ operation }) =>
-      ["blank", "mute"].includes(operation.type),
+    const cuts = listAppliedEdits(edits, status.timestamp_us + NEXT_FRAME_MARGIN_US).filter(
+      ({ operation }) => ["blank", "mute"].includes(operation.type),
     );
     const groups = groupTracks(manifest);
     renderChildren(

@@ -115,6 +115,36 @@ test("a source is cut and restored, and a timed edit shows its verdict", async (
   );
 });
 
+test("the tally follows a scheduled cut or clear only from its target", async () => {
+  const submitEdit = (track, operation, offsetUs) =>
+    cluster.callSessionApi("edits", { track, operation, offset_us: offsetUs });
+  await submitEdit(CAMERA, { type: "blank" }, 3_600_000_000);
+  await openView("Show");
+  await page.getByTitle("On air at host-01").waitFor();
+  await getButton(`Cut ${CAMERA}`).waitFor();
+
+  const track = "host-01/oversized";
+  const { id } = await submitEdit(track, { type: "blank" });
+  await submitEdit(track, { type: "clear", edit_id: id }, 3_600_000_000);
+  await page.reload();
+  await getButton(`Restore ${track}`).waitFor();
+});
+
+test("a proxy's error is not shown as a saved change, and a form waits for its request", async () => {
+  await openView("Show");
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  const replyAsProxy = (route) => released.then(() => route.fulfill({ status: 502, json: {} }));
+  await page.route("**/changes", replyAsProxy);
+  await page.getByLabel("Scene name").fill("unconfirmed");
+  const button = getButton("Store current subscriptions and layouts");
+  await button.click();
+  assert(await button.isDisabled());
+  release();
+  await page.getByText(/may have taken effect.*502/).waitFor();
+  await page.unroute("**/changes", replyAsProxy);
+});
+
 test("a scene that does not fit needs a second click, and the shedding is explained", async () => {
   const scene = { hosts: { "host-02": { subscriptions: [{ track: "host-01/oversized" }] } } };
   await cluster.submitChange([{ op: "set_scene", name: "finale", scene }]);
