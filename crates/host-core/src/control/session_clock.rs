@@ -1,4 +1,4 @@
-//! The host's session clock, which slews toward the director's and never steps.
+//! The host's session clock, which slews toward the director's and never decreases.
 
 use std::collections::VecDeque;
 
@@ -6,6 +6,9 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 /// The clock runs at most 1/20 fast or slow.
 const SLEW_DIVISOR: i64 = 20;
+/// A clock that is further behind steps forward, because slewing would take over 100 s. The
+/// monotonic clock stops while the machine is suspended, so the lag can be hours.
+const MAX_SLEWED_LAG_US: i64 = 5_000_000;
 const SAMPLE_COUNT: usize = 16;
 /// A slower exchange is dominated by one-way queueing, so its midpoint means nothing.
 const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
@@ -67,6 +70,9 @@ impl SessionClock {
 
         let best = self.find_best_sample().unwrap_or(sample);
         self.start_offset_us = self.get_offset(now);
+        if sample.lower_us.saturating_sub(self.start_offset_us) > MAX_SLEWED_LAG_US {
+            self.start_offset_us = sample.lower_us;
+        }
         self.slew_started_at = now;
         self.target_offset_us =
             if best.upper_us.saturating_sub(best.lower_us) <= MAX_SYMMETRIC_ROUND_TRIP_US {

@@ -30,18 +30,27 @@ fn an_older_snapshot_or_a_repeated_update_is_ignored() {
     assert_eq!(versions.collect::<Vec<_>>(), [1, 2]);
 }
 
-#[test]
-fn the_session_clock_slews_after_the_director_steps_back() {
+/// Returns the advance of the session clock 0, 1 and 30 s after the director's moved by `step_us`.
+fn measure_clock_advance(step_us: i64) -> [u64; 3] {
     let mut network = Network::new(1);
     let (now, start) =
         (network.now, network.hosts[0].core.get_session_timestamp(network.now).unwrap());
     let core = &mut network.hosts[0].core;
-    core.handle_director_message(
-        now,
-        DirectorMessage::Pong { sent_at: now, timestamp: SessionTimestamp(start.0 - 1_000_000) },
-    );
-    let elapsed_us = [0, 1, 30].map(|seconds| {
+    let timestamp = SessionTimestamp(start.0.saturating_add_signed(step_us));
+    core.handle_director_message(now, DirectorMessage::Pong { sent_at: now, timestamp });
+    [0, 1, 30].map(|seconds| {
         core.get_session_timestamp(now + Duration::from_secs(seconds)).unwrap().0 - start.0
-    });
-    assert_eq!(elapsed_us, [0, 950_000, 29_000_000]);
+    })
+}
+
+#[test]
+fn the_session_clock_slews_after_the_director_steps_back() {
+    assert_eq!(measure_clock_advance(-1_000_000), [0, 950_000, 29_000_000]);
+    assert_eq!(measure_clock_advance(-3_600_000_000), [0, 950_000, 28_500_000]);
+}
+
+#[test]
+fn the_session_clock_steps_forward_only_if_it_is_far_behind() {
+    assert_eq!(measure_clock_advance(1_000_000), [0, 1_050_000, 31_000_000]);
+    assert_eq!(measure_clock_advance(3_600_000_000), [3_600_000_000, 3_601_000_000, 3_630_000_000]);
 }
