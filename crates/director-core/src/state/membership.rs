@@ -136,8 +136,9 @@ impl Session {
         }
         join_nonces.push(nonce);
         join_nonces.drain(..join_nonces.len().saturating_sub(MAX_JOIN_NONCES));
+        let last = previous.map_or(self.removed_incarnation, |member| member.peer.incarnation);
         let peer = Peer {
-            incarnation: Incarnation(previous.map_or(1, |member| member.peer.incarnation.0 + 1)),
+            incarnation: Incarnation(last.0 + 1),
             public_key: credentials.public_key,
             addresses: addresses.to_vec(),
         };

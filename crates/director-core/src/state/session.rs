@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::SessionUpdate;
-use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
+use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
@@ -52,6 +52,10 @@ pub struct Session {
     pub plan: Arc<Plan>,
     /// The hosts of `manifest` that have joined at least once.
     pub members: Arc<BTreeMap<HostId, Member>>,
+    /// The greatest incarnation of any removed host. A new host continues after it, because it may
+    /// have the same name, and readers order frames by track name and incarnation.
+    #[serde(default)]
+    pub(super) removed_incarnation: Incarnation,
     pub edits: EditStore,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
@@ -154,7 +158,10 @@ impl Session {
         let manifest = Arc::new(self.derive_manifest(operations, expected_version)?);
         let version = manifest.version;
         if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
-            Arc::make_mut(&mut self.members).retain(|id, _| manifest.hosts.contains_key(id));
+            let members = Arc::make_mut(&mut self.members);
+            for (_, member) in members.extract_if(.., |id, _| !manifest.hosts.contains_key(id)) {
+                self.removed_incarnation = self.removed_incarnation.max(member.peer.incarnation);
+            }
             Arc::make_mut(&mut self.invitations).retain(|id, _| manifest.hosts.contains_key(id));
         }
         self.edits.prune_removed_tracks(&manifest);

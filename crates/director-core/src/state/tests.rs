@@ -193,3 +193,12 @@ fn rate_limiter_rejects_only_the_session_or_host_that_floods() {
     });
     assert_eq!(admitted_counts, [2000, 2000, 20, 20]);
 }
+
+#[test]
+fn a_host_that_is_removed_and_added_again_gets_a_greater_incarnation() {
+    let mut replica = create_replica_with_publisher();
+    replica.change_manifest(json!([{"op": "remove_host", "host": "h0"}]));
+    replica.change_manifest(json!([{"op": "add_host", "host": "h0"}]));
+    replica.invite_host(0);
+    assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation.0, 2);
+}
