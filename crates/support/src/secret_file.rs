@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use tempfile::NamedTempFile;
 use trackmesh_protocol::keys::Secret;
 
@@ -16,9 +16,7 @@ pub fn generate_secret() -> Secret {
 
 /// Reads a secret without its surrounding whitespace.
 pub fn read_secret_file(path: &Path) -> anyhow::Result<Secret> {
-    let secret = read_text_file(path)?.trim().to_owned();
-    ensure!(!secret.is_empty(), "{path:?} is empty");
-    Ok(Secret(secret))
+    Ok(Secret(read_text_file(path)?.trim().to_owned()))
 }
 
 /// Atomically creates or replaces `path` with mode 0600, and creates its parent directories.

@@ -25,6 +25,13 @@ fn other_encodings_and_oversized_files_are_refused() {
 }
 
 #[test]
+fn a_blank_file_is_refused() {
+    for text in ["", "\u{feff}\r\n"] {
+        assert!(decode_file(text.as_bytes()).unwrap_err().to_string().contains("is empty"));
+    }
+}
+
+#[test]
 fn a_secret_is_created_once_and_readable_only_by_its_owner() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("keys/token");
