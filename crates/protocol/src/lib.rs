@@ -11,6 +11,7 @@ pub mod http;
 pub mod ids;
 pub mod invitation;
 pub mod keys;
+pub mod keyword;
 pub mod layout;
 pub mod limits;
 pub mod manifest;

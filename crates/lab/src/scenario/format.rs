@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use trackmesh_checker::Criteria;
 use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::{Bitrate, HumanDuration};
@@ -63,6 +64,7 @@ impl Default for Scenario {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostSettings {
+    #[serde(default, deserialize_with = "deserialize_keyword")]
     pub role: Option<HostRole>,
     pub private: Option<bool>,
     pub carries_media: Option<bool>,
@@ -106,6 +108,7 @@ pub struct SessionSettings {
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TrackSettings {
+    #[serde(deserialize_with = "deserialize_keyword")]
     pub kind: Option<TrackKind>,
     pub bitrate: Option<Bitrate>,
     pub frames_per_second: Option<f64>,
@@ -220,9 +223,12 @@ pub struct TimedFault {
     pub jitter: HumanDuration,
     /// `None` lasts until the run ends.
     pub duration: Option<HumanDuration>,
+    #[serde(deserialize_with = "deserialize_keyword")]
     pub kind: FaultKind,
     /// The busiest relay or the leader, if absent.
+    #[serde(default, deserialize_with = "deserialize_keyword")]
     pub victim: Option<Victim>,
+    #[serde(default, deserialize_with = "deserialize_keyword")]
     pub peer: Option<Victim>,
     /// The first session, if absent.
     pub session: Option<String>,

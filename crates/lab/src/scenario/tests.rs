@@ -40,6 +40,21 @@ fn documented_examples_expand() {
 }
 
 #[test]
+fn keywords_ignore_letter_case_and_names_keep_it() {
+    let expand_keywords = |[role, kind, fault, peer]: [&str; 4]| {
+        let text = format!(
+            "faults = [{{ at = '1s', kind = '{fault}', victim.host = 'Aoi', peer = '{peer}' }}]
+            [[sessions]]
+            hosts = {{ Aoi = {{}}, Hub = {{ role = '{role}' }} }}
+            tracks.'Aoi/Voice'.kind = '{kind}'"
+        );
+        expand_text(&text).unwrap()
+    };
+    let expected = expand_keywords(["relay", "audio", "cut", "random"]);
+    assert!(expand_keywords(["Relay", "AUDIO", " Cut ", "Random"]) == expected);
+}
+
+#[test]
 fn errors_name_the_parameter() {
     for (text, expected) in [
         ("host_defaults.loss = 1.5", "loss=1.5"),

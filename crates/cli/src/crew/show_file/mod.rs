@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use serde::de::{self, DeserializeOwned, IntoDeserializer};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use trackmesh_protocol::api::ManifestView;
+use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::{HostRole, SceneSubscription, TrackKind};
 use trackmesh_protocol::units::Bitrate;
@@ -174,13 +174,6 @@ impl<'de> Deserialize<'de> for ShowBitrate {
             ))),
         }
     }
-}
-
-/// Ignores letter case and surrounding whitespace.
-fn deserialize_keyword<'de, D: Deserializer<'de>, T: DeserializeOwned>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    T::deserialize(String::deserialize(deserializer)?.trim().to_lowercase().into_deserializer())
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
