@@ -114,10 +114,6 @@ impl Threshold {
         Self { metric: metric.to_owned(), min: None, max: Some(max) }
     }
 
-    pub fn at_least(metric: &str, min: f64) -> Self {
-        Self { metric: metric.to_owned(), min: Some(min), max: None }
-    }
-
     pub fn contains(&self, value: f64) -> bool {
         self.min.is_none_or(|min| value >= min) && self.max.is_none_or(|max| value <= max)
     }

@@ -10,9 +10,10 @@ use tokio::task::JoinSet;
 use tokio_util::io::ReaderStream;
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_protocol::validation::InvalidValue;
+use trackmesh_support::bind_udp_socket;
 
 use super::mpegts::receive_byte_stream;
-use super::udp::{bind_udp_socket, receive_datagrams};
+use super::udp::receive_datagrams;
 use crate::handle::HostHandle;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -83,7 +84,9 @@ pub struct IngestListener {
 impl IngestListener {
     pub async fn bind(IngestAddress { endpoint, mapping }: IngestAddress) -> anyhow::Result<Self> {
         let input = match endpoint {
-            Endpoint::Udp(address) => bind_udp_socket(address).await.map(Input::Udp),
+            Endpoint::Udp(address) => {
+                bind_udp_socket(address).and_then(UdpSocket::from_std).map(Input::Udp)
+            }
             Endpoint::Tcp(address) => TcpListener::bind(address).await.map(Input::Tcp),
             Endpoint::Pipe => Ok(Input::Pipe),
         };

@@ -14,19 +14,11 @@ use super::session::IngestSession;
 use crate::handle::HostHandle;
 
 pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
-/// An encoder sends a keyframe in one burst, which the default buffer may not hold.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// A source that is silent for this many intervals has disconnected, and a refused one is retried.
 /// A pause of this process counts as one interval, so the backlog keeps its clock mapping.
 const MAX_IDLE_INTERVALS: u32 = 3;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SOURCES: usize = 16;
-
-pub async fn bind_udp_socket(address: SocketAddr) -> std::io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address).await?;
-    socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    Ok(socket)
-}
 
 enum SourceState {
     Connected(Box<MpegTsIngest>),

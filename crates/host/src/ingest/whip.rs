@@ -9,9 +9,10 @@ use tokio_util::sync::CancellationToken;
 use trackmesh_media::ingest::{SourceEvent, TrackMapping};
 use trackmesh_media::whip::{WhipError, WhipOutput, WhipReceiver};
 use trackmesh_protocol::api::Problem;
+use trackmesh_support::bind_udp_socket;
 
 use super::session::IngestSession;
-use super::udp::{MAX_DATAGRAM_BYTES, bind_udp_socket};
+use super::udp::MAX_DATAGRAM_BYTES;
 use crate::handle::HostHandle;
 
 fn convert_whip_error(error: WhipError) -> Problem {
@@ -34,7 +35,9 @@ pub async fn start_whip_connection(
 ) -> Result<(String, String), Problem> {
     let session = IngestSession::open(host, "whip".into(), mapping)?;
     let negotiate = async {
-        let socket = bind_udp_socket((local_ip, 0).into()).await.map_err(convert_socket_error)?;
+        let socket = bind_udp_socket((local_ip, 0).into())
+            .and_then(UdpSocket::from_std)
+            .map_err(convert_socket_error)?;
         let address = socket.local_addr().map_err(convert_socket_error)?;
         let (mut receiver, answer) =
             WhipReceiver::accept_offer(Instant::now(), offer, address, rand::random())
