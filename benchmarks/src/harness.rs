@@ -91,8 +91,7 @@ impl Run<'_> {
     async fn play_workload(self) -> anyhow::Result<serde_json::Value> {
         let workload = self.workload;
         let hangs = list_hangs(workload)?;
-        let reserve_ports =
-            |_| Ok(HostPorts { api: reserve_port()?, media: reserve_port()? });
+        let reserve_ports = |_| Ok(HostPorts { api: reserve_port()?, media: reserve_port()? });
         let ports = workload.hosts.iter().map(reserve_ports).collect::<anyhow::Result<Vec<_>>>()?;
         let media_addresses: Vec<_> = ports.iter().map(HostPorts::get_media_address).collect();
         let recorder = Recorder::new(HarnessClock::start());
