@@ -98,18 +98,19 @@ impl Delivery {
     /// Must precede the frames of `segment`.
     pub fn record_segment(&mut self, segment: &Segment, starts_subscription: bool) {
         let stream = segment.route.stream;
-        let mut is_replaced = false;
+        let (mut is_replaced, mut last_delivered) = (false, None);
         if !self.tracks.contains_key(&stream.track) {
             let tracks = self.tracks.iter_mut();
             for (id, other) in tracks.filter(|(_, other)| *other.name == segment.route.track_name) {
                 other.is_replaced |= *id < stream.track;
                 is_replaced |= *id > stream.track;
+                last_delivered = other.last_delivered.or(last_delivered);
             }
         }
         let track = self.tracks.entry(stream.track).or_insert_with(|| TrackDelivery {
             name: segment.route.track_name.as_str().into(),
             witness: EditWitness::default(),
-            last_delivered: None,
+            last_delivered,
             assigned_rendition: stream.rendition,
             assigned_since: None,
             rendition_ended: false,

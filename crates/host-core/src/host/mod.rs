@@ -5,6 +5,7 @@ mod session_updates;
 mod traversal;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, HostMessage, Rejection};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -18,6 +19,10 @@ use crate::control::DirectorConnection;
 use crate::event::{DeliveredFrame, EventSink, HostEvent};
 use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
+
+/// A stalled replica can commit the join of a previous process after that of its successor. A
+/// process that is fenced within this time of its start therefore joins again, once.
+const REJOIN_PERIOD: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
 pub struct HostConfig {
@@ -42,6 +47,7 @@ pub struct HostCore {
     outputs: Outputs,
     /// `None` until the director has assigned an incarnation.
     member: Option<Member>,
+    rejoin_deadline: MonotonicTime,
 }
 
 impl HostCore {
@@ -51,6 +57,7 @@ impl HostCore {
             config,
             outputs: Outputs { director: DirectorConnection::new(now), events },
             member: None,
+            rejoin_deadline: now + REJOIN_PERIOD,
         }
     }
 
@@ -91,16 +98,16 @@ impl HostCore {
             }
             DirectorMessage::Rejected(rejection) => {
                 self.outputs.director.handle_disconnected();
-                self.outputs.events.push_event(match rejection {
+                let event = match rejection {
                     Rejection::Unavailable(_) => HostEvent::DirectorUnresponsive,
-                    Rejection::Expired => {
-                        // The next connection joins as a new incarnation.
-                        self.member = None;
-                        self.config.seed = derive_next_seed(&self.config.seed);
-                        HostEvent::DirectorUnresponsive
+                    Rejection::Expired => self.end_incarnation(),
+                    Rejection::Fenced(_) if now < self.rejoin_deadline => {
+                        self.rejoin_deadline = now;
+                        self.end_incarnation()
                     }
                     rejection => HostEvent::Rejected(rejection),
-                });
+                };
+                self.outputs.events.push_event(event);
             }
             message => {
                 if let Some(member) = &mut self.member
@@ -119,6 +126,13 @@ impl HostCore {
         if let Some(member) = &mut self.member {
             member.reporter.request_report(now);
         }
+    }
+
+    /// Makes the next connection join as a new incarnation.
+    fn end_incarnation(&mut self) -> HostEvent {
+        self.member = None;
+        self.config.seed = derive_next_seed(&self.config.seed);
+        HostEvent::DirectorUnresponsive
     }
 
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
