@@ -54,3 +54,10 @@ over 10 s. At that rate packets are 20 ms apart, so often none fell within 8 ms 
 | After a decrease for loss, that next probe goes to the limit | 0-0.07 s (8 hosts, 3 seeds) |
 
 Doubling after any increase raised the router queue at a real bottleneck from 28 to 66 ms.
+
+## Repeated stalls
+
+With the whole network stalled for 100-160 ms of every 200 ms and no bottleneck, the estimate fell in 3 of 3 runs. A receiver reported the
+first late packet of each stall, but reported the empty queue only after a long episode, so the sender saw one standing queue. The receiver
+now follows every report of delay with a report of the empty queue. The estimate then fell in no run, and detecting a real drop still takes
+162-196 ms.

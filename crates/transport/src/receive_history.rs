@@ -76,10 +76,10 @@ impl ReceiveHistory {
 
     pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
         if queue_delay < QUEUE_THRESHOLD {
-            // The sender drains the queue at a reduced rate until it receives this report.
+            // Without this report, the sender would take separate stalls for one standing queue.
             let queued_since = self.queued_since.take();
             self.feedback_required |=
-                queued_since.is_some_and(|start| now - start >= FEEDBACK_INTERVAL);
+                queued_since.is_some_and(|start| self.feedback_sent_at >= start);
             return;
         }
         let queue_duration = now - *self.queued_since.get_or_insert(now);

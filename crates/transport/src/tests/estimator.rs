@@ -154,3 +154,20 @@ fn estimate_recovers_from_its_minimum() {
     let recovery_ms = network.wait_until(10_000, |network| get_estimate(network) == LIMIT_BPS);
     println!("recovery_ms={recovery_ms}");
 }
+
+#[test]
+fn repeated_network_stalls_do_not_lower_the_estimate() {
+    for (node_count, period_ms) in [(2, 200), (4, 200), (4, 300), (4, 700), (8, 200), (8, 300)] {
+        let mut network = create_loaded_network(node_count, 0);
+        for node in &mut network.nodes {
+            (node.capacity_bps, node.router_queue_us) = (4 * LIMIT_BPS, 1_000_000);
+        }
+        for _ in 0..20 {
+            let end_us = network.now_us + network.rng.random_range(100_000..160_000);
+            network.nodes.iter_mut().for_each(|node| node.uplink_idle_at_us = end_us);
+            run_load(&mut network, period_ms, |_| {});
+        }
+        let decrease_count = network.nodes[0].endpoint.counters().uplink_estimate_decreases;
+        assert_eq!(decrease_count, 0, "node_count={node_count} period_ms={period_ms}");
+    }
+}
