@@ -3,6 +3,7 @@
 //! This crate depends on no other trackmesh crate, so it shares no logic with what it checks.
 
 mod changes;
+mod compaction;
 mod completeness;
 mod criteria;
 mod edits;
@@ -22,7 +23,7 @@ mod text_report;
 
 pub use criteria::{Criteria, CriteriaError, Recovery, Threshold};
 pub use event::*;
-pub use recording::{FORMAT_VERSION, Recording, RecordingError, RecordingWriter};
+pub use recording::{FORMAT_VERSION, Recording, RecordingError, RecordingWriter, compact_files};
 pub use report::*;
 
 use changes::ChangeHistory;

@@ -1,16 +1,19 @@
 //! Recording files: the binary writer, the directory reader and the JSON Lines export.
 //!
 //! A binary file is [`MAGIC`], a version byte, then postcard-encoded `Option<Record>` values.
-//! `None` ends the file, so a file without it is truncated.
+//! `None` ends the file, so a file without it is truncated. A compact file has [`COMPACT_MAGIC`],
+//! the version byte, then the encoding of [`crate::compaction`].
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
+use crate::compaction::{decode_compact, encode_compact};
 use crate::event::{Event, Record};
 
 pub const FORMAT_VERSION: u8 = 2;
 const MAGIC: &[u8] = b"trackmesh-recording\n";
+const COMPACT_MAGIC: &[u8] = b"trackmesh-compact-recording\n";
 const BINARY_EXTENSION: &str = "tmrec";
 const JSON_LINES_EXTENSION: &str = "jsonl";
 
@@ -42,12 +45,8 @@ impl Recording {
     /// Reads every `.tmrec` file in or below the directory `path`, or the single `.tmrec` or
     /// `.jsonl` file `path`. Corrects each file's clock and merges the records by time.
     pub fn read(path: &Path) -> Result<Self, RecordingError> {
-        let files = if path.is_dir() { list_binary_files(path)? } else { vec![path.to_owned()] };
-        if files.is_empty() {
-            return Err(RecordingError::NoFiles(path.to_owned()));
-        }
         let mut records = Vec::new();
-        for path in files {
+        for path in list_recording_files(path)? {
             let bytes = fs::read(&path).map_err(describe_io_error(&path))?;
             let decoded = if has_extension(&path, JSON_LINES_EXTENSION) {
                 decode_json_lines(&bytes)
@@ -79,6 +78,23 @@ impl Recording {
         }
         output.flush()
     }
+}
+
+/// Rewrites the `.tmrec` file `path`, or each one in or below that directory, in the compact
+/// encoding. Every record is kept exactly.
+pub fn compact_files(path: &Path) -> Result<(), RecordingError> {
+    for path in list_recording_files(path)? {
+        let bytes = fs::read(&path).map_err(describe_io_error(&path))?;
+        let body = (decode_binary(&bytes).and_then(encode_compact))
+            .map_err(|reason| RecordingError::Malformed { path: path.clone(), reason })?;
+        let temporary_path = path.with_extension("compacting");
+        let mut file = File::create(&temporary_path).map_err(describe_io_error(&temporary_path))?;
+        file.write_all(&[COMPACT_MAGIC, &[FORMAT_VERSION], &body].concat())
+            .and_then(|()| file.sync_all())
+            .and_then(|()| fs::rename(&temporary_path, &path))
+            .map_err(describe_io_error(&temporary_path))?;
+    }
+    Ok(())
 }
 
 /// Appends the records of one machine to a file.
@@ -121,6 +137,11 @@ fn has_extension(path: &Path, extension: &str) -> bool {
     path.extension().is_some_and(|actual| actual == extension)
 }
 
+fn list_recording_files(path: &Path) -> Result<Vec<PathBuf>, RecordingError> {
+    let files = if path.is_dir() { list_binary_files(path)? } else { vec![path.to_owned()] };
+    if files.is_empty() { Err(RecordingError::NoFiles(path.to_owned())) } else { Ok(files) }
+}
+
 fn list_binary_files(directory: &Path) -> Result<Vec<PathBuf>, RecordingError> {
     let mut files = Vec::new();
     for entry in fs::read_dir(directory).map_err(describe_io_error(directory))? {
@@ -138,10 +159,14 @@ fn list_binary_files(directory: &Path) -> Result<Vec<PathBuf>, RecordingError> {
 fn decode_binary(bytes: &[u8]) -> Result<Vec<Record>, String> {
     let (&version, mut remaining) = bytes
         .strip_prefix(MAGIC)
+        .or(bytes.strip_prefix(COMPACT_MAGIC))
         .and_then(<[u8]>::split_first)
         .ok_or("the file header is missing")?;
     if version != FORMAT_VERSION {
         return Err(format!("format_version={version}, expected {FORMAT_VERSION}"));
+    }
+    if bytes.starts_with(COMPACT_MAGIC) {
+        return decode_compact(remaining);
     }
     let mut records = Vec::new();
     loop {

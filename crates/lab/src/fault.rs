@@ -101,6 +101,12 @@ impl FaultKind {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Phase {
+    Start,
+    End,
+}
+
 /// A host or replica, by name or by its role when the fault starts. A role never selects a host
 /// that is down.
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -59,3 +59,62 @@ fn missing_truncated_and_newer_files_are_refused() {
         assert!(read_error().contains(expected_text), "{}", read_error());
     }
 }
+
+#[test]
+fn compaction_keeps_every_record_and_detects_damage() {
+    let mut run = Fixture::new();
+    let frame = PublishedFrame {
+        track: 0,
+        frame: u32::MAX,
+        timestamp_us: Some(u64::MAX),
+        keyframe: true,
+        payload_bytes: u32::MAX,
+    };
+    run.recording.push(i64::MIN, Event::FramePublished(frame));
+    run.recording
+        .push(i64::MAX, Event::FramePublished(PublishedFrame { timestamp_us: None, ..frame }));
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("run.tmrec");
+    // Records of different streams with equal times have no defined order.
+    let read_records = || {
+        let mut records = Recording::read(&path).unwrap().records;
+        records.sort_by_cached_key(|record| format!("{record:?}"));
+        records
+    };
+    run.recording.write(directory.path(), "run").unwrap();
+    let (expected_records, original_size) = (read_records(), fs::read(&path).unwrap().len());
+
+    for _ in 0..2 {
+        compact_files(directory.path()).unwrap();
+        assert_eq!(read_records(), expected_records);
+    }
+    let mut bytes = fs::read(&path).unwrap();
+    assert!(bytes.len() < original_size / 10, "size={} of {original_size}", bytes.len());
+
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    assert!(Recording::read(&path).unwrap_err().to_string().contains("truncated"));
+    let middle_index = bytes.len() / 2;
+    bytes[middle_index] ^= 0xff;
+    fs::write(&path, &bytes).unwrap();
+    assert!(compact_files(&path).unwrap_err().to_string().contains("corrupt"));
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
+#[test]
+fn compaction_keeps_the_order_of_simultaneous_deliveries() {
+    let run = Fixture::new();
+    let mut events = run.recording.records.into_iter().map(|record| record.event);
+    let Some(Event::FrameDelivered(frame)) =
+        events.find(|event| matches!(event, Event::FrameDelivered(_)))
+    else {
+        panic!("the fixture delivers no frame");
+    };
+    let mut recording = Recording::default();
+    for sequence in [5, 3, 3, 4] {
+        recording.push(0, Event::FrameDelivered(DeliveredFrame { sequence, ..frame.clone() }));
+    }
+    let directory = tempfile::tempdir().unwrap();
+    recording.write(directory.path(), "run").unwrap();
+    compact_files(directory.path()).unwrap();
+    assert_eq!(Recording::read(directory.path()).unwrap(), recording);
+}

@@ -6,13 +6,16 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use trackmesh_checker::{Event, Fault, FaultScope, Recording};
+use trackmesh_checker::{Event, Fault, FaultScope, Process, Recording};
 use trackmesh_client::{DirectorClient, HostClient};
-use trackmesh_lab::distributed::{Player, find_host, serve_reference_clock};
+use trackmesh_lab::cluster::Node;
+use trackmesh_lab::distributed::{Player, SupervisedNode, find_host, serve_reference_clock};
 use trackmesh_lab::workload::Workload;
+use trackmesh_protocol::validation::validate_range;
 use trackmesh_support::read_secret_file;
 
 use super::recording::write_criteria;
+use super::start_time::StartTimeArguments;
 use super::{WorkloadArguments, print_brief_progress};
 
 #[derive(Subcommand)]
@@ -33,6 +36,8 @@ pub enum DistributedCommand {
         #[arg(long, value_name = "DIR")]
         invitation_directory: PathBuf,
     },
+    /// Separate machines: run one node, apply its process faults and record its resource usage
+    Supervise(SuperviseArguments),
     /// Separate machines: submit and record a scenario's changes and edit commands
     PlayCrew {
         #[command(flatten)]
@@ -81,6 +86,28 @@ pub struct DirectorArguments {
     /// File that contains the administrator token
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+}
+
+#[derive(Args)]
+pub struct SuperviseArguments {
+    #[command(flatten)]
+    player: PlayerArguments,
+    #[command(flatten)]
+    start_time: StartTimeArguments,
+    #[command(flatten)]
+    directors: DirectorArguments,
+    /// The host of the scenario that COMMAND runs
+    #[arg(long, value_name = "NAME", required_unless_present = "replica")]
+    host: Option<String>,
+    /// The replica that COMMAND runs, as its index in --director, from 0
+    #[arg(long, value_name = "N", conflicts_with = "host")]
+    replica: Option<usize>,
+    /// A file that counts the host's IP bytes, such as /sys/class/net/NAME/statistics/tx_bytes
+    #[arg(long, value_name = "FILE", conflicts_with = "replica")]
+    sent_bytes_file: Option<PathBuf>,
+    /// The node's command line
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
 }
 
 #[derive(Args)]
@@ -140,6 +167,7 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
             let player = player.connect_player(&workload).await?;
             player.prepare_sessions(&client, &invitation_directory).await?;
         }
+        DistributedCommand::Supervise(arguments) => supervise_node(arguments).await?,
         DistributedCommand::PlayCrew { play, directors } => {
             let workload = play.player.workload.load_workload()?;
             let player = play.player.connect_player(&workload).await?;
@@ -158,6 +186,24 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
         DistributedCommand::RecordFault(arguments) => record_fault(arguments)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn supervise_node(arguments: SuperviseArguments) -> anyhow::Result<()> {
+    let SuperviseArguments { player, mut directors, sent_bytes_file, command, .. } = arguments;
+    let workload = player.workload.load_workload()?;
+    let (process, name) = match arguments.host {
+        Some(name) => (Process::Host(find_host(&workload, &name)?), format!("daemon-{name}")),
+        None => {
+            let replica = arguments.replica.context("--replica is missing")?;
+            validate_range("replica", replica, 0..=directors.director.len() - 1)?;
+            directors.director = vec![directors.director.swap_remove(replica)];
+            (Process::Director(replica as u32), format!("replica-{replica}"))
+        }
+    };
+    let (node, client) = (Node::new(&name, command, &player.record), directors.create_client()?);
+    let supervised = SupervisedNode { node, process, client, sent_bytes_file };
+    let player = player.connect_player(&workload).await?;
+    player.supervise_node(supervised, arguments.start_time.wait_for_start_time()).await
 }
 
 fn record_fault(arguments: FaultArguments) -> anyhow::Result<()> {

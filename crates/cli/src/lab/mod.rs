@@ -7,6 +7,7 @@ mod distributed;
 mod explain;
 mod recording;
 mod run;
+mod start_time;
 
 use std::process::ExitCode;
 
@@ -26,10 +27,12 @@ pub enum LabCommand {
     Campaign(campaign::CampaignArguments),
     /// Check and score a recording from one or many machines
     Check(recording::CheckArguments),
+    /// Rewrite a recording in place at about a tenth of its size, keeping every record
+    Compact(recording::PathArguments),
     /// Explain the slowest and the skipped frames of a traced run, hop by hop
     Explain(explain::ExplainArguments),
     /// Print a recording as JSON Lines
-    Export(recording::ExportArguments),
+    Export(recording::PathArguments),
     /// Separate machines: run and record many hosts without media in this process
     PlayControlHosts(control_hosts::ControlHostArguments),
     #[command(flatten)]
@@ -42,6 +45,7 @@ impl LabCommand {
             Self::Run(arguments) => run::run_scenario(arguments),
             Self::Campaign(arguments) => campaign::run_campaign(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
+            Self::Compact(arguments) => recording::compact_recording(arguments),
             Self::Distributed(command) => distributed::run_command(command),
             Self::Explain(arguments) => explain::print_explanation(arguments),
             Self::PlayControlHosts(arguments) => arguments.play_hosts().map(|()| ExitCode::SUCCESS),

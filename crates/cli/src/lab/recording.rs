@@ -54,7 +54,7 @@ impl ReportArguments {
 }
 
 #[derive(Args)]
-pub struct ExportArguments {
+pub struct PathArguments {
     /// A directory with the .tmrec files of one run in or below it, or one such file
     #[arg(value_name = "DIR")]
     path: PathBuf,
@@ -118,7 +118,12 @@ pub(super) fn check_recording(arguments: CheckArguments) -> anyhow::Result<ExitC
     format.report_recording(&recording, &criteria, None)
 }
 
-pub(super) fn export_recording(arguments: ExportArguments) -> anyhow::Result<ExitCode> {
+pub(super) fn compact_recording(arguments: PathArguments) -> anyhow::Result<ExitCode> {
+    trackmesh_checker::compact_files(&arguments.path)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(super) fn export_recording(arguments: PathArguments) -> anyhow::Result<ExitCode> {
     ignore_broken_pipe(Recording::read(&arguments.path)?.export_json_lines(io::stdout().lock()))?;
     Ok(ExitCode::SUCCESS)
 }

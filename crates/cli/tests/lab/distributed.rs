@@ -1,36 +1,41 @@
 use std::time::UNIX_EPOCH;
 
-use trackmesh_lab::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
+use trackmesh_lab::cluster::{DirectorGroup, Launcher, reserve_port};
 
 use super::*;
 
 const START_DELAY: Duration = Duration::from_secs(8);
 
-/// Starts a host as an operator would, and returns it with its `--host` argument.
-async fn start_host(launcher: &Launcher, invitation_path: &Path) -> (HostNode, String) {
-    let name = invitation_path.file_stem().unwrap().to_str().unwrap();
-    let media_port = reserve_port().unwrap();
-    let settings = HostSettings {
-        node_name: name.to_owned(),
-        invitation: trackmesh_support::read_secret_file(invitation_path).unwrap(),
-        advertised_address: media_port.address,
-        media_port,
-        director_urls: Vec::new(),
-        uplink_limit_bps: 25_000_000,
-        trace: false,
-    };
-    let mut host = HostNode::create(launcher, settings).unwrap();
-    host.node.start_process().unwrap();
-    host.wait_until_joined().await.unwrap();
-    let argument = format!("--host {name} {} nodes-1/{name}.token", host.api_url);
-    (host, argument)
+const SCENARIO_HEADER: &str = r#"
+duration = "10s"
+faults = [{ at = "2s", kind = "hang", duration = "3s" }]
+"#;
+
+/// Starts a host as an operator would, and returns its supervisor with its `--host` argument.
+fn start_host(directory: &Path, options: &str, name: &str) -> (Node, String) {
+    let api_port = reserve_port().unwrap();
+    let api_address = api_port.address;
+    let supervisor = format!("lab supervise {options} --start-at-file start --host {name} --");
+    let host = format!(
+        "host --invitation-file invitations/{name}.invitation --key-file {name}.key \
+         --uplink-limit 25Mbps --listen 127.0.0.1:0 --api-listen {api_address} \
+         --api-token-file {name}.token"
+    );
+    let arguments =
+        supervisor.split_whitespace().chain([EXECUTABLE]).chain(host.split_whitespace());
+    let node = start_command(directory, &arguments.collect::<Vec<_>>());
+    wait_until("the host has started", || {
+        let log = std::fs::read_to_string(directory.join(format!("run/daemon-{name}.log")));
+        log.is_ok_and(|log| log.contains("host started"))
+    });
+    (node, format!("--host {name} http://{api_address} {name}.token"))
 }
 
 #[tokio::test]
 async fn separately_recorded_parts_merge_into_one_report() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    std::fs::write(directory.join("scenario.toml"), ["duration = \"5s\"", LIGHT_SESSION].concat())
+    std::fs::write(directory.join("scenario.toml"), [SCENARIO_HEADER, LIGHT_SESSION].concat())
         .unwrap();
     let launcher = Launcher::create(EXECUTABLE.as_ref(), directory).unwrap();
     let group = DirectorGroup::start(&launcher, 3, |_, address| Ok(address)).await.unwrap();
@@ -50,12 +55,13 @@ async fn separately_recorded_parts_merge_into_one_report() {
         directory,
         &format!("lab prepare {common} {directors} --invitation-directory invitations"),
     );
-    let mut hosts = Vec::new();
-    for entry in std::fs::read_dir(directory.join("invitations")).unwrap() {
-        hosts.push(start_host(&launcher, &entry.unwrap().path()).await);
-    }
+    let options = format!("{common} {directors}");
+    let mut hosts =
+        [0, 1, 2, 3].map(|index| start_host(directory, &options, &format!("host-0{index}")));
 
     let start_at = (UNIX_EPOCH.elapsed().unwrap() + START_DELAY).as_secs();
+    std::fs::write(directory.join("start.tmp"), start_at.to_string()).unwrap();
+    std::fs::rename(directory.join("start.tmp"), directory.join("start")).unwrap();
     let common = format!("{common} --start-at {start_at}");
     let commands = [
         format!("lab play-crew {common} {directors}"),
@@ -68,8 +74,14 @@ async fn separately_recorded_parts_merge_into_one_report() {
         }
     });
 
+    for (supervisor, _) in &mut hosts {
+        wait_until("the supervisor exits", || supervisor.poll_exit().is_some());
+    }
+
+    run_command(directory, "lab compact run");
     let report: Report =
         serde_json::from_str(&run_command(directory, "lab check run --json")).unwrap();
-    assert_promises_exercised(&report, &[Rule::P1, Rule::P2, Rule::P4]);
+    assert_promises_exercised(&report, &[Rule::P1, Rule::P2, Rule::P3, Rule::P4, Rule::P7]);
+    assert!(report.metrics.host_rss_max_mib.is_some());
     assert!(report.metrics.clock_error_ms > 0.0);
 }

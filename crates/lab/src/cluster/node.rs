@@ -6,8 +6,11 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use trackmesh_checker::{Event, Process};
 
 use super::operating_system::{self, ResourceUsage, Signal};
+use crate::fault::{FaultKind, Phase};
+use crate::recorder::Recorder;
 
 const LOG_TAIL_LINE_COUNT: usize = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -65,6 +68,42 @@ impl Node {
         self.pid()
             .map_or(Ok(()), |pid| operating_system::send_signal(pid, signal))
             .with_context(|| format!("cannot send signal={signal:?} to node={}", self.name))
+    }
+
+    /// Applies the part of a fault that is a signal or a restart with unchanged files.
+    pub(crate) fn apply_fault(&mut self, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
+        use FaultKind::*;
+        match (kind, phase) {
+            (Crash | DirectorCrash | DirectorDiskLoss | DirectorDiskRollback, Phase::Start) => {
+                self.kill_process()
+            }
+            (Hang | Pause | DirectorPause | DirectorPowerLoss, Phase::Start) => {
+                self.send_signal(Signal::Stop)?
+            }
+            (Leave, Phase::Start) => self.send_signal(Signal::Terminate)?,
+            (Pause | DirectorPause, Phase::End) => self.send_signal(Signal::Continue)?,
+            (Crash | Hang | Leave | DirectorCrash | DirectorPowerLoss, Phase::End) => {
+                self.start_process()?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// An exit invalidates the run, unless `may_leave` is true and the exit status is 0.
+    pub(crate) fn record_usage_or_exit(
+        &mut self,
+        recorder: &Recorder,
+        process: Process,
+        may_leave: bool,
+    ) {
+        if let Some(status) = self.poll_exit() {
+            if !(may_leave && status.success()) {
+                recorder.record_error(self.describe_failure(&format!("ended with {status}")));
+            }
+        } else if let Some(ResourceUsage { cpu_us, rss_bytes }) = self.read_resource_usage() {
+            recorder.record_event(Event::ResourceUsage { process, cpu_us, rss_bytes });
+        }
     }
 
     pub fn read_resource_usage(&self) -> Option<ResourceUsage> {

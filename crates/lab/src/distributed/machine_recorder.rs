@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::sync::Mutex;
 use trackmesh_checker::{Event, RecordingWriter};
 
 use super::reference_clock::ReferenceClient;
@@ -11,14 +12,15 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct MachineRecorder {
     pub recorder: Recorder,
-    reference: ReferenceClient,
+    /// Concurrent measurements would consume each other's replies.
+    reference: Mutex<ReferenceClient>,
 }
 
 impl MachineRecorder {
     pub async fn connect(reference: &str) -> anyhow::Result<Self> {
         let recorder = Recorder::new(HarnessClock::start());
         let reference = ReferenceClient::connect(reference, recorder.clock).await?;
-        Ok(Self { recorder, reference })
+        Ok(Self { recorder, reference: reference.into() })
     }
 
     /// Moves records to `writer` until `activity` completes, then finishes the file.
@@ -53,7 +55,7 @@ impl MachineRecorder {
 
     /// Returns the reference time minus the local harness time.
     pub async fn record_clock_offset(&self) -> anyhow::Result<i64> {
-        let sample = self.reference.measure_offset().await?;
+        let sample = self.reference.lock().await.measure_offset().await?;
         let (offset_us, error_us) = (sample.offset_us, sample.error_us as u32);
         self.recorder.record_event(Event::ClockMeasured { offset_us, error_us });
         Ok(offset_us)

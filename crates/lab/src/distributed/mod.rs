@@ -3,6 +3,7 @@
 //! Every machine expands the same scenario and seed, so the machines exchange only clock readings.
 
 mod machine_recorder;
+mod node_supervisor;
 mod reference_clock;
 
 use std::path::Path;
@@ -14,6 +15,7 @@ use trackmesh_checker::{HostIndex, RecordingWriter};
 use trackmesh_client::{DirectorClient, HostClient};
 
 use self::machine_recorder::MachineRecorder;
+pub use self::node_supervisor::SupervisedNode;
 pub use self::reference_clock::serve_reference_clock;
 use crate::control_hosts::{ControlHosts, ROSTER_FILE_NAME, Roster, Shard};
 use crate::playback::{self, Playback, ProgressCallback, format_node_name};
@@ -108,12 +110,26 @@ impl<'a> Player<'a> {
         .await
     }
 
-    async fn play_clients(
-        &self,
-        file_stem: &str,
-        start_at_us: i64,
-        spawn_clients: impl FnOnce(&mut JoinSet<()>, &Arc<Playback>),
+    /// Starts the node at once, and kills it when the workload ends. `start_at_us` yields the time
+    /// of the first frame on the reference clock.
+    pub async fn supervise_node(
+        self,
+        mut supervised: SupervisedNode,
+        start_at_us: impl Future<Output = anyhow::Result<i64>>,
     ) -> anyhow::Result<()> {
+        if let Some(path) = &supervised.sent_bytes_file {
+            node_supervisor::read_byte_counter(path)?;
+        }
+        let writer = RecordingWriter::create(self.output_directory, &supervised.node.name)?;
+        supervised.node.start_process()?;
+        let run_node = async {
+            let playback = self.create_playback(start_at_us.await?).await?;
+            node_supervisor::supervise_node(&playback, supervised).await
+        };
+        self.machine.write_records_during(writer, run_node).await
+    }
+
+    async fn create_playback(&self, start_at_us: i64) -> anyhow::Result<Arc<Playback>> {
         let start_us = start_at_us - self.machine.record_clock_offset().await?;
         let playback =
             Playback::new(self.workload, self.machine.recorder.clone(), start_us, self.on_progress);
@@ -124,7 +140,16 @@ impl<'a> Player<'a> {
             start_at_us as f64 / 1e6
         );
         playback.report_progress("waiting for the start time".to_owned());
+        Ok(playback)
+    }
 
+    async fn play_clients(
+        &self,
+        file_stem: &str,
+        start_at_us: i64,
+        spawn_clients: impl FnOnce(&mut JoinSet<()>, &Arc<Playback>),
+    ) -> anyhow::Result<()> {
+        let playback = self.create_playback(start_at_us).await?;
         let writer = RecordingWriter::create(self.output_directory, file_stem)?;
         let run_clients = async {
             let mut tasks = JoinSet::new();

@@ -20,7 +20,7 @@ use trackmesh_protocol::api::PlanView;
 pub(crate) use changes::create_sessions;
 pub(crate) use clock_filter::ClockSample;
 pub use host::spawn_host_clients;
-pub(crate) use observation::{describe_plan, list_backups, observe_plan};
+pub(crate) use observation::{describe_plan, list_backups, observe_plan, read_leader_term};
 
 use crate::recorder::Recorder;
 use crate::workload::Workload;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Deserialize;
 use trackmesh_checker::{
     Event, HostIndex, ManifestRead, ObservedRoute, PlanObservation, RouteEdge, SessionIndex,
 };
@@ -127,4 +128,17 @@ pub(crate) fn list_backups(session: &Session, plan: &PlanView) -> Vec<(HostIndex
     let find_host = |name: &Option<String>| session.hosts.get(name.as_ref()?).copied();
     let nodes = plan.routes.iter().flat_map(|route| &route.nodes);
     nodes.filter_map(|node| find_host(&node.parent).zip(find_host(&node.backup))).collect()
+}
+
+/// The fields of a replica's `GET /v1/status` that identify the leader.
+#[derive(Deserialize)]
+struct LeaderStatus {
+    role: String,
+    term: u64,
+}
+
+/// Returns the term of the one replica that `client` addresses, if it replies as the leader.
+pub(crate) async fn read_leader_term(client: &DirectorClient) -> Option<u64> {
+    let status: LeaderStatus = client.get_replica_status().await.ok()?;
+    (status.role == "leader").then_some(status.term)
 }

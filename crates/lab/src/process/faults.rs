@@ -9,15 +9,9 @@ use super::deployment::Deployment;
 use super::list_fault_kinds;
 use crate::cluster::DirectorNode;
 use crate::cluster::operating_system::Signal;
-use crate::fault::{ActiveFault, FaultKind, FaultTarget};
+use crate::fault::{ActiveFault, FaultKind, FaultTarget, Phase};
 use crate::playback::Playback;
 use crate::workload::{Clock, Workload};
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Phase {
-    Start,
-    End,
-}
 
 /// Returns false for the faults that need privileges, which the process engine skips.
 pub(super) fn is_supported(kind: FaultKind) -> bool {
@@ -92,14 +86,9 @@ impl Deployment {
         phase: Phase,
     ) -> anyhow::Result<()> {
         use FaultKind::*;
-        let node = &mut self.hosts[host].node;
+        self.hosts[host].node.apply_fault(kind, phase)?;
         let link = &self.director_links[host];
         match (kind, phase) {
-            (Crash, Phase::Start) => node.kill_process(),
-            (Hang | Pause, Phase::Start) => node.send_signal(Signal::Stop)?,
-            (Leave, Phase::Start) => node.send_signal(Signal::Terminate)?,
-            (Pause, Phase::End) => node.send_signal(Signal::Continue)?,
-            (Crash | Hang | Leave, Phase::End) => node.start_process()?,
             (StalledReader, _) => {
                 playback.hosts[host].reader_stalled.send_replace(phase == Phase::Start);
             }
@@ -123,15 +112,8 @@ impl Deployment {
     ) -> anyhow::Result<()> {
         use FaultKind::*;
         let replica = &mut self.directors.replicas[index];
+        replica.node.apply_fault(kind, phase)?;
         match (kind, phase) {
-            (DirectorCrash | DirectorDiskLoss | DirectorDiskRollback, Phase::Start) => {
-                replica.node.kill_process()
-            }
-            (DirectorPause | DirectorPowerLoss, Phase::Start) => {
-                replica.node.send_signal(Signal::Stop)?
-            }
-            (DirectorPause, Phase::End) => replica.node.send_signal(Signal::Continue)?,
-            (DirectorCrash | DirectorPowerLoss, Phase::End) => replica.node.start_process()?,
             (DirectorDiskLoss | DirectorDiskRollback, Phase::End) => {
                 replica.node.kill_process();
                 fs::remove_dir_all(&replica.data_directory)?;

@@ -4,14 +4,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use serde::Deserialize;
 use trackmesh_checker::{Event, Process};
 use trackmesh_client::DirectorClient;
 
 use super::deployment::Deployment;
-use super::faults::{Phase, is_supported};
-use crate::fault::{ClusterView, Fault, VictimSelector};
-use crate::playback::{Playback, describe_plan, list_backups, observe_plan};
+use super::faults::is_supported;
+use crate::fault::{ClusterView, Fault, Phase, VictimSelector};
+use crate::playback::{Playback, describe_plan, list_backups, observe_plan, read_leader_term};
 use crate::workload::{Action, DRAIN_US};
 
 const SAMPLE_INTERVAL_US: i64 = 1_000_000;
@@ -25,13 +24,6 @@ pub(super) struct Supervisor<'a> {
     selector: VictimSelector,
     last_known_leader: Option<usize>,
     next_sample_us: i64,
-}
-
-/// The fields of a replica's `GET /v1/status` that identify the leader.
-#[derive(Deserialize)]
-struct LeaderStatus {
-    role: String,
-    term: u64,
 }
 
 impl<'a> Supervisor<'a> {
@@ -79,16 +71,9 @@ impl<'a> Supervisor<'a> {
         let replicas = directors.replicas.iter_mut().map(|replica| &mut replica.node);
         let recorder = &self.playback.recorder;
         for (node, process) in hosts.chain(replicas.zip((0..).map(Process::Director))) {
-            if let Some(status) = node.poll_exit() {
-                let is_victim =
-                    matches!(process, Process::Host(host) if self.selector.is_host_down(host));
-                if !(is_victim && status.success()) {
-                    recorder.record_error(node.describe_failure(&format!("ended with {status}")));
-                }
-            } else if let Some(usage) = node.read_resource_usage() {
-                let (cpu_us, rss_bytes) = (usage.cpu_us, usage.rss_bytes);
-                recorder.record_event(Event::ResourceUsage { process, cpu_us, rss_bytes });
-            }
+            let may_leave =
+                matches!(process, Process::Host(host) if self.selector.is_host_down(host));
+            node.record_usage_or_exit(recorder, process, may_leave);
         }
     }
 
@@ -137,9 +122,7 @@ impl<'a> Supervisor<'a> {
         let directors = &self.deployment.directors;
         let requests = directors.replicas.iter().enumerate().map(async |(index, replica)| {
             let client = DirectorClient::new([&replica.api_url], directors.token.clone()).ok()?;
-            let status: LeaderStatus =
-                client.with_timeout(OBSERVATION_TIMEOUT).get_replica_status().await.ok()?;
-            (status.role == "leader").then_some((status.term, index))
+            Some((read_leader_term(&client.with_timeout(OBSERVATION_TIMEOUT)).await?, index))
         });
         if let Some((term, index)) = join_all(requests).await.into_iter().flatten().max() {
             self.last_known_leader = Some(index);
