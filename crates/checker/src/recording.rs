@@ -14,6 +14,8 @@ use crate::event::{Event, Record};
 pub const FORMAT_VERSION: u8 = 2;
 const MAGIC: &[u8] = b"trackmesh-recording\n";
 const COMPACT_MAGIC: &[u8] = b"trackmesh-compact-recording\n";
+/// The assumed limit on the relative drift of two machines' clocks.
+const MAX_DRIFT_PPM: u64 = 200;
 const BINARY_EXTENSION: &str = "tmrec";
 const JSON_LINES_EXTENSION: &str = "jsonl";
 
@@ -188,16 +190,46 @@ fn decode_json_lines(bytes: &[u8]) -> Result<Vec<Record>, String> {
     records.collect::<Result<_, _>>().map_err(|error| error.to_string())
 }
 
+struct ClockMeasurement<'a> {
+    time_us: i64,
+    offset_us: i64,
+    error_us: &'a mut u32,
+}
+
+/// Replaces each measurement by its predecessor if that has the lower error, drift included.
+fn propagate_accurate_offsets<'a, 'b: 'a>(
+    measurements: impl Iterator<Item = &'a mut ClockMeasurement<'b>>,
+) {
+    let mut previous: Option<&ClockMeasurement> = None;
+    for measurement in measurements {
+        if let Some(previous) = previous {
+            let elapsed_us = measurement.time_us.abs_diff(previous.time_us);
+            let error_us =
+                u64::from(*previous.error_us) + elapsed_us.div_ceil(1_000_000 / MAX_DRIFT_PPM);
+            if error_us < u64::from(*measurement.error_us) {
+                measurement.offset_us = previous.offset_us;
+                *measurement.error_us = error_us as u32;
+            }
+        }
+        previous = Some(measurement);
+    }
+}
+
 /// Converts one file's times to harness time, and zeroes its offsets so that an export is not
 /// corrected a second time.
 fn correct_clock(records: &mut [Record]) {
-    let mut offsets = Vec::new();
-    for record in records.iter_mut() {
-        if let Event::ClockMeasured { offset_us, .. } = &mut record.event {
-            offsets.push((record.time_us, std::mem::take(offset_us)));
+    let mut measurements = Vec::new();
+    for Record { time_us, event } in records.iter_mut() {
+        if let Event::ClockMeasured { offset_us, error_us } = event {
+            let offset_us = std::mem::take(offset_us);
+            measurements.push(ClockMeasurement { time_us: *time_us, offset_us, error_us });
         }
     }
-    offsets.sort_unstable();
+    measurements.sort_by_key(|measurement| measurement.time_us);
+    propagate_accurate_offsets(measurements.iter_mut());
+    propagate_accurate_offsets(measurements.iter_mut().rev());
+    let offsets: Vec<_> =
+        measurements.iter().map(|entry| (entry.time_us, entry.offset_us)).collect();
     for record in records {
         record.time_us += interpolate(&offsets, record.time_us).unwrap_or(0);
     }

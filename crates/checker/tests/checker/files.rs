@@ -118,3 +118,22 @@ fn compaction_keeps_the_order_of_simultaneous_deliveries() {
     compact_files(directory.path()).unwrap();
     assert_eq!(Recording::read(directory.path()).unwrap(), recording);
 }
+
+#[test]
+fn a_delayed_clock_exchange_is_replaced_by_a_more_accurate_neighbor() {
+    let mut recording = Recording::default();
+    for (time_us, offset_us, error_us) in
+        [(0, 80_000, 90_000), (2_000_000, 0, 500), (4_000_000, -70_000, 90_000)]
+    {
+        recording.push(time_us, Event::ClockMeasured { offset_us, error_us });
+    }
+    let directory = tempfile::tempdir().unwrap();
+    recording.write(directory.path(), "run").unwrap();
+
+    let expected_records =
+        [(0, 900), (2_000_000, 500), (4_000_000, 900)].map(|(time_us, error_us)| Record {
+            time_us,
+            event: Event::ClockMeasured { offset_us: 0, error_us },
+        });
+    assert_eq!(Recording::read(directory.path()).unwrap().records, expected_records);
+}
