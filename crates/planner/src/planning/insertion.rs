@@ -27,12 +27,18 @@ impl Draft<'_> {
         if !self.can_insert(stream, &node) {
             return false;
         }
-        let suppliers = self.list_linked_hosts(stream, node.host);
+        let mut suppliers = self.list_linked_hosts(stream, node.host);
+        // The parent or backup may be a relay node, which then needs suppliers of its own.
+        for relay in self.list_unused_relays(stream, &node) {
+            let mut relay_suppliers = self.list_linked_hosts(stream, relay.host);
+            relay_suppliers.retain(|supplier| !suppliers.contains(supplier));
+            suppliers.extend(relay_suppliers);
+        }
         // Releases accumulate, because the node may need capacity at a parent and at a backup.
         self.run_transaction(|draft| {
             suppliers.iter().take(MAX_RELEASE_ATTEMPTS).any(|supplier| {
                 draft.release_capacity(*supplier, stream, node.is_staged)
-                    && draft.attach_leaf(stream, node, Constraints::PROTECTED)
+                    && draft.insert_leaf(stream, node, Guarantee::Protected)
             })
         }) || (!node.is_staged
             && self.run_transaction(|draft| {

@@ -27,6 +27,7 @@ const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
 /// What a placement must provide, from strictest to weakest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Guarantee {
+    /// The node has a backup, unless its parent is the publisher or a relay node on every path.
     Protected,
     /// The node may have no backup.
     Unprotected,
@@ -114,8 +115,10 @@ impl Draft<'_> {
                 return Some(node);
             }
             let backup = self.select_backup(stream, &node, candidate_count, constraints);
-            (backup.is_some() || constraints.guarantee != Guarantee::Protected)
-                .then_some(Node { backup, ..node })
+            (backup.is_some()
+                || constraints.guarantee != Guarantee::Protected
+                || self.is_only_path(stream, parent, node.host))
+            .then_some(Node { backup, ..node })
         };
         if let Some(parent) = constraints.required_parent {
             return attach_to(parent).filter(|_| constraints.excluded_host != Some(parent));
@@ -140,6 +143,29 @@ impl Draft<'_> {
             loads.get_failure_load_bps(backup, parent) + stream.usage.copy_bps / 2
                 > loads.get_peak_load_bps(backup)
         })
+    }
+
+    /// Returns whether `parent` is a relay node through which every path from the publisher to
+    /// `host` leads, so that no backup could repair its failure.
+    fn is_only_path(&self, stream: &Stream, parent: HostIndex, host: HostIndex) -> bool {
+        let (network, publisher) = (&self.network, stream.tree.nodes()[0].host);
+        if !network.hosts[parent].is_relay || network.get_link(host, publisher).is_usable {
+            return false;
+        }
+        let subscribers = stream.track.iter().flat_map(|track| track.subscriptions.keys());
+        let mut unvisited: Vec<_> = (subscribers.filter_map(|id| network.find_host(*id)))
+            .chain(network.relays.iter().copied())
+            .filter(|other| *other != parent && !network.hosts[*other].is_leaf_only)
+            .collect();
+        let mut frontier = vec![host];
+        while let Some(current) = frontier.pop() {
+            let is_linked = |other: HostIndex| network.get_link(current, other).is_usable;
+            if is_linked(publisher) {
+                return false;
+            }
+            frontier.extend(unvisited.extract_if(.., |other| is_linked(*other)));
+        }
+        true
     }
 
     /// Returns the cost and host of each feasible parent.

@@ -5,7 +5,7 @@ use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::plan::{DegradationCause, DegradationState};
 
 use crate::create_settled_session;
-use crate::model::{Parameters, REFERENCE, Session};
+use crate::model::{HOME_NETWORKS, Parameters, REFERENCE, Session};
 
 #[test]
 fn measurement_noise_moves_few_edges() {
@@ -75,6 +75,25 @@ fn private_hosts_link_only_to_relay_nodes() {
             assert!(child.min(parent) >= HostId(4) || child.max(parent) >= HostId(40));
         }
     }
+}
+
+#[test]
+fn nothing_is_shed_after_one_of_two_relay_nodes_fails() {
+    let mut shed_counts = Vec::new();
+    for seed in 0..6 {
+        let mut session = Session::new(HOME_NETWORKS, seed);
+        session.settle_plan();
+        session.measurements.remove(&HostId(41));
+        let mut shed_count = 0;
+        for _ in 0..5 {
+            session.change_scene(2);
+            session.run_planner();
+            shed_count += session.count_degradations(DegradationState::Shed);
+            session.settle_plan();
+        }
+        shed_counts.push(shed_count);
+    }
+    assert_eq!(shed_counts, [0; 6]);
 }
 
 #[test]
