@@ -134,10 +134,20 @@ pub struct MemberUpdate {
     pub change: MemberChange,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberChange {
     Status(crate::state::MemberStatus),
     Addresses(Vec<SocketAddr>),
+}
+
+/// Keeps hosts' addresses out of logs.
+impl std::fmt::Debug for MemberChange {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Status(status) => write!(formatter, "Status({status:?})"),
+            Self::Addresses(_) => formatter.write_str("Addresses(redacted)"),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -107,7 +107,8 @@ fn a_new_port_or_ip_address_keeps_the_incarnation_and_the_media() {
 #[test]
 fn a_host_without_udp_uses_tls_to_a_relay_node_and_follows_changes_of_its_firewall() {
     run_isolated(async || {
-        let mut show = create_show([Nat::PortPreserving; 2], "", &[RELAY]);
+        let others = [("carol", Nat::PortPreserving, ""), RELAY];
+        let mut show = create_show([Nat::PortPreserving; 2], "", &others);
         let [alice_ip, relay_ip] = ["alice", "relay"].map(|name| show.homes[name].get_public_ip());
         show.homes["alice"].drop_packets("meta l4proto udp");
         let exchange = Exchange::start(&mut show).await;
@@ -126,10 +127,13 @@ fn a_host_without_udp_uses_tls_to_a_relay_node_and_follows_changes_of_its_firewa
             packets.all(|packet| packet.is_udp || packet.find_peer(alice_ip) != Some(relay_ip))
         })
         .await;
-        show.wait_for_links("alice", &["bob", "relay"]).await;
+        show.wait_for_links("alice", &["bob", "carol", "relay"]).await;
 
         show.homes["alice"].drop_packets("meta l4proto udp");
         exchange.wait_for_frames("UDP blocked", Instant::now()).await;
+        show.wait_for_links("bob", &["carol", "relay"]).await;
+        show.wait_for_links("carol", &["bob", "relay"]).await;
+        exchange.wait_for_frames("most peers report no link", Instant::now()).await;
         DIRECTOR_IPS.into_iter().for_each(|name| show.kill_node(name));
         exchange.wait_for_frames("all directors killed", Instant::now()).await;
     });
@@ -163,7 +167,7 @@ fn a_private_host_exchanges_packets_only_with_relay_nodes_and_directors() {
         assert!(list_peers(carol_ip).contains(&bob_ip));
         // A host that had learned the private host's LAN address would have sent checks to it.
         assert!(list_peers([192, 168, 1, 1].into()).is_subset(&[relay_ip].into()));
-        for name in ["bob", "carol", "relay"] {
+        for name in ["bob", "carol", "relay"].into_iter().chain(DIRECTOR_IPS) {
             let text = show.read_log(name) + &show.get_host_status(name).await.to_string();
             assert!(!text.contains("198.51.100.1") && !text.contains("192.168."), "text={text}");
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::host_tracker::{HostTracker, HostTrackers, REPORT_TIMEOUT};
@@ -31,8 +32,10 @@ pub(super) fn find_status_changes(
     let has_complete_view = hosts
         .values()
         .any(|host| host.is_reporting(now) && host.reporting_since + RECONNECT_PERIOD <= now);
+    let relays = session.manifest.hosts.iter().filter(|(_, host)| host.role == HostRole::Relay);
+    let relays = relays.map(|(id, _)| *id).collect();
     let mut evaluation =
-        Evaluation { now, session, hosts, has_complete_view, changes: BTreeMap::new() };
+        Evaluation { now, session, hosts, relays, has_complete_view, changes: BTreeMap::new() };
     while let Some(host) = evaluation.find_next_change() {
         evaluation.changes.insert(host, !hosts[&host].is_up);
     }
@@ -48,6 +51,7 @@ struct Evaluation<'a> {
     now: MonotonicTime,
     session: &'a Session,
     hosts: &'a HostTrackers,
+    relays: Vec<HostId>,
     has_complete_view: bool,
     changes: BTreeMap<HostId, bool>,
 }
@@ -59,6 +63,9 @@ struct VoteCount {
     unreachable: usize,
     /// Neighbors whose report is still expected.
     outstanding: usize,
+    /// Whether the host is a performer that a relay node reaches. That one link can carry all its
+    /// media, for example after its UDP was blocked.
+    has_relay_link: bool,
 }
 
 impl Evaluation<'_> {
@@ -73,7 +80,9 @@ impl Evaluation<'_> {
 
     fn should_change_status(&self, host: HostId, votes: &VoteCount) -> bool {
         let tracker = &self.hosts[&host];
-        if tracker.is_up {
+        if votes.has_relay_link {
+            !tracker.is_up
+        } else if tracker.is_up {
             let is_silent =
                 tracker.measured_at.max(tracker.tracked_since) + REPORT_TIMEOUT <= self.now;
             let has_no_contact = is_silent && self.has_complete_view && votes.reachable == 0;
@@ -112,7 +121,11 @@ impl Evaluation<'_> {
                 None => {}
                 // The entry describes an earlier incarnation.
                 Some(_) if voter.measured_at < tracker.tracked_since => votes.outstanding += 1,
-                Some(link) if link.reachable => votes.reachable += 1,
+                Some(link) if link.reachable => {
+                    votes.reachable += 1;
+                    votes.has_relay_link |=
+                        self.relays.contains(id) && !self.relays.contains(&subject);
+                }
                 Some(_) if measurement.links.values().any(|link| link.reachable) => {
                     votes.unreachable += 1
                 }

@@ -42,8 +42,8 @@ pub struct HostCapacity {
     pub budget_bps: i64,
     /// Load is removed only above this bitrate.
     pub ceiling_bps: i64,
-    /// Whether most links of the host are unusable. The host is then about to recover or to be
-    /// declared down, so its edges do not move.
+    /// Whether most links of the host are unusable, for a performer also those to relay nodes. The
+    /// host is then about to recover or to be declared down, so its edges do not move.
     is_isolated: bool,
 }
 
@@ -143,6 +143,14 @@ impl Network {
                 network.links.push(link);
             }
             network.hosts[host].is_isolated = usable_count * 2 < reported_count.max(1);
+        }
+        for host in 0..count {
+            let has_relay_link = network.relays.iter().any(|relay| {
+                network.get_link(host, *relay).is_usable && !network.hosts[*relay].is_isolated
+            });
+            if has_relay_link && !network.hosts[host].is_relay {
+                network.hosts[host].is_isolated = false;
+            }
         }
         network
     }

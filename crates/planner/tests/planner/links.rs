@@ -97,6 +97,16 @@ fn nothing_is_shed_after_one_of_two_relay_nodes_fails() {
 }
 
 #[test]
+fn host_that_keeps_only_its_relay_links_is_served_through_them() {
+    let mut session = create_settled_session(Parameters { relay_count: 2, ..REFERENCE });
+    let measurement = session.get_measurement_mut(HostId(0));
+    measurement.is_tunneled = true;
+    measurement.links.range_mut(..HostId(40)).for_each(|(_, link)| link.reachable = false);
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+}
+
+#[test]
 fn tunneled_hosts_supply_only_their_own_tracks() {
     let mut session = Session::new(Parameters { relay_count: 2, ..REFERENCE }, 1);
     let tunneled_hosts = [HostId(0), HostId(1), HostId(2)];
