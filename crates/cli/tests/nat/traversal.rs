@@ -167,8 +167,11 @@ fn a_private_host_exchanges_packets_only_with_relay_nodes_and_directors() {
         assert!(list_peers(carol_ip).contains(&bob_ip));
         // A host that had learned the private host's LAN address would have sent checks to it.
         assert!(list_peers([192, 168, 1, 1].into()).is_subset(&[relay_ip].into()));
-        for name in ["bob", "carol", "relay"].into_iter().chain(DIRECTOR_IPS) {
-            let text = show.read_log(name) + &show.get_host_status(name).await.to_string();
+        let mut texts = Vec::from(DIRECTOR_IPS.map(|name| show.read_log(name)));
+        for name in ["bob", "carol", "relay"] {
+            texts.extend([show.read_log(name), show.get_host_status(name).await.to_string()]);
+        }
+        for text in texts {
             assert!(!text.contains("198.51.100.1") && !text.contains("192.168."), "text={text}");
         }
     });

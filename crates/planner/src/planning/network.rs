@@ -71,7 +71,7 @@ pub struct Link {
     pub delay_ms: f32,
     /// `delay_ms` plus a penalty for loss.
     pub cost_ms: f32,
-    /// Whether the manifest allows the link.
+    /// Whether the manifest allows the link, and `fall_back_to_relays` has not excluded it.
     pub is_permitted: bool,
     /// Whether the link is permitted and both ends report it reachable.
     pub is_usable: bool,
@@ -144,15 +144,24 @@ impl Network {
             }
             network.hosts[host].is_isolated = usable_count * 2 < reported_count.max(1);
         }
-        for host in 0..count {
-            let has_relay_link = network.relays.iter().any(|relay| {
-                network.get_link(host, *relay).is_usable && !network.hosts[*relay].is_isolated
-            });
-            if has_relay_link && !network.hosts[host].is_relay {
-                network.hosts[host].is_isolated = false;
+        (0..count).for_each(|host| network.fall_back_to_relays(host));
+        network
+    }
+
+    /// An isolated performer that a relay node reaches stays up, so its edges must leave the lost
+    /// links even without a protected alternative.
+    fn fall_back_to_relays(&mut self, host: HostIndex) {
+        let is_linked = |relay: &HostIndex| {
+            self.get_link(host, *relay).is_usable && !self.hosts[*relay].is_isolated
+        };
+        let HostCapacity { is_isolated, is_relay, .. } = self.hosts[host];
+        if is_isolated && !is_relay && self.relays.iter().any(is_linked) {
+            self.hosts[host].is_isolated = false;
+            let count = self.hosts.len();
+            for index in (0..count).flat_map(|peer| [host * count + peer, peer * count + host]) {
+                self.links[index].is_permitted = self.links[index].is_usable;
             }
         }
-        network
     }
 
     /// Returns `None` if the host is down or not in the manifest.
