@@ -30,3 +30,16 @@ forwards the answers. A peer that answers stops delivering the ended incarnation
 **The only witness can fail too.** Campaign seed 1529 delivered an unedited frame to a subscriber that then
 crashed during a director outage, and the verdict was `indeterminate`. Hosts keep nothing on disk, so no
 protocol recovers that evidence. The checker now binds this verdict to surviving subscribers only.
+
+## Timestamps of an earlier incarnation
+
+Campaign seed 10987 broke P4: a publisher's clock had jumped 1 s ahead, it restarted, and it accepted an
+edit whose target its previous process had already passed. The first design assumed that a process is
+at most 150 ms ahead of the director, which a clock step or an encoder's timestamps can violate.
+
+- Raising the margin to the 10 s that a frame may lead would refuse every edit for 10 s after a restart,
+  and still not cover a larger clock step.
+- Storing the newest timestamp would give hosts a disk that can be rolled back.
+- **Chosen:** each peer tells a restarted host the newest timestamp that it received from it, and the host
+  defers decisions until all have answered or 1 s has passed. Only delivered frames can contradict a
+  verdict, and the peers are the ones that know them.

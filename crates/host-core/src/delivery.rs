@@ -34,6 +34,7 @@ struct DeliveredPosition {
 
 struct TrackDelivery {
     name: Arc<str>,
+    publisher: HostId,
     witness: EditWitness,
     last_delivered: Option<DeliveredPosition>,
     /// The rendition whose route added this host most recently.
@@ -109,6 +110,7 @@ impl Delivery {
         }
         let track = self.tracks.entry(stream.track).or_insert_with(|| TrackDelivery {
             name: segment.route.track_name.as_str().into(),
+            publisher: segment.route.publisher(),
             witness: EditWitness::default(),
             last_delivered,
             assigned_rendition: stream.rendition,
@@ -206,6 +208,16 @@ impl Delivery {
         for delivery in self.tracks.values_mut().filter(|delivery| &*delivery.name == track) {
             delivery.needs_keyframe = true;
         }
+    }
+
+    /// Returns the greatest timestamp received from `publisher` up to `last_incarnation`.
+    pub fn find_newest_timestamp(
+        &self,
+        publisher: HostId,
+        last_incarnation: Incarnation,
+    ) -> Option<SessionTimestamp> {
+        let tracks = self.tracks.values().filter(|track| track.publisher == publisher);
+        tracks.filter_map(|track| track.witness.find_newest_timestamp(last_incarnation)).max()
     }
 
     pub fn take_keyframe_requests(&mut self) -> Vec<StreamId> {

@@ -51,8 +51,15 @@ impl EditWitness {
         }
         // Had the publisher accepted, that frame's segment would have listed the edit. Frames of
         // earlier incarnations predate the command.
-        let earlier = self.incarnations.range(..=edit.incarnation);
-        refuse_if_late(edit.target?, earlier.filter_map(|(_, seen)| seen.newest_timestamp).max())
+        refuse_if_late(edit.target?, self.find_newest_timestamp(edit.incarnation))
+    }
+
+    /// Returns the greatest timestamp seen from `last_incarnation` or an earlier one.
+    pub fn find_newest_timestamp(&self, last_incarnation: Incarnation) -> Option<SessionTimestamp> {
+        self.incarnations
+            .range(..=last_incarnation)
+            .filter_map(|(_, seen)| seen.newest_timestamp)
+            .max()
     }
 }
 

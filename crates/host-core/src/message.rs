@@ -89,6 +89,9 @@ pub enum Signal {
     },
     /// The source address of the receiver's datagrams. The stream is ignored.
     AddressObserved(SocketAddr),
+    /// To a restarted host: the greatest timestamp that the sender received from its earlier
+    /// incarnations, on any track. The stream is ignored.
+    TimestampObserved(Option<SessionTimestamp>),
 }
 
 /// The fields of a pending [`Edit`] from which a subscriber infers its verdict.

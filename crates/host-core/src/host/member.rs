@@ -12,6 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
 
 use super::HostConfig;
+use super::restart_survey::RestartSurvey;
 use crate::control::{DirectorConnection, ObservedAddresses, Reporter, SessionClock};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
@@ -42,6 +43,7 @@ pub(super) struct Member {
     pub endpoint: Endpoint,
     pub relay: Relay,
     pub publisher: Publisher,
+    pub restart_survey: Option<RestartSurvey>,
     pub clock: SessionClock,
     pub reporter: Reporter,
     pub addresses: ObservedAddresses,
@@ -76,6 +78,7 @@ impl Member {
             has_topology_change: false,
             endpoint: Endpoint::new(endpoint_config, now),
             relay: Relay::new(config.uplink_limit_bps, now),
+            restart_survey: RestartSurvey::new(incarnation, now),
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
@@ -117,6 +120,19 @@ impl Member {
         let mut has_link_change = false;
         while let Some(event) = self.endpoint.poll_event() {
             has_link_change |= !matches!(event, TransportEvent::Message(_));
+            if let TransportEvent::LinkEstablished {
+                peer,
+                incarnation: Incarnation(number @ 2..),
+            } = event
+            {
+                let (mut links, relay, _) = self.split_media_path(outputs, now);
+                let timestamp = relay.delivery.find_newest_timestamp(peer, Incarnation(number - 1));
+                links.send_signal(
+                    peer,
+                    StreamId::primary(TrackId::default()),
+                    &Signal::TimestampObserved(timestamp),
+                );
+            }
             match event {
                 TransportEvent::Message(message) => {
                     self.handle_peer_message(outputs, now, &message)
@@ -159,6 +175,15 @@ impl Member {
             }
             Some(PeerMessage::Signal(_, Signal::AddressObserved(address))) => {
                 self.addresses.by_peer.insert(message.peer, address);
+            }
+            Some(PeerMessage::Signal(_, Signal::TimestampObserved(timestamp))) => {
+                if let Some(timestamp) = timestamp {
+                    publisher.record_earlier_timestamp(timestamp);
+                }
+                if let Some(survey) = &mut self.restart_survey {
+                    survey.responders.insert(message.peer);
+                }
+                self.finish_restart_survey(outputs, now);
             }
             Some(decoded) => relay.handle_message(&mut links, decoded, message),
         }
@@ -216,6 +241,7 @@ impl Member {
             outputs.director.send_report(HostReport::Measurement(measurement));
             self.reported_route_id = None;
         }
+        self.finish_restart_survey(outputs, now);
         self.publisher.adopt_expired_deferrals(now);
         self.report_adopted_routes(outputs);
         for (edit, verdict) in self.publisher.iter_decisions() {

@@ -1,6 +1,7 @@
 //! The host state machine as its driver sees it.
 
 mod member;
+mod restart_survey;
 mod session_updates;
 mod traversal;
 

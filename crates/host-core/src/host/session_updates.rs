@@ -144,7 +144,20 @@ impl Member {
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));
     }
 
+    /// Decides the deferred edits if the survey is complete.
+    pub fn finish_restart_survey(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        let survey = self.restart_survey.take_if(|survey| {
+            self.revision.is_some() && survey.is_complete(now, self.peers.keys())
+        });
+        for edit in survey.iter().flat_map(|survey| survey.deferred_edits.values()) {
+            self.apply_edit(outputs, now, edit);
+        }
+    }
+
     fn apply_edit(&mut self, outputs: &mut Outputs, now: MonotonicTime, edit: &Edit) {
+        if self.restart_survey.as_mut().is_some_and(|survey| survey.defer_edit(edit)) {
+            return;
+        }
         if let Some(verdict) = self.publisher.apply_edit(edit, self.clock.get_timestamp(now)) {
             outputs.director.send_report(HostReport::EditDecided { edit: edit.id, verdict });
         }

@@ -14,7 +14,7 @@ pub(super) struct EditLedger {
     /// The greatest timestamp that this incarnation has sent.
     pub newest_timestamp: Option<SessionTimestamp>,
     /// Earlier incarnations may have sent frames up to this timestamp.
-    inherited_timestamp: Option<SessionTimestamp>,
+    pub inherited_timestamp: Option<SessionTimestamp>,
     /// In order of ID.
     in_force: Vec<AppliedEdit>,
     /// Decisions whose verdict is not committed yet.

@@ -141,7 +141,7 @@ impl Publisher {
         {
             self.tracks
                 .entry(*id)
-                .and_modify(|track| track.descriptor.clone_from(descriptor))
+                .and_modify(|track| track.update_descriptor(descriptor))
                 .or_insert_with(|| {
                     PublishedTrack::new(
                         descriptor.clone(),
@@ -212,6 +212,18 @@ impl Publisher {
     /// Returns the pending edits of earlier incarnations.
     pub fn iter_inherited_edits(&self) -> impl Iterator<Item = &Edit> {
         self.tracks.values().flat_map(|track| track.edits.inherited.values())
+    }
+
+    /// Records that a peer received `timestamp` from an earlier incarnation. Frames of one more
+    /// deadline may still be in transit.
+    pub fn record_earlier_timestamp(&mut self, timestamp: SessionTimestamp) {
+        let bound = Some(SessionTimestamp(
+            timestamp.0.saturating_add(DELIVERY_DEADLINE.as_micros() as u64),
+        ));
+        self.inherited_timestamp = self.inherited_timestamp.max(bound);
+        for track in self.tracks.values_mut() {
+            track.edits.inherited_timestamp = track.edits.inherited_timestamp.max(bound);
+        }
     }
 
     pub fn has_track(&self, track: TrackId) -> bool {

@@ -40,6 +40,17 @@ impl PublishedTrack {
         }
     }
 
+    /// Skips a sequence number if a stream now carries another rendition, so that its subscribers
+    /// see a gap and wait for a keyframe.
+    pub fn update_descriptor(&mut self, descriptor: &Track) {
+        let mut pairs = self.descriptor.renditions.iter().zip(&descriptor.renditions);
+        if pairs.any(|(old, new)| old.name != new.name) {
+            self.next_sequence += 1;
+            self.recent_frames.clear();
+        }
+        self.descriptor.clone_from(descriptor);
+    }
+
     /// Returns the index and declared bitrate of a rendition; `None` names the full quality.
     pub fn find_rendition(&self, name: Option<&str>) -> Option<(usize, u64)> {
         let Some(name) = name else { return Some((0, self.descriptor.bitrate_bps)) };

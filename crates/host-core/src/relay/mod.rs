@@ -147,7 +147,9 @@ impl Relay {
                 );
             }
             // `Member` handles these.
-            Signal::EditObserved { .. } | Signal::AddressObserved(_) => {}
+            Signal::EditObserved { .. }
+            | Signal::AddressObserved(_)
+            | Signal::TimestampObserved(_) => {}
         }
     }
 

@@ -1,6 +1,7 @@
 use trackmesh_host_core::PublishError;
 use trackmesh_protocol::control::{DirectorMessage, HostReport, SessionUpdate};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
+use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -156,4 +157,21 @@ fn a_restarted_publisher_gets_the_evidence_of_a_subscriber_over_their_link() {
         let report = HostReport::PeerEditObserved { peer, edit: edit.id, verdict };
         assert!(network.hosts[0].reports.contains(&report), "report={report:?} is missing");
     }
+}
+
+#[test]
+fn a_restarted_publisher_refuses_a_target_that_its_previous_process_had_passed() {
+    let mut network = start_chain();
+    let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 + 5_000_000));
+    let metadata = PublishMetadata { keyframe: true, timestamp_us };
+    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[1]).unwrap();
+    network.advance_time(100);
+    let [passed, future] = [(1, 4_000_000), (2, 6_000_000)].map(|(id, lead_us)| Edit {
+        incarnation: Incarnation(2),
+        ..build_edit(&network, id, Some(lead_us), EditOperation::Blank)
+    });
+    network.hosts[0] = network.start_host(0, 2, vec![passed, future]);
+    network.advance_time(500);
+    assert!(matches!(find_verdict(&mut network, 0, passed.id), Verdict::Refused(_)));
+    assert!(matches!(find_verdict(&mut network, 0, future.id), Verdict::Accepted { .. }));
 }

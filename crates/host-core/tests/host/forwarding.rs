@@ -4,6 +4,8 @@ use trackmesh_host_core::{HostEvent, PublishError};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::Rendition;
+use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::network::Network;
@@ -193,4 +195,23 @@ fn a_later_route_does_not_leave_a_subscriber_between_two_renditions() {
         network.advance_time(33);
     }
     assert!([1, 2].iter().all(|host| network.get_sequences(*host).ends_with(&[17, 18, 19])));
+}
+
+#[test]
+fn replacing_a_rendition_flags_a_gap() {
+    let mut network = Network::new(2);
+    let routes = vec![network.build_route(1, &[(1, 0, None)])];
+    network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+    network.publish_frame(Some("low"), true, &[0]).unwrap();
+    network.advance_time(33);
+    let renditions = vec![Rendition { name: "medium".into(), bitrate_bps: 900_000 }];
+    let operation =
+        Operation::UpdateTrack { track: "h0/camera".into(), bitrate_bps: 1_500_000, renditions };
+    network.send_update(
+        0,
+        SessionUpdate::ManifestChanged { version: 2, operations: [operation].into() },
+    );
+    network.publish_frame(Some("medium"), false, &[1]).unwrap();
+    network.advance_time(33);
+    assert!(network.hosts[1].frames[1].metadata.gap);
 }

@@ -1,0 +1,51 @@
+//! Holds back a restarted publisher's edit decisions until its peers have said which timestamps
+//! its earlier incarnations sent. Their clock or encoder may have run ahead of the session clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
+use trackmesh_protocol::time::MonotonicTime;
+
+/// A peer that has not answered by then is taken to be down.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct RestartSurvey {
+    incarnation: Incarnation,
+    expires_at: MonotonicTime,
+    pub responders: BTreeSet<HostId>,
+    pub deferred_edits: BTreeMap<EditId, Edit>,
+}
+
+impl RestartSurvey {
+    /// Returns `None` for a host's first incarnation.
+    pub fn new(incarnation: Incarnation, now: MonotonicTime) -> Option<Self> {
+        (incarnation.0 > 1).then(|| Self {
+            incarnation,
+            expires_at: now + SURVEY_TIMEOUT,
+            responders: BTreeSet::new(),
+            deferred_edits: BTreeMap::new(),
+        })
+    }
+
+    /// Keeps `edit` and returns true if it needs a decision of this incarnation.
+    pub fn defer_edit(&mut self, edit: &Edit) -> bool {
+        let needs_decision =
+            edit.verdict == Verdict::Pending && edit.incarnation == self.incarnation;
+        if needs_decision {
+            self.deferred_edits.insert(edit.id, *edit);
+        } else {
+            self.deferred_edits.remove(&edit.id);
+        }
+        needs_decision
+    }
+
+    pub fn is_complete<'a>(
+        &self,
+        now: MonotonicTime,
+        mut peers: impl Iterator<Item = &'a HostId>,
+    ) -> bool {
+        now >= self.expires_at || peers.all(|peer| self.responders.contains(peer))
+    }
+}
