@@ -46,6 +46,7 @@ derive lists, constants and route attributes.
 - The checker does not compare an edit's offset with the real time at which it took effect.
 - Renditions are addressed by their rank in bitrate. An `update_track` that reorders them during a show gives
   subscribers another encoding under the same index, with no `gap`, until the next keyframe. Found by reading.
+  Fixed afterwards: the publisher skips a sequence number.
 - A host that keeps running through a restore from backup resumes on the new history once the revision
   numbers meet. `docs/operations.md` says to stop the hosts; a group ID in `Hello` would enforce it.
 - Address discovery resolves the directors' names once, at start-up.

@@ -271,7 +271,7 @@ impl Network {
                 HostEvent::Frame(frame) => {
                     assert!(
                         !self.verifies_timestamps
-                            || timestamp.0 - frame.metadata.timestamp_us.0 <= 400_000,
+                            || timestamp.0 <= frame.metadata.timestamp_us.0 + 400_000,
                         "late frame: {:?}",
                         frame.metadata
                     );
