@@ -55,6 +55,11 @@ export class CrewClient {
     return (await this.retryRequest(`${this.#sessionPath}/${resource}`)).body;
   }
 
+  async createInvitation(host) {
+    const options = { body: { host }, key: `invitation-${host}` };
+    return (await this.retryRequest(`${this.#sessionPath}/invitations`, options)).body.invitation;
+  }
+
   /** Submits one write. One in five is repeated with the same key after its response. */
   async #submitWrite(resource, write, options) {
     const key = `${resource}-${this.#run.record[resource].push(write)}`;

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { cp, rename, rm } from "node:fs/promises";
+import { cp, rename, rm, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { getTimeMs } from "./clock.js";
@@ -214,6 +214,20 @@ async function removeRelay(run) {
   await sleep(1000);
 }
 
+/** Adds the removed host again, with its tracks and constant subscriptions. */
+async function readmitHost(run) {
+  const fault = run.record.faults.find(({ removedMs }) => removedMs);
+  const host = run.hosts.find(({ name }) => name === fault.host);
+  const operations = run.record.changes[0].request.operations.filter(
+    (operation) => operation.host === host.name || operation.track.startsWith(`${host.name}/`),
+  );
+  fault.readmittedMs = getTimeMs();
+  await run.crew.submitChange([{ op: "add_host", host: host.name }, ...operations]);
+  await writeFile(host.getOption("--invitation-file"), await run.crew.createInvitation(host.name));
+  await startNodes(host);
+  fault.endMs = getTimeMs();
+}
+
 /** Steps that can run in any order and any number of times. */
 export const REPEATABLE_STEPS = [
   killRelay,
@@ -227,4 +241,4 @@ export const REPEATABLE_STEPS = [
   restartAllNodes,
 ];
 
-export const FINAL_STEPS = [useInvalidCredentials, removeRelay, saturateUplink];
+export const FINAL_STEPS = [useInvalidCredentials, removeRelay, readmitHost, saturateUplink];

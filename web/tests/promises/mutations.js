@@ -153,13 +153,13 @@ export const MUTATIONS = {
     }),
     "a frame at a removed host": mutateLast(
       "deliveries",
-      ({ track }, { faults }) => !track.startsWith(faults.at(-1).host),
+      ({ timeMs }, { faults }) => timeMs < faults.find(({ removedMs }) => removedMs).readmittedMs,
       (frame, { faults }) => (frame.host = faults.find(({ removedMs }) => removedMs).host),
     ),
   },
   checkRemovedHosts: {
-    "a datagram to a removed host": mutateTraffic(({ samples }) => {
-      samples.at(-1).receivedBytes = samples.at(-1).receivedBytes.map((count) => count + 100);
+    "traffic to a removed host": mutateTraffic(({ samples }) => {
+      samples.forEach(({ receivedBytes }, index) => receivedBytes.fill(index));
     }),
   },
   checkCredentials: {

@@ -7,9 +7,13 @@ function listResponses({ attempts }) {
   return attempts.filter(({ body }) => body?.verdict);
 }
 
-/** Returns the last response to each edit command. */
+/** Returns the last response to each edit command, and the time of its first attempt. */
 export function listVerdicts(record) {
-  return record.edits.flatMap((edit) => listResponses(edit).at(-1)?.body ?? []);
+  return record.edits.flatMap((edit) =>
+    listResponses(edit)
+      .slice(-1)
+      .map(({ body }) => ({ ...body, startMs: edit.attempts[0].startMs })),
+  );
 }
 
 export function* checkVerdictsAreFinal(record) {
@@ -33,8 +37,14 @@ export function* checkEditedFrames(record) {
   const clears = groupItems(inForce, ({ operation }) => operation.edit_id);
   const editsByTrack = groupItems(clears.get(undefined), ({ track }) => track);
   for (const delivery of record.deliveries) {
+    // The removal of a track ends its edits.
+    const removal = record.faults.find(
+      ({ host, readmittedMs }) =>
+        readmittedMs < delivery.timeMs && delivery.track.startsWith(`${host}/`),
+    );
     const hasStarted = (edit) => edit.target_timestamp_us <= delivery.timestamp_us;
     const expected = (editsByTrack.get(delivery.track) ?? [])
+      .filter((edit) => !removal || edit.startMs > removal.removedMs)
       .filter((edit) => hasStarted(edit) && !clears.get(edit.id)?.some(hasStarted))
       .map(({ id, target_timestamp_us, operation }) => ({ id, target_timestamp_us, operation }));
     if (!isDeepStrictEqual(new Set(delivery.edits), new Set(expected))) {

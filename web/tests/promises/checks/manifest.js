@@ -101,7 +101,6 @@ export function* checkHostVersions(record) {
     for (const [previous, { version }] of listAdjacentPairs(events)) {
       if (version < previous.version) yield `${host}: version=${version} after ${previous.version}`;
     }
-    if (record.faults.some((fault) => fault.host === host && fault.removedMs)) continue;
     const missing = findNewerVersion(changes, events.at(-1).version, record.steps.at(-1).startMs);
     if (missing) yield `${host} never applied version=${missing}`;
   }

@@ -61,10 +61,11 @@ export function* checkRecipients(record) {
 }
 
 export function* checkRemovedHosts({ hosts, faults, traffic: { samples } }) {
-  for (const { host, removedMs } of faults.filter((fault) => fault.removedMs)) {
+  for (const { host, removedMs, readmittedMs } of faults.filter((fault) => fault.removedMs)) {
     const first = samples.find(({ timeMs }) => timeMs > removedMs + PROPAGATION_MS);
+    const last = samples.findLast(({ timeMs }) => timeMs < readmittedMs);
     const index = hosts.indexOf(host);
-    const byteCount = samples.at(-1).receivedBytes[index] - first.receivedBytes[index];
+    const byteCount = last.receivedBytes[index] - first.receivedBytes[index];
     if (byteCount > 0) yield `peers sent byteCount=${byteCount} to ${host} after its removal`;
   }
 }
