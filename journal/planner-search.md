@@ -46,3 +46,19 @@ Reserve price 60, move cost 25, and 12 parents searched up to 3 times a stream; 
   hosts lost between 1 and 5 videos in `overload`. The order now follows the tracks that each host has actually received.
 - Deciding after the repair phase that a stream over a collapsed uplink may be replaced at once. The random histories showed
   such routes keeping former subscribers and an old bitrate. The decision is now made when the plan is loaded.
+
+## Reserves in overload
+
+Simulated `overload` delivered 76.5% to 77.7% of all uplinks on time, against a goal of 78%. Placement chose the fastest parent and only then a
+backup, so small trees created reserves on many hosts, and each reserve displaces a 3 Mbit/s copy. `planner_figures overload`, with each
+variant applied only above 90% demand (these variants were not committed):
+
+| Variant | Payload, % of uplinks | Keyframe, mean ms |
+|---|---|---|
+| Unchanged | 80.2 | 124 |
+| No uplink price | 80.4 | 122 |
+| Ten times the reserve price | 80.1 | 124 |
+| The cheapest parent whose backup needs no new reserve | 82.0 | 132 |
+
+The last stays. In the simulator, `overload` (seed 101) went from 76.7% to 80.7%. `relay-failure` at a demand ratio of 0.88 (12 s, seeds 2
+and 3) went from 450 and 0 missed frames, with 6 subscriptions shed, to none missed and 1 briefly shed.

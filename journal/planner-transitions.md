@@ -73,3 +73,10 @@ Reservations alone made it worse, because a subscription then waits for the one 
 `lossy` reported 11 subscriptions as shed without missing a frame, and `heavy` one audio subscription. A loss burst makes a host report a
 link as unreachable for some tens of milliseconds, and a run for any other reason in that time saw a subscriber without a link. The
 leader now hides outages shorter than 500 ms from the planner. Host liveness still sees them at once.
+
+## Renditions
+
+A publisher defers the route that takes a subscriber off a rendition until the other rendition's next keyframe. With encoders that ignore
+requests, that held the capacity of staged subscriptions for up to 2.5 s, sometimes twice. `overload-renditions` (16 s, seeds 103 to 105)
+froze for 2,967, 2,367 and 533 ms. Two changes, measured together, gave 900, 933 and 800 ms: a downgrade waits only 500 ms, and running
+subscriptions are not upgraded while any is staged. The cost is that such an encoder's downgraded subscriber may have to wait for a keyframe.
