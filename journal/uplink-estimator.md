@@ -61,3 +61,7 @@ With the whole network stalled for 100-160 ms of every 200 ms and no bottleneck,
 first late packet of each stall, but reported the empty queue only after a long episode, so the sender saw one standing queue. The receiver
 now follows every report of delay with a report of the empty queue. The estimate then fell in no run, and detecting a real drop still takes
 162-196 ms.
+
+A false decrease also lasted long, because the first probe came 1.2 s later. If the queue empties within 200 ms of a decrease, the host now
+probes at once, at twice the estimate. After a bottleneck that ends when it is detected, the estimate is back at the limit in 763 ms. A
+window of twice the measured delay was tried first; recovery then still took 2,321 ms.

@@ -35,6 +35,8 @@ const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
 const TARGET_UTILIZATION: f64 = 0.9;
 /// After a decrease, the pacing rate is lower by one part in this many until the queue is empty.
 const DRAIN_DIVISOR: u32 = 5;
+/// The queue of a real bottleneck usually takes longer to drain at the reduced rate.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(700);
 const MIN_ESTIMATE_BPS: u64 = 500_000;
 
@@ -104,13 +106,15 @@ pub struct UplinkEstimator {
     /// Delay on all links that does not respond to the sending rate.
     base_delay: Duration,
     drain_until: MonotonicTime,
+    /// A queue that empties before this time suggests that the last decrease measured a stall.
+    earliest_drained_at: MonotonicTime,
     probe: Option<CapacityProbe>,
     probe_at: MonotonicTime,
     probe_interval: Duration,
     loss_monitor: LossMonitor,
     /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
     is_loss_limited: bool,
-    /// Whether the latest probe raised the estimate by a quarter. The next one is then faster.
+    /// Whether the next probe is faster: after an increase by a quarter, or a queue that emptied early.
     is_increasing: bool,
 }
 
@@ -125,6 +129,7 @@ impl UplinkEstimator {
             queue_history: QueueHistory::Abrupt,
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
+            earliest_drained_at: MonotonicTime::MIN,
             probe: None,
             probe_at: MonotonicTime::MAX,
             probe_interval: MIN_PROBE_INTERVAL,
@@ -159,6 +164,10 @@ impl UplinkEstimator {
         }
         let index = self.episode.partition_point(|other| other.get_send_time() <= sent_at);
         if report.queue_delay < QUEUE_THRESHOLD {
+            if sent_at < std::mem::replace(&mut self.earliest_drained_at, MonotonicTime::MIN) {
+                self.is_increasing = true;
+                self.probe_at = now;
+            }
             self.episode_start = sent_at;
             self.drain_until = MonotonicTime::MIN;
             self.queue_history = QueueHistory::Abrupt;
@@ -343,6 +352,7 @@ impl UplinkEstimator {
     ) -> Evaluation {
         self.loss_monitor.ignore_packets_until(now);
         self.is_loss_limited = false;
+        self.earliest_drained_at = now + MIN_DRAIN_DURATION;
         self.decrease_estimate(
             now,
             measurement.send_rate_bps * measurement.delivery_ratio.max(0.25),

@@ -171,3 +171,19 @@ fn repeated_network_stalls_do_not_lower_the_estimate() {
         assert_eq!(decrease_count, 0, "node_count={node_count} period_ms={period_ms}");
     }
 }
+
+#[test]
+fn queue_that_empties_at_once_causes_an_early_probe() {
+    let mut network = create_loaded_network(8, 0);
+    network.nodes[0].capacity_bps = LIMIT_BPS / 3;
+    for _ in 0..400 {
+        if get_estimate(&network) == LIMIT_BPS {
+            run_load(&mut network, 1, |_| {});
+        }
+    }
+    assert!(get_estimate(&network) < LIMIT_BPS / 2);
+    network.nodes[0].capacity_bps = 2 * LIMIT_BPS;
+    let recovery_ms = network.wait_until(10_000, |network| get_estimate(network) == LIMIT_BPS);
+    println!("recovery_ms={recovery_ms}");
+    assert!(recovery_ms <= 1000);
+}
