@@ -46,6 +46,7 @@ A stall is over 100 ms in which the client or its proxy did not run.
 | 10b7ca2 | 10, 5 | all | 13 | 390,956 | 502 | passed |
 | b036f3e with planner changes | 6, 3 | 2 | 30 | 106,106 | 396 | passed |
 | b036f3e with planner changes | 10, 5 | 24 | 2 | 451,071 | 1 | passed; no uplink exceeded 56%, so P6 was not stressed |
+| 1c2106f | 6, 3 | 2 | 11 | 115,911 | 0 | passed |
 
 Eight more runs at low priority had up to 357 stalls, and test only safety. One ended in set-up, because two
 subscriptions delivered nothing for 30 s. The first showed two faults of the client, which were fixed: its timestamps
@@ -55,7 +56,7 @@ within 10 s, of a stall. **A run with many stalls therefore says little about P3
 | Finding | State |
 |---|---|
 | Stalls of 100 to 160 ms on all links, without a cap or loss, froze video for about 4 s. In the failed run, one publisher's video delay rose from 50 to 400 ms while its audio stayed on time | accc118 and b036f3e removed two causes of false congestion. **Open:** the later run with 30 stalls still shed 5 subscriptions and froze for 2.6 s |
-| On 10b7ca2, a host that was removed and added again restarted at incarnation 1, against P2. The [code review](design-review.md) found it; this check had no such step | Fixed. The new step `readmitHost` fails on 10b7ca2, and passes in the last two runs |
+| On 10b7ca2, a host that was removed and added again restarted at incarnation 1, against P2. The [code review](design-review.md) found it; this check had no such step | Fixed. The new step `readmitHost` fails on 10b7ca2, and passes in the last three runs |
 | `mixed-faults --hosts 8`: a host's video stayed off for 4.8 s after `drop_media` ended | Fixed by 459e7f0; two later runs passed |
 | The same run: a subscription saved during a replica's pause started after 2.6 s | Not seen since the silence timeout became 2 s |
 | A sudden director delay of 5 s froze new subscriptions for 6.3 s beyond a grace period of 10 s | Connection attempts now overlap |
