@@ -49,6 +49,7 @@ derive lists, constants and route attributes.
   Fixed afterwards: the publisher skips a sequence number.
 - A host that keeps running through a restore from backup resumes on the new history once the revision
   numbers meet. `docs/operations.md` says to stop the hosts; a group ID in `Hello` would enforce it.
+  Fixed afterwards: a restore expires every incarnation.
 - Address discovery resolves the directors' names once, at start-up.
 - `op` and `operation.type` in a scenario, and fault kinds that take a value, remain case-sensitive.
   A TOML file with CR line ends is refused with the parser's message.

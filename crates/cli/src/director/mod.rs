@@ -174,7 +174,9 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
         }
         DirectorCommand::Restore { backup_file, new_group } => {
             let new_group = NewGroup::from(new_group);
-            new_group.restore_backup::<DirectorState>(read_backup_file(&backup_file)?)?;
+            let mut backup: Backup<DirectorState> = read_backup_file(&backup_file)?;
+            backup.state.expire_incarnations();
+            new_group.restore_backup(backup)?;
             print_new_group(&new_group);
         }
         DirectorCommand::Backup { group, backup_file, data_directory } => {

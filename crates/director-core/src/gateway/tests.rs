@@ -139,3 +139,12 @@ fn concerned_hosts_include_every_connection_that_has_a_message() {
     assert_eq!(apply_step(&change_manifest), (None, vec![0, 1, 2]));
     assert_eq!(apply_step(&|replica| replica.invite_host(2)), (None, vec![0, 1, 2]));
 }
+
+#[test]
+fn a_host_cannot_resume_on_a_restored_state() {
+    let mut replica = Replica::new(1);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    replica.state.expire_incarnations();
+    assert_eq!(replica.connect_host(&create_resume(0, 1)).unwrap_err(), Rejection::Expired);
+    assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation, Incarnation(2));
+}

@@ -47,6 +47,18 @@ pub struct DirectorState {
 type Outcome = Result<(Response, Option<SessionId>), CommandError>;
 
 impl DirectorState {
+    /// Ends every incarnation. A restored state starts another history, whose updates a host that
+    /// kept running must not apply to the manifest that it has.
+    pub fn expire_incarnations(&mut self) {
+        for (id, mut session) in self.sessions.clone() {
+            let members = Arc::make_mut(&mut Arc::make_mut(&mut session).members);
+            for member in members.values_mut().filter(|member| member.status.is_joined()) {
+                member.status = MemberStatus::Expired;
+            }
+            self.sessions.insert(id, session);
+        }
+    }
+
     pub fn get_session(&self, id: SessionId) -> Option<&Arc<Session>> {
         self.sessions.get(&id)
     }
