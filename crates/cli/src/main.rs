@@ -28,7 +28,7 @@ enum Command {
     Demo(lab::DemoArguments),
     /// Run scenarios and check recordings
     #[command(subcommand)]
-    Lab(lab::LabCommand),
+    Lab(Box<lab::LabCommand>),
     /// Run an idle local cluster with one session
     Up(up::UpArguments),
     /// Run a director replica, or operate on the replica group

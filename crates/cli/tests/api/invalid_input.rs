@@ -71,7 +71,7 @@ async fn invalid_show_files_change_nothing() {
     let arguments = ["manifest", "apply", "invalid.toml", "--prune"];
     cluster.assert_command_fails(&arguments, "cannot read \"invalid.toml\"");
     for (contents, expected_message) in [
-        (Vec::new(), "missing field `hosts`"),
+        (Vec::new(), "is empty"),
         (b"[hosts.\x82\xb3]".to_vec(), "save it as UTF-8"),
         (vec![b'#'; MAX_REQUEST_BYTES + 1], "exceeds the limit"),
         (example.replace("[hosts.host-00]", "[hosts.host-00").into(), "line 4"),
