@@ -77,3 +77,6 @@ within 10 s, of a stall. **A run with many stalls therefore says little about P3
 | P8 allowance for a paused subscriber | Needed, but wider than its cause: it covers every kind of host fault, for 3 s after its end |
 | The campaign's six [exceptions](fault-campaign.md#checks-that-were-wrong) | Five are limited to their cause. `allow_shedding` covers **all** hosts of a session that has a private host. `exclude_shed` holds in every schedule, so a needless shed that ends is never a freeze there |
 | a847401 discards inaccurate clock measurements | Stricter: it lowers the clock error that the checks allow |
+
+After this review, `late_delivery_tolerance_ms` became 100, and the sudden delay became the built-in scenario
+`director-delay`. Process and many-machine figures from earlier commits were scored with 600.

@@ -33,7 +33,7 @@ impl Default for Criteria {
         Self {
             subscription_grace_ms: 1000,
             exclude_shed: false,
-            late_delivery_tolerance_ms: 600,
+            late_delivery_tolerance_ms: 100,
             clock_offset_error_ms: 0,
             recovery: None,
             gates: vec![],

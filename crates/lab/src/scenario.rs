@@ -27,6 +27,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "steady",
     "stampede",
     "version-skew",
+    "director-delay",
     "late-edits",
     "director-outage",
     "global",
