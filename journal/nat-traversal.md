@@ -41,6 +41,15 @@ The trains are padded binding requests, so directors need no second protocol and
 The priorities differ, so the table overstates the gain. A unit test shows that the median ignores a
 25 ms stall at any position.
 
+Longer stalls still mislead it. With every process starved of CPU, a 20 Mbps uplink measured up to
+24 Mbps, and up to 25.4 Mbps in a variant with three trains. Capping each train by its response rate on
+the host's own clock removed the overestimates, but then measured as little as 5.9 Mbps. Also repeating
+trains until the best two agree within 3% gave 15.1 to 20.2 Mbps. Neither change is in the product.
+
+The reserve for the broadcast shows only on full uplinks. With six hosts that all subscribe to each
+other, a 6 Mbps TCP flow kept its rate with the default limit and also with a limit of the whole
+uplink. Its worst delay was 1 to 15 ms with the reserve, and 26 to 96 ms without.
+
 ## A failed relay node
 
 `home-networks` missed its gate with 3 and 2 shed subscriptions on seeds 1 and 2. With one relay node
@@ -63,6 +72,8 @@ Together they lowered video p99 on those seeds from 144 and 132 ms to 110 and 94
   former peers outvoted the relay node. A performer that a relay node reaches now counts as up.
 - The director logged each address change, also a private host's.
 - `TRACKMESH_GROUP_FILE` broke every `director` subcommand.
+- Open: in overload, preemption frees capacity on one host only. A subscription of higher priority
+  stays shed when both its parent and its backup are full.
 
 ## Not built
 
