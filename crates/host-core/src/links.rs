@@ -18,6 +18,8 @@ pub(crate) const FRAME_LIFETIME: Duration =
     DELIVERY_DEADLINE.saturating_sub(Duration::from_millis(10));
 /// How long an advertisement waits for a datagram that it can share.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
+/// From this queueing delay on, one direction of a link counts as congested.
+const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
 
 /// Orders a fragment among those of its kind, which otherwise leave oldest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,6 +137,18 @@ impl Links<'_> {
 
     pub fn get_round_trip(&self, peer: HostId) -> Duration {
         self.endpoint.get_link_status(peer).map_or(Duration::ZERO, |link| link.round_trip)
+    }
+
+    /// Returns whether packets from `peer` meet a queue in the network or at this host's socket.
+    pub fn is_inbound_congested(&self, peer: HostId) -> bool {
+        let status = self.endpoint.get_link_status(peer);
+        status.is_some_and(|link| link.inbound_queue_delay >= CONGESTED_QUEUE_DELAY)
+    }
+
+    /// Returns whether packets to `peer` meet a queue in the network or at its socket.
+    pub fn is_outbound_congested(&self, peer: HostId) -> bool {
+        let status = self.endpoint.get_link_status(peer);
+        status.is_some_and(|link| link.outbound_queue_delay >= CONGESTED_QUEUE_DELAY)
     }
 
     /// Makes sure that a failure of `peer` is detected within about one round trip.

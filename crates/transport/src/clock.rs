@@ -67,6 +67,8 @@ pub struct LinkClock {
     inbound: MinimumTransit,
     outbound: MinimumTransit,
     latest_inbound_transit: i64,
+    /// The queueing delay of the latest packet that the peer reported.
+    pub outbound_queue_delay: Duration,
     /// `None` before the first feedback: a handshake's round trip includes key agreement.
     smoothed_round_trip: Option<i64>,
 }
@@ -77,6 +79,7 @@ impl LinkClock {
             inbound: MinimumTransit::new(now, inbound_transit),
             outbound: MinimumTransit::new(now, round_trip - inbound_transit),
             latest_inbound_transit: inbound_transit,
+            outbound_queue_delay: Duration::ZERO,
             smoothed_round_trip: None,
         }
     }
@@ -114,6 +117,7 @@ impl LinkClock {
             self.outbound = MinimumTransit::new(now, transit);
         }
         self.smoothed_round_trip = Some(smoothed + (sample - smoothed) / 8);
+        self.outbound_queue_delay = queue_delay;
         queue_delay
     }
 
@@ -138,6 +142,10 @@ impl LinkClock {
 
     pub fn get_min_round_trip(&self) -> Duration {
         to_duration(self.sum_minimums())
+    }
+
+    pub fn get_inbound_queue_delay(&self) -> Duration {
+        to_duration(self.latest_inbound_transit - self.inbound.value)
     }
 
     fn sum_minimums(&self) -> i64 {

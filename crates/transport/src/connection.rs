@@ -77,6 +77,8 @@ impl Connection {
             last_received_at: self.liveness.last_received_at,
             round_trip: self.clock.get_round_trip(),
             min_round_trip: self.clock.get_min_round_trip(),
+            inbound_queue_delay: self.clock.get_inbound_queue_delay(),
+            outbound_queue_delay: self.clock.outbound_queue_delay,
             loss_permille: self.sent.get_loss_permille(),
         }
     }

@@ -78,6 +78,10 @@ pub struct LinkStatus {
     /// Smoothed.
     pub round_trip: Duration,
     pub min_round_trip: Duration,
+    /// The queueing delay of the latest packet from the peer.
+    pub inbound_queue_delay: Duration,
+    /// The queueing delay of the latest packet that the peer reported.
+    pub outbound_queue_delay: Duration,
     /// Share of the bytes recently sent to the peer that did not arrive.
     pub loss_permille: u16,
 }

@@ -183,10 +183,14 @@ impl Upstream {
 
     fn is_overdue(&self, links: &Links, missing: MissingFrame) -> bool {
         let age = links.now - missing.captured_at;
-        age >= MIN_OVERDUE_AGE
+        let supplier = self.backup.unwrap_or(self.parent);
+        // A repair would wait in the queue that delays the parent's copy, and lengthen it.
+        let is_queued = links.now - self.parent_activity.latest < DELIVERY_DEADLINE
+            && links.is_inbound_congested(supplier);
+        !is_queued
+            && age >= MIN_OVERDUE_AGE
             && links.now - missing.noticed_at >= MIN_MISSING_TIME
-            && age + links.get_round_trip(self.backup.unwrap_or(self.parent)) + BACKFILL_MARGIN
-                >= DELIVERY_DEADLINE
+            && age + links.get_round_trip(supplier) + BACKFILL_MARGIN >= DELIVERY_DEADLINE
     }
 
     fn request_lease(&mut self, links: &Links, cause: RepairCause) -> Option<RepairAction> {

@@ -28,3 +28,18 @@ fn promises_hold_when_a_host_hangs() {
     assert_eq!(report.faults.len(), 1);
     assert!(report.metrics.expected_frames > 10_000, "{report}");
 }
+
+#[test]
+fn repair_does_not_overload_downlinks_with_little_headroom() {
+    let text = r#"
+        duration = "20s"
+        site_delays_ms = [[25]]
+        host_defaults = { downlink = "17.5Mbps", queue = "300ms" }
+        sessions = [{ generator = { host_count = 12 } }]
+    "#;
+    let overrides = Overrides { host_count: None, duration: None };
+    let workload = Scenario::parse_toml("downlink", text).unwrap().expand(3, &overrides).unwrap();
+    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    assert!(report.passed, "{report}");
+    assert!(report.metrics.missed_frames * 1000 < report.metrics.expected_frames, "{report}");
+}
