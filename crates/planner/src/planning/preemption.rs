@@ -8,6 +8,9 @@ use super::network::HostIndex;
 use super::placement::Guarantee;
 use super::tree::Node;
 
+/// Possible parents among whose pairs one insertion searches.
+const MAX_PAIRED_PARENTS: usize = 4;
+
 #[derive(Clone, Copy)]
 struct Preemption {
     /// The host whose capacity is needed.
@@ -31,12 +34,51 @@ impl Draft<'_> {
         let mut attempts = interruptions.flat_map(|may_interrupt| {
             parents.iter().map(move |&parent| Preemption { parent, rank, may_interrupt })
         });
-        attempts.any(|preemption| {
+        attempts.any(|preemption| self.preempt_until_inserted(stream, host, preemption))
+            || self.insert_by_double_preemption(stream, host, rank, parents)
+    }
+
+    fn preempt_until_inserted(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        preemption: Preemption,
+    ) -> bool {
+        self.run_transaction(|draft| {
+            draft.list_victims(preemption).into_iter().any(|(other, child)| {
+                draft.run_transaction(|draft| draft.preempt_child(other, child, preemption))
+                    && draft.insert_subscriber(stream, host, false)
+            })
+        })
+    }
+
+    /// Takes capacity at two of `parents`, for when both the parent and the backup are full.
+    fn insert_by_double_preemption(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        rank: Rank,
+        parents: &[HostIndex],
+    ) -> bool {
+        let preemptions = (parents.iter().take(MAX_PAIRED_PARENTS)).map(|&parent| Preemption {
+            parent,
+            rank,
+            may_interrupt: false,
+        });
+        let node = Node::new_detached(host, true, true);
+        preemptions.clone().enumerate().any(|(index, first)| {
             self.run_transaction(|draft| {
-                draft.list_victims(preemption).into_iter().any(|(other, child)| {
-                    draft.run_transaction(|draft| draft.preempt_child(other, child, preemption))
-                        && draft.insert_subscriber(stream, host, false)
-                })
+                draft.list_victims(first).into_iter().any(|(other, child)| {
+                    draft.find_rank(other, child) < Some(rank)
+                        && draft.run_transaction(|draft| draft.preempt_child(other, child, first))
+                        && draft.has_parent_capacity(
+                            &draft.streams[stream],
+                            first.parent,
+                            &node,
+                            Guarantee::Protected,
+                        )
+                }) && (preemptions.clone().skip(index + 1))
+                    .any(|second| draft.preempt_until_inserted(stream, host, second))
             })
         })
     }
