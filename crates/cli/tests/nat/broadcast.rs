@@ -14,7 +14,7 @@ const UPLINK_MBPS: u64 = 20;
 const BROADCAST_BPS: f64 = 6e6;
 const CHUNK_BYTES: usize = 7500;
 const CHUNK_INTERVAL: Duration = Duration::from_millis(10);
-const SUBSCRIBERS: [&str; 5] = ["bob", "carol", "dave", "erin", "frank"];
+const HOSTS: [&str; 6] = ["alice", "bob", "carol", "dave", "erin", "frank"];
 const TRACK: &str = "alice/camera";
 /// 2.9 Mbps.
 const FRAME_BYTES: usize = 7250;
@@ -61,25 +61,39 @@ fn count_uplink_drops(show: &Show, name: &str) -> u64 {
     serde_json::from_str::<serde_json::Value>(&statistics).unwrap()[0]["drops"].as_u64().unwrap()
 }
 
+/// Each host subscribes to every camera, `TRACK` first, so demand exceeds the uplink limits.
+fn format_host_table(name: &str) -> String {
+    let tracks = HOSTS.iter().filter(|host| **host != name).map(|host| format!("{host}/camera"));
+    let subscriptions =
+        String::from_iter(tracks.map(|track| {
+            format!("{{ track = '{track}', priority = {} }},", u8::from(track == TRACK))
+        }));
+    format!(
+        "tracks.camera = {{ kind = 'video', bitrate = '3 Mbps' }}\nsubscriptions = [{subscriptions}]"
+    )
+}
+
 #[test]
 fn each_tcp_broadcast_keeps_its_rate_through_a_relay_failure() {
     run_isolated(async || {
-        let track = r#"tracks.camera = { kind = "video", bitrate = "3 Mbps" }"#;
-        let subscription = format!("subscriptions = ['{TRACK}']");
-        let mut machines = vec![("alice", Nat::PortPreserving, track)];
-        machines.extend(SUBSCRIBERS.map(|name| (name, Nat::PortPreserving, &*subscription)));
+        let tables = HOSTS.map(|name| (name, format_host_table(name)));
+        let machines =
+            tables.each_ref().map(|(name, table)| (*name, Nat::PortPreserving, &**table));
         let mut show = Show::create(&machines);
-        for (name, ..) in machines {
+        for name in HOSTS {
             show.homes[name].limit_uplink(UPLINK_MBPS);
             show.start_host(name, "");
         }
-        start_camera(&show, "alice", FRAME_BYTES).await;
-        for name in SUBSCRIBERS {
+        for name in HOSTS {
+            start_camera(&show, name, FRAME_BYTES).await;
+        }
+        for name in &HOSTS[1..] {
             Subscriber::start(&show, name).await.wait_for_frames(TRACK).await;
         }
         let mut relayed_node = None;
         wait_until("a subscriber has a relay and a backup", async || {
-            let nodes = show.get_plan().await.routes.into_iter().flat_map(|route| route.nodes);
+            let routes = show.get_plan().await.routes.into_iter();
+            let nodes = routes.filter(|route| route.track == TRACK).flat_map(|route| route.nodes);
             relayed_node = nodes.rev().find(|node| node.backup.is_some());
             relayed_node.is_some()
         })
@@ -106,6 +120,7 @@ fn each_tcp_broadcast_keeps_its_rate_through_a_relay_failure() {
             let limit_bps = &show.get_host_status(name).await["uplink_limit_bps"];
             println!("{name}: limit_bps={limit_bps} tcp_bps={rate_bps:.0} tcp_delay={max_delay:?}");
             assert_eq!(count_uplink_drops(&show, name), drop_count);
+            assert!(limit_bps.as_f64().unwrap() + BROADCAST_BPS < UPLINK_MBPS as f64 * 1e6);
             assert!(rate_bps > 0.9 * BROADCAST_BPS);
         }
     });

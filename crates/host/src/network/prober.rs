@@ -28,7 +28,7 @@ use crate::socket::MediaSocket;
 
 const SURVEY_REQUESTS_PER_DIRECTOR: usize = 8;
 const SURVEY_RATE_BPS: u64 = 250_000;
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// A response is awaited for the round trip plus this time.
 const QUEUE_ALLOWANCE: Duration = Duration::from_millis(250);
 const TCP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,6 +36,7 @@ const TCP_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub director: SocketAddr,
+    pub sent_at: Instant,
     pub round_trip: Duration,
     /// The local system clock minus the director's.
     pub clock_offset_us: i64,
@@ -52,7 +53,7 @@ pub struct Prober {
     bound_address: SocketAddr,
     channel: Channel,
     client: BindingClient,
-    response_timeout: Duration,
+    pub min_round_trip: Duration,
 }
 
 /// The responses of all directors to small requests.
@@ -74,7 +75,7 @@ impl Prober {
             bound_address: socket.local_address,
             channel: Channel::Udp(Box::new(socket)),
             client: BindingClient::default(),
-            response_timeout: SURVEY_TIMEOUT,
+            min_round_trip: INITIAL_ROUND_TRIP,
         })
     }
 
@@ -93,7 +94,7 @@ impl Prober {
         }
         let nearest = samples.iter().min_by_key(|sample| sample.round_trip);
         let nearest = *nearest.context("the director does not answer binding requests")?;
-        self.response_timeout = nearest.round_trip + QUEUE_ALLOWANCE;
+        self.min_round_trip = nearest.round_trip;
         Ok(Survey { is_udp_blocked, local_addresses, samples, nearest })
     }
 
@@ -117,10 +118,12 @@ impl Prober {
             self.channel.send_request(director, request).await?;
             next_send_at += Duration::from_secs_f64(8.0 * ip_bytes as f64 / rate_bps as f64);
         }
-        let deadline = Instant::now() + self.response_timeout;
+        let deadline = Instant::now() + self.min_round_trip + QUEUE_ALLOWANCE;
         while !pending.is_empty() && Instant::now() < deadline {
             samples.extend(self.receive_samples(&mut pending, deadline).await?);
         }
+        let round_trips = samples.iter().map(|sample: &Sample| sample.round_trip);
+        self.min_round_trip = round_trips.fold(self.min_round_trip, Duration::min);
         Ok(samples)
     }
 
@@ -143,7 +146,7 @@ impl Prober {
             let round_trip = sent_at.elapsed();
             let local_time_us = read_unix_time_us() - round_trip.as_micros() as i64 / 2;
             let clock_offset_us = local_time_us.saturating_sub(response.server_time_us);
-            Some(Sample { director, round_trip, clock_offset_us, response })
+            Some(Sample { director, sent_at, round_trip, clock_offset_us, response })
         };
         Ok(messages?.iter().filter_map(create_sample).collect())
     }
