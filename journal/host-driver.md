@@ -24,3 +24,13 @@ published, as new, every frame that an encoder wrote while the host process was 
 timestamps would break the simplest clients. Instead, a timer that is over 250 ms late marks a pause,
 and frames without a timestamp are withheld for the next 100 ms while the backlog drains. Frames with
 a timestamp are unaffected.
+
+## Connection attempts to the directors
+
+1. One attempt at a time, with a timeout that doubled from 1 s. After a path became 5 s slower, a host had no
+   routes for about 20 s.
+2. Overlapping attempts, at an interval that grew with their number to spare overloaded replicas. That case then
+   took 11 s. But after a silent outage, hosts returned up to 2.1 s after the first saved change, and new
+   subscriptions in `director-outage` started 1.1 to 1.7 s late. The simulator models its own reconnection, and
+   did not show it.
+3. **Chosen:** overlapping attempts, one each second.

@@ -130,9 +130,9 @@ async fn maintain_connection(
             open_connection(next_url.as_str(), connector.clone())
                 .map(move |outcome| (next_url, outcome)),
         );
-        // The interval grows, so that overloaded replicas get few simultaneous attempts.
-        let interval = ATTEMPT_INTERVAL * attempts.len() as u32;
-        let Ok(Some((url, outcome))) = timeout(interval, attempts.next()).await else { continue };
+        let Ok(Some((url, outcome))) = timeout(ATTEMPT_INTERVAL, attempts.next()).await else {
+            continue;
+        };
         let result = match outcome {
             Ok(connection) => {
                 attempts.clear();

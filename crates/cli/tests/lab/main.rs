@@ -40,7 +40,8 @@ fn run_command(directory: &Path, arguments: &str) -> String {
 }
 
 fn start_command(directory: &Path, arguments: &[&str]) -> Node {
-    let argv = [&[EXECUTABLE], arguments].concat().into_iter().map(str::to_owned).collect();
+    let prefix = ["env", "--chdir", directory.to_str().unwrap(), EXECUTABLE];
+    let argv = [&prefix, arguments].concat().into_iter().map(str::to_owned).collect();
     let mut node = Node::new(arguments[0], argv, directory);
     node.start_process().unwrap();
     node
