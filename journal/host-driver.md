@@ -33,4 +33,7 @@ a timestamp are unaffected.
    took 11 s. But after a silent outage, hosts returned up to 2.1 s after the first saved change, and new
    subscriptions in `director-outage` started 1.1 to 1.7 s late. The simulator models its own reconnection, and
    did not show it.
-3. **Chosen:** overlapping attempts, one each second.
+3. One attempt each second in the same loop. That was worse, with a freeze of 4.8 s: the loop slept after each
+   failure, and up to 12 stale attempts failed together when the replicas returned. The interval had been the
+   wrong diagnosis.
+4. **Chosen:** one attempt each second, and a failure only moves the next attempt earlier.

@@ -44,7 +44,7 @@ The priorities differ, so the table overstates the gain. A unit test shows that 
 Longer stalls still mislead it. With every process starved of CPU, a 20 Mbps uplink measured up to
 24 Mbps, and up to 25.4 Mbps in a variant with three trains. Capping each train by its response rate on
 the host's own clock removed the overestimates, but then measured as little as 5.9 Mbps. Also repeating
-trains until the best two agree within 3% gave 15.1 to 20.2 Mbps. Neither change is in the product.
+trains until the best two agree within 3% gave 15.1 to 20.2 Mbps. The product has both changes.
 
 The reserve for the broadcast shows only on full uplinks. With six hosts that all subscribe to each
 other, a 6 Mbps TCP flow kept its rate with the default limit and also with a limit of the whole
@@ -72,8 +72,8 @@ Together they lowered video p99 on those seeds from 144 and 132 ms to 110 and 94
   former peers outvoted the relay node. A performer that a relay node reaches now counts as up.
 - The director logged each address change, also a private host's.
 - `TRACKMESH_GROUP_FILE` broke every `director` subcommand.
-- Open: in overload, preemption frees capacity on one host only. A subscription of higher priority
-  stays shed when both its parent and its backup are full.
+- In overload, preemption freed capacity on one host only, so a subscription of higher priority stayed
+  shed when both its parent and its backup were full.
 
 ## Not built
 

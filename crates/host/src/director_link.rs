@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{
@@ -125,13 +125,17 @@ async fn maintain_connection(
     let mut next_warning_at = Instant::now();
     let mut attempts = FuturesUnordered::new();
     let first_index = rand::random_range(0..urls.len());
-    for next_url in urls.iter().cycle().skip(first_index) {
-        attempts.push(
-            open_connection(next_url.as_str(), connector.clone())
-                .map(move |outcome| (next_url, outcome)),
-        );
-        let Ok(Some((url, outcome))) = timeout(ATTEMPT_INTERVAL, attempts.next()).await else {
-            continue;
+    let mut url_cycle = urls.iter().cycle().skip(first_index);
+    let mut next_attempt_at = Instant::now();
+    loop {
+        let (url, outcome) = tokio::select! {
+            Some(completed) = attempts.next() => completed,
+            () = sleep_until(next_attempt_at) => {
+                let url = url_cycle.next().expect("urls is not empty");
+                attempts.push(open_connection(url.as_str(), connector.clone()).map(move |outcome| (url, outcome)));
+                next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
+                continue;
+            }
         };
         let result = match outcome {
             Ok(connection) => {
@@ -141,6 +145,7 @@ async fn maintain_connection(
                 if events.send(TaskEvent::Disconnected).await.is_err() {
                     return;
                 }
+                next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
                 if connected_at.elapsed() >= STABLE_DURATION {
                     retry_limit = MIN_RETRY_LIMIT;
                 }
@@ -154,7 +159,7 @@ async fn maintain_connection(
             next_warning_at = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(%url, %error, "director connection failed; trying the next replica");
         }
-        sleep(retry_limit.mul_f64(rand::random())).await;
+        next_attempt_at = next_attempt_at.min(Instant::now() + retry_limit.mul_f64(rand::random()));
         retry_limit = MAX_RETRY_LIMIT.min(2 * retry_limit);
     }
 }
