@@ -14,7 +14,7 @@ export default [
         "error",
         ...["innerHTML", "outerHTML", "insertAdjacentHTML"].map((property) => ({
           property,
-          message: "Names and labels must stay text; use createElement from shared/dom.js.",
+          message: "Names and labels must stay text; use createElement from common/dom.js.",
         })),
       ],
     },

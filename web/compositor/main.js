@@ -1,5 +1,5 @@
 /** @import { HostMessage, TrackStatus } from "./messages.js" */
-import { createElement } from "../shared/dom.js";
+import { createElement } from "../common/dom.js";
 import { AudioOutput } from "./audio/output.js";
 import { HostSocket, buildSocketUrl } from "./host-socket.js";
 import { parseOptions } from "./options.js";

@@ -1,6 +1,6 @@
 // Messages between the host, the page and its workers. Times are on the session clock.
 
-import type { ChromaKey, FrameMetadata, Layout, Region, TrackKind } from "../shared/protocol.js";
+import type { ChromaKey, FrameMetadata, Layout, Region, TrackKind } from "../common/protocol.js";
 
 export interface Composition {
   host: string;

@@ -1,5 +1,5 @@
 /** @import { TrackStatus } from "./messages.js" */
-import { createElement } from "../shared/dom.js";
+import { createElement } from "../common/dom.js";
 import { STATUS_INTERVAL_MS } from "./track-reader.js";
 
 /** The overlay of `?status=true`, which explains a missing picture or sound. */

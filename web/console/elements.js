@@ -1,6 +1,6 @@
 // Controls that the views share.
 
-import { createElement } from "../shared/dom.js";
+import { createElement } from "../common/dom.js";
 import { showNotice } from "./notice.js";
 
 /** @type {WeakMap<Element, string>} */
@@ -138,7 +138,7 @@ export function createTable(headings, rows, emptyText) {
  * Creates fields that edit `region` in percent.
  *
  * @param {string} prefix
- * @param {import("../shared/protocol.js").Region} region
+ * @param {import("../common/protocol.js").Region} region
  * @param {() => void} [handleChange]
  */
 export function createRegionFields(prefix, region, handleChange) {

@@ -1,6 +1,6 @@
 // Navigation: sign-in, the session list and a session's tabs. The URL fragment holds the position.
 
-import { createElement } from "../shared/dom.js";
+import { createElement } from "../common/dom.js";
 import { DEGRADATION_STATES } from "./analysis.js";
 import { ApiError, callApi, getToken, setToken } from "./api.js";
 import { createBadge, createField, createForm, createTable, renderChildren } from "./elements.js";

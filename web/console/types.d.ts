@@ -1,6 +1,6 @@
 // The director API bodies that the console uses, and the interface of its views.
 
-import type { EditOperation, Layout, TrackKind } from "../shared/protocol.js";
+import type { EditOperation, Layout, TrackKind } from "../common/protocol.js";
 
 export interface SessionSummary {
   name: string;

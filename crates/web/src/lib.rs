@@ -5,7 +5,7 @@ use axum::http::header;
 use axum::routing::{MethodRouter, get};
 use include_dir::{Dir, DirEntry, File, include_dir};
 
-static SHARED: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/shared");
+static COMMON: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/common");
 static COMPOSITOR: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/compositor");
 static CONSOLE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/console");
 
@@ -20,14 +20,14 @@ pub fn create_compositor_router<S: Clone + Send + Sync + 'static>() -> Router<S>
 }
 
 /// Serves `index.html` of `directory` at `page_paths`, all its files under `/{prefix}/`, and the
-/// shared modules under `/shared/`.
+/// shared modules under `/common/`.
 fn create_page_router<S: Clone + Send + Sync + 'static>(
     page_paths: &[&str],
     prefix: &str,
     directory: &'static Dir,
 ) -> Router<S> {
     let index = directory.get_file("index.html").expect("each page has an index.html");
-    let router = add_files(add_files(Router::new(), "shared", &SHARED), prefix, directory);
+    let router = add_files(add_files(Router::new(), "common", &COMMON), prefix, directory);
     page_paths.iter().fold(router, |router, path| router.route(path, serve_file(index)))
 }
 

@@ -12,7 +12,7 @@ const computeRedChroma = (red, green, blue) =>
  * Sets the alpha of each RGBA pixel from its distance to the key color in the CbCr plane.
  *
  * @param {Uint8ClampedArray} pixels
- * @param {import("../../shared/protocol.js").ChromaKey} chromaKey
+ * @param {import("../../common/protocol.js").ChromaKey} chromaKey
  */
 export function applyChromaKey(pixels, { color, tolerance }) {
   const [keyRed, keyGreen, keyBlue] = [1, 3, 5].map((index) =>

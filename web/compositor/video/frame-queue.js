@@ -1,4 +1,4 @@
-/** @import { AppliedEdit } from "../../shared/protocol.js" */
+/** @import { AppliedEdit } from "../../common/protocol.js" */
 /** @import { EncodedFrame } from "../messages.js" */
 import { findCodecString } from "./h264.js";
 

@@ -1,4 +1,4 @@
-/** @import { AppliedEdit, Region } from "../../shared/protocol.js" */
+/** @import { AppliedEdit, Region } from "../../common/protocol.js" */
 /** @import { View } from "../messages.js" */
 import { applyChromaKey } from "./chroma-key.js";
 

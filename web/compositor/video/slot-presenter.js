@@ -1,6 +1,6 @@
-/** @import { Slot } from "../../shared/protocol.js" */
+/** @import { Slot } from "../../common/protocol.js" */
 /** @import { Picture, View } from "../messages.js" */
-import { createElement, positionElement } from "../../shared/dom.js";
+import { createElement, positionElement } from "../../common/dom.js";
 import { resizeCanvas } from "./renderer.js";
 
 /** Bounds the queue of a hidden page, which gets no animation frames. */

@@ -1,6 +1,6 @@
 /** @import { Picture, Playback, View } from "../messages.js" */
 /** @import { Selection } from "../selection.js" */
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { SlotPresenter } from "./slot-presenter.js";
 import { SourceHandle } from "./source-handle.js";
 

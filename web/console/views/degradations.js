@@ -1,6 +1,6 @@
 // Lists the subscriptions that a plan does not fully serve, by state and cause.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { DEGRADATION_STATES } from "../analysis.js";
 import { createBadge, createTable } from "../elements.js";
 import { formatList } from "../format.js";

@@ -1,6 +1,6 @@
 // Submits timed edits, and lists them with their verdicts.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { listEditsInForce } from "../analysis.js";
 import {
   createBadge,
@@ -15,7 +15,7 @@ import {
 } from "../elements.js";
 import { describeVerdict, formatTime } from "../format.js";
 
-/** @import { EditOperation } from "../../shared/protocol.js" */
+/** @import { EditOperation } from "../../common/protocol.js" */
 
 const OPERATION_TYPES = { video: ["mask", "crop", "blank"], audio: ["gain", "mute"] };
 /** Edits in force are always listed. */

@@ -1,6 +1,6 @@
 // Each host's uplink, delay and bad links, and what is shed or unprotected.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { DEGRADATION_STATES, computePathDelays } from "../analysis.js";
 import { createBadge, createBox, createTable, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList, formatMbps } from "../format.js";

@@ -1,6 +1,6 @@
 // Edits one host's layout as a draft, and cuts a slot to another source with one click.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { getPublisher, listPerformers } from "../analysis.js";
 import {
   createBadge,
@@ -13,7 +13,7 @@ import {
 import { createSlotBox } from "./slot-box.js";
 import { createSlotFields } from "./slot-fields.js";
 
-/** @import { Layout } from "../../shared/protocol.js" */
+/** @import { Layout } from "../../common/protocol.js" */
 
 /**
  * @param {import("../session.js").Session} session

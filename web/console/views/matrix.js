@@ -1,6 +1,6 @@
 // The subscription matrix: one row per track and one column per host.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { DEGRADATION_STATES, getPublisher, groupTracks, listPerformers } from "../analysis.js";
 import { createBadge, createBox, createField, renderChildren, runAction } from "../elements.js";
 import { formatIdentifier } from "../format.js";

@@ -1,6 +1,6 @@
 // Stores and takes scenes. A take is checked against the uplinks first.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import {
   createBadge,
   createBox,

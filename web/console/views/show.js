@@ -1,6 +1,6 @@
 // The scenes, and every source with its tally and its cut button.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { computeTally, getLocalName, groupTracks, listAppliedEdits } from "../analysis.js";
 import { createBadge, createBox, createButton, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList } from "../format.js";

@@ -1,13 +1,13 @@
 // One slot in the layout editor's canvas. Dragging moves it, and dragging its corner resizes it.
 
-import { createElement, positionElement } from "../../shared/dom.js";
+import { createElement, positionElement } from "../../common/dom.js";
 import { createBox } from "../elements.js";
 
 const GRID_STEPS = 100;
 const MIN_SIZE = 0.03;
 
 /**
- * @param {import("../../shared/protocol.js").Slot} slot Its region is changed in place.
+ * @param {import("../../common/protocol.js").Slot} slot Its region is changed in place.
  * @param {boolean} isSelected
  * @param {() => void} handleRelease
  */

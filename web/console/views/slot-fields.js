@@ -1,10 +1,10 @@
 // The fields of the selected slot in the layout editor.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { createBox, createField, createRegionFields } from "../elements.js";
 
 /**
- * @param {import("../../shared/protocol.js").Slot} slot Changed in place.
+ * @param {import("../../common/protocol.js").Slot} slot Changed in place.
  * @param {() => void} handleChange
  */
 export function createSlotFields(slot, handleChange) {

@@ -1,6 +1,6 @@
 // Draws the forwarding trees of one track, with their backups.
 
-import { createElement } from "../../shared/dom.js";
+import { createElement } from "../../common/dom.js";
 import { computePathDelays } from "../analysis.js";
 import { createBox, createField, renderChildren, setOptions } from "../elements.js";
 
