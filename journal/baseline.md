@@ -88,3 +88,27 @@ no clock offset, drift or step, in `late-edits` too.
 | `harness.emulator.socket_drops` | 0 | 0 | 0 | 0 | 0 |
 | `harness.emulator.host_socket_drops` | 0 | 8,473 | 10,472 | 9,255 | 0 |
 | `harness.capture_lateness_max_ms` | 18.21 | 32.06 | 9.856 | 29.72 | 12.96 |
+
+## Comparison before the last fixes
+
+Seeds 201, 202 and 203 on an idle 32-core machine. Commit `c565b65` and the tag `baseline` ran in turn, one scenario at a time, with 40 hosts for 30 s. Each commit used its own
+lab. Every run kept all promises, met its gates and missed none of its 880,000 to 942,000 frames.
+
+| | `relay-failure` | At `baseline` | `steady` | At `baseline` |
+|---|---|---|---|---|
+| Longest delivery gap, ms | **202**; **280**; **238** | **202**; **215**; **204** | 234; 215; 260 | 188; 310; 225 |
+| Audio delay p99, ms | 56; 58; 60 | 55; 57; 59 | 55; 58; 60 | 55; 57; 59 |
+| Video delay p99, ms | 117; 129; 133 | 126; 127; 131 | 118; 128; 136 | 124; 131; 131 |
+| Keyframe delay p50, ms | 82; 90; 90 | 101; 102; 105 | 83; 89; 89 | 101; 106; 105 |
+| Keyframe delay p99, ms | 166; 183; 182 | 174; 181; 192 | 163; 184; 183 | 172; 185; 189 |
+| Subscribe latency p50, ms | 92; 92; 96 | 93; 91; 94 | 96; 94; 95 | 93; 92; 93 |
+| Subscribe latency p99, ms | 197; 169; 200 | 214; 167; 185 | 200; 193; 183 | 208; 171; 179 |
+| Shed subscriptions | 0; 0; 0 | 0; 0; 2 | 0; 0; 0 | 0; 1; 0 |
+| Wire bytes per payload byte | 1.087; 1.087; 1.088 | 1.087; 1.088; 1.087 | 1.087; 1.087; 1.087 | 1.086; 1.086; 1.086 |
+| CPU s per gigabit | 5.4; 5.5; 5.5 | 8.4; 8.4; 8.4 | 5.7; 5.6; 5.2 | 8.4; 8.2; 8.5 |
+| Largest host RSS, MiB | 17.7; 17.5; 17.4 | 16.4; 16.2; 16.0 | 17.4; 17.7; 18.0 | 16.0; 16.0; 15.7 |
+
+- CPU time is a third lower than at `baseline`, and the median keyframe delay about 15% lower. RSS is about 10% higher.
+  The p99 delays differ less between the commits than between seeds.
+- Both commits miss the goal of 200 ms for the delivery gap in `relay-failure`, and `c565b65` is worse with two seeds.
+  `steady`, which has no fault, has gaps of the same length.
