@@ -32,6 +32,7 @@ enum Message {
     Fragment(StreamId, Incarnation, u32, u64, FrameHeader, u8, u16),
     Segment(Segment),
     Signal(StreamId, Signal),
+    Observation(Observation),
 }
 
 fn encode_message(message: &Message) -> Vec<u8> {
@@ -45,6 +46,7 @@ fn encode_message(message: &Message) -> Vec<u8> {
         }
         Message::Segment(ref segment) => encode_segment(segment).into(),
         Message::Signal(stream, ref signal) => encode_signal(stream, signal).into(),
+        Message::Observation(observation) => encode_observation(observation).into(),
     }
 }
 
@@ -90,7 +92,8 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
     let media =
         [Message::Fragment(stream, incarnation, 0, 2, header, 0, 100), Message::Segment(segment)];
     let signals = signals.into_iter().chain(requests).map(|signal| Message::Signal(stream, signal));
-    media.into_iter().chain(signals).collect()
+    let observation = Message::Observation(Observation::Timestamp(Some(base_timestamp)));
+    media.into_iter().chain(signals).chain([observation]).collect()
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {

@@ -10,7 +10,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::{Endpoint, MessageClass, OutboundMessage};
 
 use crate::event::EventSink;
-use crate::message::{Signal, encode_signal};
+use crate::message::{Observation, Signal, encode_observation, encode_signal};
 
 /// The age at which a frame is dropped. The rest of the deadline covers the error of the link
 /// clock offsets and the hand-over to the local reader.
@@ -80,13 +80,16 @@ impl Links<'_> {
     }
 
     pub fn send_signal(&mut self, peer: HostId, stream: StreamId, signal: &Signal) {
-        self.send_message(
-            peer,
-            MessageClass::Control,
-            self.now,
-            self.now + DELIVERY_DEADLINE,
-            encode_signal(stream, signal),
-        );
+        self.send_control_message(peer, encode_signal(stream, signal));
+    }
+
+    pub fn send_observation(&mut self, peer: HostId, observation: Observation) {
+        self.send_control_message(peer, encode_observation(observation));
+    }
+
+    fn send_control_message(&mut self, peer: HostId, body: Bytes) {
+        let expires_at = self.now + DELIVERY_DEADLINE;
+        self.send_message(peer, MessageClass::Control, self.now, expires_at, body);
     }
 
     /// `captured_at` is the capture time of the advertised frame.

@@ -1,7 +1,7 @@
 //! The messages that hosts exchange over links. The link's version covers this format.
 //!
-//! A message starts with a varint: 0 for a signal, 1 for a segment, and otherwise the stream of a
-//! fragment. Segments are MessagePack; everything else is postcard.
+//! A message starts with a varint: 0 for a signal, 1 for a segment, 2 for an observation, and
+//! otherwise the stream of a fragment. Segments are MessagePack; everything else is postcard.
 
 use std::net::SocketAddr;
 
@@ -18,7 +18,8 @@ pub use crate::segment::Segment;
 
 const SIGNAL_TAG: u8 = 0;
 const SEGMENT_TAG: u8 = 1;
-const FIRST_STREAM_TAG: u64 = 2;
+const OBSERVATION_TAG: u8 = 2;
+const FIRST_STREAM_TAG: u64 = 3;
 const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
 const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
 const MAX_FRAGMENTS_PER_FRAME: usize =
@@ -31,6 +32,7 @@ pub enum PeerMessage {
     Fragment(FragmentHeader),
     Segment(Segment),
     Signal(StreamId, Signal),
+    Observation(Observation),
 }
 
 /// Precedes one datagram-sized part of a frame.
@@ -87,11 +89,16 @@ pub enum Signal {
         edit: EditId,
         verdict: Verdict,
     },
-    /// The source address of the receiver's datagrams. The stream is ignored.
-    AddressObserved(SocketAddr),
+}
+
+/// What the sender has observed of the receiving host, regardless of any stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Observation {
+    /// The source address of the receiver's datagrams.
+    Address(SocketAddr),
     /// To a restarted host: the greatest timestamp that the sender received from its earlier
-    /// incarnations, on any track. The stream is ignored.
-    TimestampObserved(Option<SessionTimestamp>),
+    /// incarnations, on any track.
+    Timestamp(Option<SessionTimestamp>),
 }
 
 /// The fields of a pending [`Edit`] from which a subscriber infers its verdict.
@@ -164,6 +171,10 @@ pub fn encode_signal(stream: StreamId, signal: &Signal) -> Bytes {
     append_postcard(vec![SIGNAL_TAG], &(stream, signal)).into()
 }
 
+pub fn encode_observation(observation: Observation) -> Bytes {
+    append_postcard(vec![OBSERVATION_TAG], &observation).into()
+}
+
 pub fn encode_segment(segment: &Segment) -> Bytes {
     [&[SEGMENT_TAG], codec::encode_wire(segment).as_slice()].concat().into()
 }
@@ -225,6 +236,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
             PeerMessage::Signal(stream, signal)
         }
         (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
+        (&OBSERVATION_TAG, rest) => PeerMessage::Observation(postcard::from_bytes(rest).ok()?),
         _ => PeerMessage::Fragment(decode_fragment_header(message)?),
     };
     let is_valid = match &decoded {
@@ -238,7 +250,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         PeerMessage::Signal(_, Signal::RepairRequest(request)) => {
             request.first_frame < MAX_FRAME_NUMBER
         }
-        PeerMessage::Signal(..) => true,
+        PeerMessage::Signal(..) | PeerMessage::Observation(_) => true,
     };
     is_valid.then_some(decoded)
 }

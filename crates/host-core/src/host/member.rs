@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::{HostReport, Peer};
-use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -16,7 +16,7 @@ use super::restart_survey::RestartSurvey;
 use crate::control::{DirectorConnection, ObservedAddresses, Reporter, SessionClock};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
-use crate::message::{PeerMessage, Signal, decode_message};
+use crate::message::{Observation, PeerMessage, Signal, decode_message};
 use crate::publish::{PublishError, PublishReceipt, Publisher, SubmittedFrame};
 use crate::relay::Relay;
 use crate::status::{HostStatus, PeerStatus};
@@ -127,11 +127,7 @@ impl Member {
             {
                 let (mut links, relay, _) = self.split_media_path(outputs, now);
                 let timestamp = relay.delivery.find_newest_timestamp(peer, Incarnation(number - 1));
-                links.send_signal(
-                    peer,
-                    StreamId::primary(TrackId::default()),
-                    &Signal::TimestampObserved(timestamp),
-                );
+                links.send_observation(peer, Observation::Timestamp(timestamp));
             }
             match event {
                 TransportEvent::Message(message) => {
@@ -173,10 +169,10 @@ impl Member {
                 let peer = message.peer;
                 outputs.director.send_report(HostReport::PeerEditObserved { peer, edit, verdict });
             }
-            Some(PeerMessage::Signal(_, Signal::AddressObserved(address))) => {
+            Some(PeerMessage::Observation(Observation::Address(address))) => {
                 self.addresses.by_peer.insert(message.peer, address);
             }
-            Some(PeerMessage::Signal(_, Signal::TimestampObserved(timestamp))) => {
+            Some(PeerMessage::Observation(Observation::Timestamp(timestamp))) => {
                 if let Some(timestamp) = timestamp {
                     publisher.record_earlier_timestamp(timestamp);
                 }
@@ -271,8 +267,7 @@ impl Member {
         }
         let (mut links, ..) = self.split_media_path(outputs, now);
         for (peer, address) in links.endpoint.list_learned_addresses() {
-            let stream = StreamId { track: TrackId(0), rendition: 0 };
-            links.send_signal(peer, stream, &Signal::AddressObserved(address));
+            links.send_observation(peer, Observation::Address(address));
         }
     }
 

@@ -85,6 +85,8 @@ impl Relay {
             PeerMessage::Signal(stream_id, signal) => {
                 self.handle_signal(links, stream_id, signal, message)
             }
+            // `Member` handles it.
+            PeerMessage::Observation(_) => {}
         }
     }
 
@@ -146,10 +148,8 @@ impl Relay {
                     &Signal::EditObserved { edit: query.id, verdict },
                 );
             }
-            // `Member` handles these.
-            Signal::EditObserved { .. }
-            | Signal::AddressObserved(_)
-            | Signal::TimestampObserved(_) => {}
+            // `Member` handles it.
+            Signal::EditObserved { .. } => {}
         }
     }
 

@@ -2,6 +2,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use trackmesh_host_core::message::*;
 use trackmesh_protocol::ids::{Incarnation, StreamId, TrackId};
+use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
 proptest! {
@@ -19,9 +20,21 @@ proptest! {
     }
 
     #[test]
-    fn a_decoded_signal_encodes_to_an_equal_one(tag in 0..3_u8, rest in vec(prop_oneof![0..6_u8, any::<u8>()], 0..40)) {
+    fn a_decoded_signal_encodes_to_an_equal_one(tag in 0..4_u8, rest in vec(prop_oneof![0..6_u8, any::<u8>()], 0..40)) {
         if let Some(PeerMessage::Signal(stream, signal)) = decode_message(&[&[tag], &rest[..]].concat()) {
             prop_assert_eq!(decode_message(&encode_signal(stream, &signal)), Some(PeerMessage::Signal(stream, signal)));
         }
+    }
+}
+
+#[test]
+fn observations_round_trip() {
+    for observation in [
+        Observation::Address("[::1]:4000".parse().unwrap()),
+        Observation::Timestamp(Some(SessionTimestamp(u64::MAX))),
+        Observation::Timestamp(None),
+    ] {
+        let decoded = decode_message(&encode_observation(observation));
+        assert_eq!(decoded, Some(PeerMessage::Observation(observation)));
     }
 }

@@ -4,6 +4,7 @@ use proptest::sample::Index;
 
 use super::network::Network;
 use crate::MessageClass;
+use crate::packet::WIRE_VERSION;
 
 /// Generates a frame type followed by arbitrary fields of the length that the type requires.
 fn generate_frame() -> impl Strategy<Value = Vec<u8>> {
@@ -22,7 +23,7 @@ fn generate_frame() -> impl Strategy<Value = Vec<u8>> {
 
 proptest! {
     #[test]
-    fn arbitrary_datagrams_are_rejected(datagrams in vec((0x10..0x15_u8, vec(any::<u8>(), 0..1400)), 8)) {
+    fn arbitrary_datagrams_are_rejected(datagrams in vec((WIRE_VERSION << 4..WIRE_VERSION << 4 | 5, vec(any::<u8>(), 0..1400)), 8)) {
         let mut network = Network::create_connected(2);
         let (now, source) = (network.get_local_time(0), network.nodes[1].address);
         for (first, rest) in datagrams {
