@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use is::stun::{StunMessage, TransId};
 use itertools::Itertools;
+use tokio::sync::watch;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_support::stun::{BindingClient, MIN_REQUEST_BYTES};
 use url::Url;
@@ -17,11 +18,13 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MAPPED_ADDRESSES: usize = 4;
+/// A replaced replica may keep its name and get another address.
+const RESOLUTION_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct Discovery {
     client: BindingClient,
     bound_address: SocketAddr,
-    directors: Vec<SocketAddr>,
+    directors: watch::Receiver<Vec<SocketAddr>>,
     local_addresses: Vec<SocketAddr>,
     /// Each director that answered and the address that it saw, oldest first.
     mappings: Vec<(SocketAddr, SocketAddr)>,
@@ -34,14 +37,17 @@ pub struct Discovery {
 
 impl Discovery {
     pub async fn start(bound_address: SocketAddr, director_urls: &[Url]) -> anyhow::Result<Self> {
-        Ok(Self::new(bound_address, resolve_directors(director_urls).await?))
+        let (sender, directors) = watch::channel(resolve_directors(director_urls).await?);
+        tokio::spawn(refresh_directors(director_urls.to_vec(), sender));
+        Ok(Self::new(bound_address, directors))
     }
 
-    fn new(bound_address: SocketAddr, directors: Vec<SocketAddr>) -> Self {
+    fn new(bound_address: SocketAddr, directors: watch::Receiver<Vec<SocketAddr>>) -> Self {
+        let local_addresses = list_local_addresses(bound_address, &directors.borrow());
         Self {
             client: BindingClient::default(),
             bound_address,
-            local_addresses: list_local_addresses(bound_address, &directors),
+            local_addresses,
             directors,
             mappings: Vec::new(),
             transaction_id: TransId::new(),
@@ -81,17 +87,20 @@ impl Discovery {
         };
         self.retry_interval = Some(retry_interval);
         (self.queried_at, self.next_query_at) = (now, now + retry_interval);
-        self.local_addresses = list_local_addresses(self.bound_address, &self.directors);
+        let directors = self.directors.borrow();
+        self.local_addresses = list_local_addresses(self.bound_address, &directors);
         let request = self.client.create_request(self.transaction_id, MIN_REQUEST_BYTES);
-        self.directors.iter().map(|director| (*director, request.clone())).collect()
+        directors.iter().map(|director| (*director, request.clone())).collect()
     }
 
     /// Returns false if `message` is not a response to the current query.
     pub fn handle_message(&mut self, source: SocketAddr, message: &StunMessage) -> bool {
         let Some(response) = self.client.read_response(message) else { return false };
-        if response.transaction_id != self.transaction_id || !self.directors.contains(&source) {
+        let directors = self.directors.borrow();
+        if response.transaction_id != self.transaction_id || !directors.contains(&source) {
             return false;
         }
+        self.mappings.retain(|(director, _)| directors.contains(director));
         if self.retry_interval.take().is_some() {
             self.next_query_at = self.queried_at + KEEPALIVE_INTERVAL;
         }
@@ -104,6 +113,16 @@ impl Discovery {
             self.mappings.push(mapping);
         }
         true
+    }
+}
+
+/// Runs until `directors` has no receiver. Keeps the last addresses while no name resolves.
+async fn refresh_directors(urls: Vec<Url>, directors: watch::Sender<Vec<SocketAddr>>) {
+    while tokio::time::timeout(RESOLUTION_INTERVAL, directors.closed()).await.is_err() {
+        match resolve_directors(&urls).await {
+            Ok(addresses) => drop(directors.send_replace(addresses)),
+            Err(error) => tracing::warn!(%error, "address discovery keeps its previous directors"),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ const START: MonotonicTime = MonotonicTime(0);
 
 fn create_discovery() -> Discovery {
     let directors = ["192.0.2.1:7400", "192.0.2.2:7400"].map(|text| text.parse().unwrap());
-    Discovery::new("10.0.0.2:5000".parse().unwrap(), directors.into())
+    Discovery::new("10.0.0.2:5000".parse().unwrap(), watch::channel(directors.into()).1)
 }
 
 fn deliver_response(
@@ -43,4 +43,23 @@ fn unanswered_queries_back_off_to_a_limit() {
         assert_eq!((discovery.poll_timeout() - now).as_millis(), expected_interval_ms);
         now = discovery.poll_timeout();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_follow_a_director_to_its_new_address() {
+    let (sender, mut directors) = watch::channel(vec!["192.0.2.1:7400".parse().unwrap()]);
+    let mut discovery = Discovery::new("10.0.0.2:5000".parse().unwrap(), directors.clone());
+    let old_requests = discovery.handle_timeout(START);
+    assert!(deliver_response(&mut discovery, &old_requests[0], "203.0.113.1:61000"));
+
+    let urls = vec!["https://192.0.2.9:7400".parse().unwrap()];
+    let task = tokio::spawn(refresh_directors(urls, sender));
+    directors.changed().await.unwrap();
+    let requests = discovery.handle_timeout(START + RESOLUTION_INTERVAL);
+    assert_eq!(requests.iter().map(|(director, _)| director).join(" "), "192.0.2.9:7400");
+    assert!(deliver_response(&mut discovery, &requests[0], "203.0.113.1:62000"));
+    assert_eq!(discovery.list_addresses().iter().join(" "), "10.0.0.2:5000 203.0.113.1:62000");
+
+    drop((discovery, directors));
+    task.await.unwrap();
 }
