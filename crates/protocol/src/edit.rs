@@ -5,7 +5,11 @@ use utoipa::ToSchema;
 
 use crate::ids::{EditId, Incarnation, TrackId};
 use crate::layout::Region;
+use crate::manifest::TrackKind;
 use crate::time::SessionTimestamp;
+use crate::validation::{InvalidValue, validate_range, validate_region};
+
+const GAIN_RANGE_DB: std::ops::RangeInclusive<f64> = -120.0..=40.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -28,6 +32,27 @@ impl EditOperation {
     /// Returns whether the publisher sends the affected frames without their payload.
     pub fn removes_payload(&self) -> bool {
         matches!(self, Self::Blank | Self::Mute)
+    }
+
+    /// Checks the parameters, and that the operation applies to `kind`. A `clear` always passes.
+    pub fn validate_for_track(&self, track: &str, kind: TrackKind) -> Result<(), InvalidValue> {
+        let (type_name, expected_kind, result) = match self {
+            Self::Mask(region) => ("mask", TrackKind::Video, validate_region(region)),
+            Self::Crop(region) => ("crop", TrackKind::Video, validate_region(region)),
+            Self::Blank => ("blank", TrackKind::Video, Ok(())),
+            Self::Mute => ("mute", TrackKind::Audio, Ok(())),
+            Self::Gain { gain_db } => {
+                ("gain", TrackKind::Audio, validate_range("gain_db", *gain_db, GAIN_RANGE_DB))
+            }
+            Self::Clear { .. } => return Ok(()),
+        };
+        result.map_err(|error| error.nest_in("operation"))?;
+        if kind != expected_kind {
+            let kind_name = format!("{kind:?}").to_lowercase();
+            let reason = format!("does not apply to the {kind_name} track={track:?}");
+            return Err(InvalidValue::new("operation.type", type_name, reason));
+        }
+        Ok(())
     }
 }
 

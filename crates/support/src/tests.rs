@@ -9,11 +9,12 @@ fn decode_file(bytes: &[u8]) -> anyhow::Result<String> {
 }
 
 #[test]
-fn byte_order_marks_and_crlf_do_not_change_the_text() {
+fn byte_order_marks_and_line_ends_do_not_change_the_text() {
     let windows_text = "\u{feff}さくら\r\nb\r\n";
     let utf16: Vec<u8> = windows_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(decode_file(windows_text.as_bytes()).unwrap(), "さくら\nb\n");
     assert_eq!(decode_file(&utf16).unwrap(), "さくら\nb\n");
+    assert_eq!(decode_file("さくら\rb\r".as_bytes()).unwrap(), "さくら\nb\n");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use trackmesh_protocol::limits::MAX_REQUEST_BYTES;
 
-/// Reads a UTF-8 file, or a UTF-16 file with a byte order mark, and converts CRLF to LF.
+/// Reads a UTF-8 file, or a UTF-16 file with a byte order mark, and converts CRLF and CR to LF.
 ///
 /// Fails if the file is blank, exceeds [`MAX_REQUEST_BYTES`] or has another encoding.
 pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
@@ -22,5 +22,5 @@ pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
     let (text, encoding, malformed) = encoding_rs::UTF_8.decode(&bytes);
     ensure!(!malformed, "{path:?} is not valid {}; save it as UTF-8", encoding.name());
     ensure!(!text.trim().is_empty(), "{path:?} is empty");
-    Ok(text.replace("\r\n", "\n"))
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }

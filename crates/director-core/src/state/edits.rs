@@ -4,9 +4,8 @@ use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
-use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
-use trackmesh_protocol::validation::{InvalidValue, validate_range, validate_region};
+use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
 use super::idempotency::Receipt;
 use super::{Audience, EditRecord, MemberStatus, Session};
@@ -14,7 +13,6 @@ use crate::command::{CommandError, EditTarget};
 
 /// A target further ahead than a day indicates a wrong unit or clock.
 const MAX_TARGET_OFFSET_US: i64 = 24 * 3600 * 1_000_000;
-const GAIN_RANGE_DB: std::ops::RangeInclusive<f64> = -120.0..=40.0;
 
 pub(super) fn resolve_target(
     target: EditTarget,
@@ -87,24 +85,12 @@ impl Session {
         id: TrackId,
         operation: &EditOperation,
     ) -> Result<(), InvalidValue> {
-        let (type_name, kind, result) = match operation {
-            EditOperation::Mask(region) => ("mask", TrackKind::Video, validate_region(region)),
-            EditOperation::Crop(region) => ("crop", TrackKind::Video, validate_region(region)),
-            EditOperation::Blank => ("blank", TrackKind::Video, Ok(())),
-            EditOperation::Mute => ("mute", TrackKind::Audio, Ok(())),
-            EditOperation::Gain { gain_db } => {
-                ("gain", TrackKind::Audio, validate_range("gain_db", *gain_db, GAIN_RANGE_DB))
-            }
-            // A clear is exempt from the limit, which it relieves.
-            EditOperation::Clear { edit_id } => return self.validate_clear(id, *edit_id),
-        };
-        result.map_err(|error| error.nest_in("operation"))?;
-        let track = &self.manifest.tracks[&id];
-        if track.kind != kind {
-            let kind_name = format!("{:?}", track.kind).to_lowercase();
-            let reason = format!("does not apply to the {kind_name} track={:?}", track.name);
-            return Err(InvalidValue::new("operation.type", type_name, reason));
+        // A clear is exempt from the limit, which it relieves.
+        if let EditOperation::Clear { edit_id } = operation {
+            return self.validate_clear(id, *edit_id);
         }
+        let track = &self.manifest.tracks[&id];
+        operation.validate_for_track(&track.name, track.kind)?;
         if self.count_uncleared_edits(id) >= MAX_EDITS_PER_TRACK {
             let reason = format!("has reached the limit of {MAX_EDITS_PER_TRACK} uncleared edits");
             return Err(InvalidValue::new("track", &track.name, reason));

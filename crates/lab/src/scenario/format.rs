@@ -200,6 +200,7 @@ pub struct SubscriptionStep {
 #[serde(deny_unknown_fields)]
 pub struct TimedChange {
     pub at: HumanDuration,
+    #[serde(deserialize_with = "deserialize_keyword")]
     pub operations: Vec<Operation>,
 }
 
@@ -208,6 +209,7 @@ pub struct TimedChange {
 pub struct TimedEdit {
     pub at: HumanDuration,
     pub track: String,
+    #[serde(deserialize_with = "deserialize_keyword")]
     pub operation: EditOperation,
     /// `None` targets the next frame.
     pub lead_ms: Option<i32>,

@@ -55,8 +55,31 @@ fn keywords_ignore_letter_case_and_names_keep_it() {
 }
 
 #[test]
+fn operations_and_faults_with_a_value_ignore_letter_case() {
+    let expand_keywords = |[fault, victim, change, edit]: [&str; 4]| {
+        let text = format!(
+            "faults = [{{ at = '1s', kind.{fault} = 0.5, victim.{victim} = 'Aoi' }}]
+            [[sessions]]
+            hosts = {{ Aoi = {{}}, Ren = {{}} }}
+            tracks.'Aoi/Voice'.kind = 'audio'
+            edits = [{{ at = '1s', track = 'Aoi/Voice', operation.type = '{edit}' }}]
+            [[sessions.changes]]
+            at = '1s'
+            operations = [{{ op = '{change}', host = 'Ren', track = 'Aoi/Voice' }}]"
+        );
+        expand_text(&text).unwrap()
+    };
+    let expected = expand_keywords(["loss", "host", "subscribe", "mute"]);
+    assert!(expand_keywords(["Loss", "HOST", "Subscribe", " Mute"]) == expected);
+}
+
+#[test]
 fn errors_name_the_parameter() {
+    let excessive_gain = "[[sessions]]
+        generator = {}
+        edits = [{ at = '1s', track = 'host-00/audio-0', operation = { type = 'gain', gain_db = 90 } }]";
     for (text, expected) in [
+        (excessive_gain, "operation.gain_db=90"),
         ("host_defaults.loss = 1.5", "loss=1.5"),
         ("site_delays_ms = [[1, 2]]", "site_delays_ms[0]"),
         ("hostcount = 3", "hostcount"),

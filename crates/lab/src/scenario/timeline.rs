@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use trackmesh_checker::{Change, SessionIndex, Subscription};
 use trackmesh_protocol::edit::EditOperation;
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::HumanDuration;
-use trackmesh_protocol::validation::{validate_range, validate_region};
+use trackmesh_protocol::validation::validate_range;
 
 use super::expansion::{convert_duration, validate_share};
 use super::{Overrides, Scenario, SessionSettings, TimedFault};
@@ -151,22 +151,11 @@ impl Timeline {
         edit: &PlannedEdit,
     ) -> Result<()> {
         let track = session.require_track(&edit.track)?;
-        let expected_kind = match &edit.operation {
-            EditOperation::Mask(region) | EditOperation::Crop(region) => {
-                validate_region(region).map(|()| TrackKind::Video)?
-            }
-            EditOperation::Blank => TrackKind::Video,
-            EditOperation::Mute | EditOperation::Gain { .. } => TrackKind::Audio,
-            EditOperation::Clear { .. } => {
-                bail!("operation=clear needs an edit ID; use clear_after")
-            }
-        };
         ensure!(
-            workload.tracks[track as usize].kind == expected_kind,
-            "operation={:?} does not apply to the kind of track={:?}",
-            edit.operation,
-            edit.track
+            !matches!(edit.operation, EditOperation::Clear { .. }),
+            "operation=clear needs an edit ID; use clear_after"
         );
+        edit.operation.validate_for_track(&edit.track, workload.tracks[track as usize].kind)?;
         let command = self.edit_count;
         let mut schedule_edit = |time_us, lead_us: Option<i64>, action| {
             let target = lead_us.map_or(EditTarget::NextFrame, EditTarget::LeadUs);
