@@ -5,12 +5,12 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use trackmesh_host_core::TraceEvent;
-use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
+use trackmesh_protocol::time::MonotonicTime;
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// Batches that may wait for a slow disk before later ones are dropped.
@@ -58,7 +58,7 @@ impl TraceWriter {
     }
 
     pub fn write_event(&mut self, event: TraceEvent) {
-        let unix_time_us = to_microseconds(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let unix_time_us = trackmesh_support::read_unix_time_us();
         serde_json::to_writer(&mut self.batch, &TraceRecord { unix_time_us, event })
             .expect("trace records serialize to JSON");
         self.batch.push(b'\n');

@@ -1,11 +1,12 @@
 //! The harness clock and the shared record buffer of a run in real time.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use trackmesh_checker::{Event, Recording};
 use trackmesh_protocol::time::to_microseconds;
+use trackmesh_support::read_unix_time_us;
 
 /// Monotonic microseconds since the clock was started.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +26,7 @@ impl HarnessClock {
     /// Returns Unix time minus harness time.
     pub fn measure_unix_offset_us(&self) -> i64 {
         // Preemption between the two reads can only lower a sample.
-        let take_sample =
-            || to_microseconds(UNIX_EPOCH.elapsed().unwrap_or_default()) - self.now_us();
+        let take_sample = || read_unix_time_us() - self.now_us();
         take_sample().max(take_sample())
     }
 

@@ -8,7 +8,6 @@ mod edit;
 mod frames;
 mod observation;
 
-use serde::Deserialize;
 use trackmesh_checker::{Change, Criteria, HostIndex, SessionIndex};
 use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
 use trackmesh_protocol::operation::Operation;
@@ -48,6 +47,15 @@ impl Workload {
         last_media_host.map_or(0, |host| host.session as usize + 1)
     }
 
+    /// Returns a name for `host` that is unique across sessions.
+    pub(crate) fn format_node_name(&self, host: usize) -> String {
+        let host = &self.hosts[host];
+        match self.sessions.len() {
+            1 => host.name.clone(),
+            _ => format!("{}.{}", self.sessions[host.session as usize].name, host.name),
+        }
+    }
+
     /// Returns the index of the first control host.
     pub fn count_daemon_hosts(&self) -> usize {
         let session_count = self.count_daemon_sessions();
@@ -85,8 +93,7 @@ pub struct Host {
 }
 
 /// The error of a machine's clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Clock {
     pub offset_ms: i32,
     pub drift_ppm: i16,

@@ -8,6 +8,7 @@ mod service;
 pub mod stun;
 mod text_file;
 pub mod tls;
+mod unix_time;
 
 #[cfg(test)]
 mod tests;
@@ -22,3 +23,4 @@ pub use service::{
     bind_tcp_listener, bind_udp_socket, raise_open_file_limit, wait_for_shutdown_signal,
 };
 pub use text_file::read_text_file;
+pub use unix_time::read_unix_time_us;

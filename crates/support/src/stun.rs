@@ -5,11 +5,12 @@
 //! holds padding in a request, and the server's time in a response.
 
 use std::net::SocketAddr;
-use std::time::SystemTime;
 
 use is::Sha1HmacProvider;
 use is::stun::{StunMessage, StunMessageBuilder, TransId};
 use ring::hmac;
+
+use crate::read_unix_time_us;
 
 /// A WebSocket that carries the same messages, for a host whose UDP is blocked.
 pub const STUN_PATH: &str = "/v1/stun";
@@ -88,10 +89,6 @@ pub fn answer_request(datagram: &[u8], source: SocketAddr) -> Option<Vec<u8>> {
     let response = StunMessageBuilder::new().binding().success().xor_mapped_address(source);
     Some(encode_message(response.data(&time).build(request.trans_id()), request.username()?))
         .filter(|response| response.len() <= datagram.len())
-}
-
-pub fn read_unix_time_us() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
 fn encode_message(message: StunMessage, key: &str) -> Vec<u8> {

@@ -17,9 +17,8 @@ use tokio_tungstenite::{
 use trackmesh_host_core::compute_ip_bytes;
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_support::DirectorUrls;
-use trackmesh_support::stun::{
-    BindingClient, BindingResponse, MIN_REQUEST_BYTES, STUN_PATH, read_unix_time_us,
-};
+use trackmesh_support::read_unix_time_us;
+use trackmesh_support::stun::{BindingClient, BindingResponse, MIN_REQUEST_BYTES, STUN_PATH};
 use trackmesh_support::tls::create_client_config;
 
 use super::addresses::{list_local_addresses, resolve_directors};

@@ -32,7 +32,7 @@ pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
 }
 
 fn read_director_clock() -> SessionTimestamp {
-    SessionTimestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64)
+    SessionTimestamp(trackmesh_support::read_unix_time_us().cast_unsigned())
 }
 
 pub struct MockDirector(TcpListener);

@@ -18,16 +18,16 @@ use self::machine_recorder::MachineRecorder;
 pub use self::node_supervisor::SupervisedNode;
 pub use self::reference_clock::serve_reference_clock;
 use crate::control_hosts::{ControlHosts, ROSTER_FILE_NAME, Roster, Shard};
-use crate::playback::{self, Playback, ProgressCallback, format_node_name};
+use crate::playback::{self, Playback, ProgressCallback};
 use crate::workload::{DRAIN_US, Workload};
 
 /// Finds a host by `HOST`, or by `SESSION.HOST` if `workload` has several sessions.
 pub fn find_host(workload: &Workload, name: &str) -> anyhow::Result<HostIndex> {
-    let index = (0..workload.hosts.len()).find(|&host| format_node_name(workload, host) == name);
+    let index = (0..workload.hosts.len()).find(|&host| workload.format_node_name(host) == name);
     index.map(|index| index as HostIndex).with_context(|| {
         format!(
             "host={name:?} is not in the scenario, whose first host is {:?}",
-            format_node_name(workload, 0)
+            workload.format_node_name(0)
         )
     })
 }
@@ -71,7 +71,7 @@ impl<'a> Player<'a> {
             roster.write_file(&invitation_directory.join(ROSTER_FILE_NAME))?;
         }
         for (host, invitation) in invitations[..daemon_host_count].iter().enumerate() {
-            let file_name = format!("{}.invitation", format_node_name(self.workload, host));
+            let file_name = format!("{}.invitation", self.workload.format_node_name(host));
             trackmesh_support::write_secret_file(
                 &invitation_directory.join(file_name),
                 &invitation.0,
@@ -97,7 +97,7 @@ impl<'a> Player<'a> {
     ) -> anyhow::Result<()> {
         let (first_host, _) = hosts.first().context("hosts is empty")?;
         for (host, client) in hosts {
-            let name = format_node_name(self.workload, *host as usize);
+            let name = self.workload.format_node_name(*host as usize);
             (client.get_status::<serde::de::IgnoredAny>().await)
                 .with_context(|| format!("cannot use the API of host={name:?}"))?;
         }

@@ -115,12 +115,3 @@ pub(crate) fn spawn_crew_clients(
     }
     tasks.spawn(edits::submit_edits(playback.clone(), client.clone()));
 }
-
-/// Returns a name that is unique in the run: `HOST`, or `SESSION.HOST` with several sessions.
-pub(crate) fn format_node_name(workload: &Workload, host: usize) -> String {
-    let host = &workload.hosts[host];
-    match workload.sessions.len() {
-        1 => host.name.clone(),
-        _ => format!("{}.{}", workload.sessions[host.session as usize].name, host.name),
-    }
-}

@@ -13,7 +13,7 @@ use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads, list_fault_kinds};
 use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
 use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
 use crate::fault::FaultKind;
-use crate::playback::{create_sessions, format_node_name};
+use crate::playback::create_sessions;
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
@@ -80,7 +80,7 @@ impl Deployment {
             invitations.into_iter().zip(media_ports).enumerate()
         {
             let settings = HostSettings {
-                node_name: format_node_name(workload, index),
+                node_name: workload.format_node_name(index),
                 invitation,
                 media_port,
                 advertised_address: deployment.udp_proxy.addresses[index],

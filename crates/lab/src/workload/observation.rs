@@ -10,7 +10,6 @@ use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::manifest::{HostRole, TrackKind};
 
 use super::{Session, Workload};
-use crate::playback::format_node_name;
 
 impl Workload {
     /// Returns the declarations of all sessions, hosts and tracks, and the measurement's bounds.
@@ -22,7 +21,7 @@ impl Workload {
             Event::HostDeclared(Box::new(HostDeclaration {
                 host: index,
                 session: host.session,
-                name: format_node_name(self, index as usize),
+                name: self.format_node_name(index as usize),
                 relay_node: host.role == HostRole::Relay,
                 carries_media: host.carries_media,
                 uplink_limit_bps: host.uplink_limit_bps,
