@@ -139,7 +139,7 @@ impl Delivery {
     ) {
         let stream = segment.route.stream;
         let Some(track) = self.tracks.get_mut(&stream.track) else { return };
-        let ended_incarnation = self.ended_incarnations.get(&segment.route.publisher());
+        let ended_incarnation = self.ended_incarnations.get(&track.publisher);
         if track.is_replaced
             || frame.captured_at < self.joined_at
             || Some(&segment.incarnation) <= ended_incarnation

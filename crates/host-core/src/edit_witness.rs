@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use trackmesh_protocol::edit::{Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
+use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::message::EditQuery;
@@ -22,12 +23,12 @@ struct Observations {
 
 #[derive(Default)]
 pub(crate) struct EditWitness {
-    incarnations: BTreeMap<Incarnation, Observations>,
+    incarnations: SmallMap<Incarnation, Observations>,
 }
 
 impl EditWitness {
     pub fn record_segment(&mut self, segment: &Segment) {
-        let accepted = &mut self.incarnations.entry(segment.incarnation).or_default().accepted;
+        let accepted = &mut self.incarnations.get_or_insert_default(segment.incarnation).accepted;
         accepted.extend(segment.edits.iter().map(|edit| (edit.id, edit.target_timestamp_us)));
         while accepted.len() > MAX_EDITS_PER_TRACK {
             accepted.pop_first();

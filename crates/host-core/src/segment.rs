@@ -26,6 +26,9 @@ pub struct Segment {
 
 /// Returns the edits that apply to a frame captured at `timestamp`.
 pub(crate) fn select_edits(edits: &[AppliedEdit], timestamp: SessionTimestamp) -> Vec<AppliedEdit> {
+    if edits.is_empty() {
+        return Vec::new();
+    }
     let ended = find_ended_edits(edits, timestamp);
     let applies =
         |edit: &&AppliedEdit| edit.target_timestamp_us <= timestamp && !ended.contains(&edit.id);

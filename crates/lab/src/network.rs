@@ -10,6 +10,7 @@ use rand::RngExt;
 use rand_distr::Exp1;
 use smallvec::SmallVec;
 use trackmesh_checker::HostIndex;
+use trackmesh_protocol::small_map::SmallMap;
 
 use crate::fault::{ActiveFault, FaultKind, FaultTarget};
 use crate::random::{Random, derive_random};
@@ -99,7 +100,7 @@ pub struct Uplink {
     link: AccessLink,
     random: Random,
     bottleneck: Bottleneck,
-    paths: std::collections::BTreeMap<HostIndex, PathState>,
+    paths: SmallMap<HostIndex, PathState>,
     faults: Vec<ActiveFault>,
     counters: UplinkCounters,
 }
@@ -166,7 +167,7 @@ impl Uplink {
             return arrivals;
         }
 
-        let path = self.paths.entry(destination).or_default();
+        let path = self.paths.get_or_insert_default(destination);
         let loss = compute_loss_probability(
             conditions.loss,
             self.link.loss_burst_length,

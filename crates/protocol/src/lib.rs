@@ -19,6 +19,7 @@ pub mod measurement;
 pub mod operation;
 pub mod plan;
 pub mod route;
+pub mod small_map;
 pub mod time;
 pub mod units;
 pub mod validation;

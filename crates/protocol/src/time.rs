@@ -21,6 +21,7 @@ impl MonotonicTime {
 }
 
 /// Converts `duration` to microseconds, saturating at `i64::MAX`.
+#[inline]
 pub fn to_microseconds(duration: Duration) -> i64 {
     i64::try_from(duration.as_micros()).unwrap_or(i64::MAX)
 }

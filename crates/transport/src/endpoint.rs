@@ -3,7 +3,7 @@
 mod transmit;
 mod traversal;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use rand_chacha::ChaCha20Rng;
 use trackmesh_protocol::control::Peer;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::keys::PublicKey;
+use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::connection::Connection;
@@ -68,7 +69,7 @@ pub struct Endpoint {
     context: Context,
     /// Indexed by the link index of a [`LinkId`].
     links: Vec<Option<Link>>,
-    link_indexes: BTreeMap<HostId, usize>,
+    link_indexes: SmallMap<HostId, usize>,
     scheduler: Scheduler,
     pacer: Pacer,
     /// The links that carry the padding of the current capacity probe, in turn.
@@ -93,7 +94,7 @@ impl Endpoint {
                 config,
             },
             links: Vec::new(),
-            link_indexes: BTreeMap::new(),
+            link_indexes: SmallMap::default(),
             scheduler: Scheduler::default(),
             padding_links: VecDeque::new(),
             next_sequence: 0,

@@ -60,7 +60,7 @@ pub(super) fn admit_outputs(
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
         let is_active = stream.is_active(links.now);
-        for (&route, position) in &mut stream.positions {
+        for (&route, position) in stream.positions.iter_mut() {
             let is_relayed = position.upstream.is_some();
             position.outputs.retain_mut(|output| {
                 let is_shed =

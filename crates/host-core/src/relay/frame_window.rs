@@ -1,10 +1,11 @@
 //! The recent frames of one stream: duplicate filter, backfill cache and reorder buffer.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -14,17 +15,21 @@ use crate::message::{FragmentHeader, Holding};
 /// A full window refuses fragments until frames expire.
 const MAX_WINDOW_FRAMES: usize = 4096;
 const MAX_WINDOW_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// Holds a delta frame of 1.5 Mbps video without a reallocation.
+const INITIAL_FRAGMENT_CAPACITY: usize = 8;
 /// A frame of this age no longer waits for earlier ones. It leaves two maintenance intervals
 /// before `FRAME_LIFETIME`.
 const MAX_REORDER_AGE: Duration = FRAME_LIFETIME.saturating_sub(Duration::from_millis(20));
 
 pub(crate) struct CachedFrame {
+    number: u64,
     pub segment: u32,
     pub captured_at: MonotonicTime,
     pub excess: bool,
     /// False for an excess frame that met a busy uplink.
     pub forwardable: bool,
-    fragments: Vec<Option<Bytes>>,
+    /// The single fragment of an audio frame needs no allocation.
+    fragments: SmallVec<[Option<Bytes>; 1]>,
     received_count: usize,
     has_last: bool,
     /// Whether any fragment was retransmitted or came from the backup, so its original may follow.
@@ -72,7 +77,10 @@ struct FramePosition {
 
 #[derive(Default)]
 pub(crate) struct FrameWindow {
-    frames: BTreeMap<u64, CachedFrame>,
+    /// In order of number.
+    frames: VecDeque<CachedFrame>,
+    /// Copies of the first and last of `frames`, so that most calls need not read the heap.
+    bounds: Option<[FramePosition; 2]>,
     byte_count: usize,
     /// The next frame to release in order; `None` until the starting frame is known.
     cursor: Option<u64>,
@@ -91,7 +99,7 @@ impl FrameWindow {
         &self,
         first_frame: u64,
     ) -> impl DoubleEndedIterator<Item = (u64, &CachedFrame)> {
-        self.frames.range(first_frame..).map(|(number, frame)| (*number, frame))
+        self.frames.range(self.find_index(first_frame)..).map(|frame| (frame.number, frame))
     }
 
     pub fn get_newest_frame(&self) -> Option<(u64, &CachedFrame)> {
@@ -125,16 +133,24 @@ impl FrameWindow {
             return Insertion::Refused;
         }
         self.record_existence(header.frame, captured_at);
-        let frame = self.frames.entry(header.frame).or_insert_with(|| CachedFrame {
-            segment: header.segment,
-            captured_at,
-            excess: header.excess,
-            forwardable,
-            fragments: Vec::new(),
-            received_count: 0,
-            has_last: false,
-            has_repair: false,
-        });
+        let frame_index = self.find_index(header.frame);
+        if self.frames.get(frame_index).is_none_or(|frame| frame.number != header.frame) {
+            let capacity = if header.last { 0 } else { INITIAL_FRAGMENT_CAPACITY };
+            let frame = CachedFrame {
+                number: header.frame,
+                segment: header.segment,
+                captured_at,
+                excess: header.excess,
+                forwardable,
+                fragments: SmallVec::with_capacity(capacity),
+                received_count: 0,
+                has_last: false,
+                has_repair: false,
+            };
+            self.frames.insert(frame_index, frame);
+            self.update_bounds();
+        }
+        let frame = &mut self.frames[frame_index];
         let index = usize::from(header.index);
         if frame.fragments.get(index).is_some_and(Option::is_some) {
             return Insertion::Duplicate(frame);
@@ -166,8 +182,9 @@ impl FrameWindow {
         mut release: impl FnMut(u64, &CachedFrame) -> bool,
     ) -> Vec<Range<u64>> {
         let mut skipped = Vec::new();
-        let mut pending = self.frames.range(self.cursor.unwrap_or(0)..).peekable();
-        while let Some((&number, frame)) = pending.next() {
+        let mut pending = self.frames.range(self.find_index(self.cursor.unwrap_or(0))..).peekable();
+        while let Some(frame) = pending.next() {
+            let number = frame.number;
             let is_due = |frame: &CachedFrame| now - frame.captured_at >= MAX_REORDER_AGE;
             let cursor = *self.cursor.get_or_insert(number);
             if cursor < number {
@@ -179,7 +196,7 @@ impl FrameWindow {
             }
             let is_expired = now - frame.captured_at > FRAME_LIFETIME;
             if is_expired || !(frame.is_complete() && release(number, frame)) {
-                if !is_expired && !pending.peek().is_some_and(|(_, next)| is_due(next)) {
+                if !is_expired && !pending.peek().is_some_and(|next| is_due(next)) {
                     break;
                 }
                 skipped.push(number..number + 1);
@@ -215,18 +232,39 @@ impl FrameWindow {
     pub fn describe_holdings(&self, range: Range<u64>) -> Vec<Holding> {
         let describe = |number| {
             self.frames
-                .get(&number)
+                .get(self.find_index(number))
+                .filter(|frame| frame.number == number)
                 .map_or(Holding::Partial(Vec::new()), CachedFrame::describe_holding)
         };
         range.take(MAX_WINDOW_FRAMES).map(describe).collect()
     }
 
     pub fn remove_expired_frames(&mut self, now: MonotonicTime) {
-        while let Some(entry) = self.frames.first_entry()
-            && now - entry.get().captured_at > DELIVERY_DEADLINE
+        while self.bounds.is_some_and(|[first, _]| now - first.captured_at > DELIVERY_DEADLINE)
+            && let Some(frame) = self.frames.pop_front()
         {
             self.byte_count -=
-                entry.remove().iter_fragments().map(|(_, message)| message.len()).sum::<usize>();
+                frame.iter_fragments().map(|(_, message)| message.len()).sum::<usize>();
+            self.update_bounds();
         }
+    }
+
+    /// Returns the index in `frames` of the first frame whose number is at least `number`.
+    fn find_index(&self, number: u64) -> usize {
+        let Some([first, last]) = self.bounds else { return 0 };
+        let frame_count = self.frames.len() as u64;
+        if last.frame - first.frame + 1 == frame_count {
+            return number.saturating_sub(first.frame).min(frame_count) as usize;
+        }
+        self.frames.partition_point(|frame| frame.number < number)
+    }
+
+    fn update_bounds(&mut self) {
+        let get_position = |frame: &CachedFrame| FramePosition {
+            frame: frame.number,
+            captured_at: frame.captured_at,
+        };
+        let ends = self.frames.front().zip(self.frames.back());
+        self.bounds = ends.map(|(first, last)| [first, last].map(get_position));
     }
 }

@@ -17,6 +17,7 @@ pub(crate) struct RoutePosition {
     pub route: Arc<Route>,
     /// This host's index in `route.nodes`.
     pub index: u8,
+    is_subscriber: bool,
     /// Children with more descendants come first, then lease holders.
     pub outputs: Vec<Output>,
     /// `None` at the publisher.
@@ -85,11 +86,18 @@ impl RoutePosition {
             .iter()
             .map(|(node, (_, height))| Output::new(node.host, None, *height))
             .collect();
-        Some(Self { route: route.clone(), index, outputs, upstream: Upstream::new(route, index) })
+        let is_subscriber = route.get_node(index).subscriber;
+        Some(Self {
+            route: route.clone(),
+            index,
+            is_subscriber,
+            outputs,
+            upstream: Upstream::new(route, index),
+        })
     }
 
     pub fn is_subscriber(&self) -> bool {
-        self.route.get_node(self.index).subscriber
+        self.is_subscriber
     }
 
     /// Returns the hosts whose planned backup is this host.

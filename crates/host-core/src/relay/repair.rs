@@ -214,7 +214,7 @@ impl Stream {
                 first_pushed_frame: Some(first_frame),
             };
             let output = Output::new(orphan, Some(lease), 0);
-            self.positions.entry(route.id).and_modify(|position| position.outputs.push(output));
+            self.positions.get_mut(&route.id).expect("route is current").outputs.push(output);
             self.send_backfill(links, orphan, &request, u64::MAX);
         }
     }

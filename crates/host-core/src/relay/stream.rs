@@ -1,12 +1,12 @@
 //! Forwarding of one stream: its live segments, its frames and this host's route positions.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
@@ -27,7 +27,7 @@ const SEGMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LIVE_SEGMENTS: usize = 256;
 
 pub(super) struct LiveSegment {
-    pub segment: Arc<Segment>,
+    pub segment: Segment,
     pub encoded: Bytes,
     /// The capture time of the first frame.
     pub started_at: MonotonicTime,
@@ -43,9 +43,9 @@ struct UnknownSegment {
 pub(super) struct Stream {
     pub id: StreamId,
     pub incarnation: Incarnation,
-    pub segments: BTreeMap<u32, LiveSegment>,
+    pub segments: SmallMap<u32, LiveSegment>,
     /// One entry for each route of `segments` that includes this host.
-    pub positions: BTreeMap<RouteId, RoutePosition>,
+    pub positions: SmallMap<RouteId, RoutePosition>,
     pub window: FrameWindow,
     pub last_message_at: MonotonicTime,
     /// The cursor's value and the time at which that frame was first found missing.
@@ -64,8 +64,8 @@ impl Stream {
         Self {
             id,
             incarnation,
-            segments: BTreeMap::new(),
-            positions: BTreeMap::new(),
+            segments: SmallMap::default(),
+            positions: SmallMap::default(),
             window: FrameWindow::default(),
             last_message_at: now,
             missing_since: None,
@@ -171,7 +171,7 @@ impl Stream {
         }
         self.segments.insert(
             segment.number,
-            LiveSegment { segment: Arc::new(segment), encoded: message.body.clone(), started_at },
+            LiveSegment { segment, encoded: message.body.clone(), started_at },
         );
         self.release_frames(links, delivery);
         true
