@@ -21,6 +21,7 @@ mod relay;
 mod segment;
 mod status;
 
+pub use control::ReconnectPolicy;
 pub use event::{DeliveredFrame, HostEvent, TraceEvent};
 pub use host::{HostConfig, HostCore, Neighbor, Topology};
 pub use message::RepairCause;

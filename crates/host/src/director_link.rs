@@ -14,19 +14,14 @@ use tokio_tungstenite::{
     Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
 };
 use tokio_util::task::AbortOnDropHandle;
+use trackmesh_host_core::ReconnectPolicy;
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
 use trackmesh_support::DirectorUrls;
 use trackmesh_support::tls::create_client_config;
 
-/// An attempt that takes longer continues, while another starts on the next replica.
-const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
-/// The delay before an attempt is random up to a limit, which doubles after each failure.
-const MIN_RETRY_LIMIT: Duration = Duration::from_millis(50);
-const MAX_RETRY_LIMIT: Duration = Duration::from_millis(800);
-/// A connection that lasted this long resets the retry limit.
-const STABLE_DURATION: Duration = Duration::from_secs(2);
+use crate::clock::Clock;
+
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -121,33 +116,27 @@ async fn maintain_connection(
     events: mpsc::Sender<TaskEvent>,
 ) {
     let connector = Connector::Rustls(create_client_config(pin).into());
-    let mut retry_limit = MIN_RETRY_LIMIT;
+    let clock = Clock::start();
+    let mut policy = ReconnectPolicy::new(urls.len(), rand::random(), clock.now());
     let mut next_warning_at = Instant::now();
     let mut attempts = FuturesUnordered::new();
-    let first_index = rand::random_range(0..urls.len());
-    let mut url_cycle = urls.iter().cycle().skip(first_index);
-    let mut next_attempt_at = Instant::now();
     loop {
+        if let Some(index) = policy.poll_attempt(clock.now()) {
+            let url = &urls[index];
+            let attempt = open_connection(url.as_str(), connector.clone());
+            attempts.push(attempt.map(move |outcome| (url, outcome)));
+        }
         let (url, outcome) = tokio::select! {
             Some(completed) = attempts.next() => completed,
-            () = sleep_until(next_attempt_at) => {
-                let url = url_cycle.next().expect("urls is not empty");
-                attempts.push(open_connection(url.as_str(), connector.clone()).map(move |outcome| (url, outcome)));
-                next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
-                continue;
-            }
+            () = sleep_until(clock.to_instant(policy.poll_timeout())) => continue,
         };
         let result = match outcome {
             Ok(connection) => {
                 attempts.clear();
-                let connected_at = Instant::now();
+                policy.handle_connected(clock.now());
                 let result = exchange_messages(connection, &events).await;
                 if events.send(TaskEvent::Disconnected).await.is_err() {
                     return;
-                }
-                next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
-                if connected_at.elapsed() >= STABLE_DURATION {
-                    retry_limit = MIN_RETRY_LIMIT;
                 }
                 result
             }
@@ -159,15 +148,14 @@ async fn maintain_connection(
             next_warning_at = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(%url, %error, "director connection failed; trying the next replica");
         }
-        next_attempt_at = next_attempt_at.min(Instant::now() + retry_limit.mul_f64(rand::random()));
-        retry_limit = MAX_RETRY_LIMIT.min(2 * retry_limit);
+        policy.handle_failure(clock.now());
     }
 }
 
 async fn open_connection(url: &str, connector: Connector) -> anyhow::Result<Connection> {
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
     let attempt = connect_async_tls_with_config(url, Some(config), true, Some(connector));
-    Ok(timeout(CONNECT_TIMEOUT, attempt).await??.0)
+    Ok(timeout(ReconnectPolicy::CONNECT_TIMEOUT, attempt).await??.0)
 }
 
 /// Returns `Ok` if the driver ended the connection.

@@ -2,10 +2,12 @@
 
 mod connection;
 mod observed_addresses;
+mod reconnect_policy;
 mod reporter;
 mod session_clock;
 
 pub(crate) use connection::DirectorConnection;
 pub(crate) use observed_addresses::ObservedAddresses;
+pub use reconnect_policy::ReconnectPolicy;
 pub(crate) use reporter::Reporter;
 pub(crate) use session_clock::SessionClock;

@@ -4,5 +4,6 @@ mod edits;
 mod forwarding;
 mod messages;
 mod network;
+mod reconnect_policy;
 mod repair;
 mod session;

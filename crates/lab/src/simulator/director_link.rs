@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use trackmesh_checker::HostIndex;
-use trackmesh_host_core::HostCore;
-use trackmesh_protocol::control::DirectorMessage;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_host_core::{HostCore, ReconnectPolicy};
+use trackmesh_protocol::control::{DirectorMessage, HostMessage};
+use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
 
 use super::group::GroupInput;
 use super::host::HostInput;
@@ -14,13 +14,12 @@ use super::replica::ReplicaInput;
 use super::world::{Input, World};
 use crate::random::{Random, derive_random};
 
-const CONNECT_TIMEOUT_US: i64 = 1_000_000;
-const MIN_RETRY_LIMIT_US: i64 = 50_000;
-const MAX_RETRY_LIMIT_US: i64 = 800_000;
+/// A process takes up to this long from its start to its first attempt.
+const MAX_STARTUP_US: i64 = 50_000;
 /// All replicas are at this site.
 const DIRECTOR_SITE: usize = 0;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ConnectionId {
     pub host: HostIndex,
     pub replica: usize,
@@ -28,23 +27,29 @@ pub(super) struct ConnectionId {
 }
 
 pub(super) enum LinkInput {
+    Connection(ConnectionId, ConnectionInput),
+    /// The next attempt may be due.
     RetryTimeout,
-    ConnectTimeout,
-    Accepted,
-    Message(DirectorMessage),
-    Closed,
     /// The oldest delayed input may be due.
     DelayTimeout,
 }
 
+pub(super) enum ConnectionInput {
+    ConnectTimeout,
+    Accepted,
+    Message(DirectorMessage),
+    Closed,
+}
+
 impl ConnectionId {
-    pub fn send_to_host(self, world: &mut World, input: LinkInput) {
+    pub fn send_to_host(self, world: &mut World, input: ConnectionInput) {
         let network = &world.workload.network;
         let site = network.access_links[self.host as usize].site;
-        self.schedule_input(world, network.site_delays_us[DIRECTOR_SITE][site], input);
+        let delay_us = network.site_delays_us[DIRECTOR_SITE][site];
+        schedule_input(world, self.host, delay_us, LinkInput::Connection(self, input));
     }
 
-    pub fn send_to_replica(self, world: &mut World, input: ReplicaInput) {
+    fn send_to_replica(self, world: &mut World, input: ReplicaInput) {
         let network = &world.workload.network;
         let site = network.access_links[self.host as usize].site;
         world.schedule_after(
@@ -52,48 +57,73 @@ impl ConnectionId {
             GroupInput::Connection(self, input),
         );
     }
+}
 
-    fn schedule_input(self, world: &mut World, delay_us: i64, input: LinkInput) {
-        let input = HostInput::Link { connection: self, input: Box::new(input) };
-        world.schedule_after(delay_us, Input::Host(self.host, input));
-    }
+fn schedule_input(world: &mut World, host: HostIndex, delay_us: i64, input: LinkInput) {
+    world.schedule_after(delay_us, Input::Host(host, HostInput::Link(Box::new(input))));
+}
+
+/// The policy runs on the simulation's clock.
+fn create_policy(world: &World, random: &mut Random) -> ReconnectPolicy {
+    let start_time = MonotonicTime(world.now_us + random.random_range(0..MAX_STARTUP_US));
+    ReconnectPolicy::new(world.workload.replica_count, random.random(), start_time)
 }
 
 pub(super) struct DirectorLink {
-    pub connection: ConnectionId,
-    pub is_connected: bool,
+    host: HostIndex,
+    policy: ReconnectPolicy,
+    connection: Option<ConnectionId>,
+    pending_attempts: Vec<ConnectionId>,
+    attempt_count: u32,
     /// Added to each message from the director.
     delay_us: i64,
     /// Stream data that waits for `delay_us`, with its arrival time.
     delayed_inputs: VecDeque<(i64, Box<LinkInput>)>,
-    retry_limit_us: i64,
     random: Random,
 }
 
 impl DirectorLink {
     pub fn new(world: &World, host: HostIndex) -> Self {
         let mut random = derive_random(world.workload.seed, "director link", host);
-        let replica = random.random_range(0..world.workload.replica_count);
         Self {
-            connection: ConnectionId { host, replica, attempt: 0 },
-            is_connected: false,
+            host,
+            policy: create_policy(world, &mut random),
+            connection: None,
+            pending_attempts: Vec::new(),
+            attempt_count: 0,
             delay_us: world.workload.hosts[host as usize].director_delay_us,
             delayed_inputs: VecDeque::new(),
-            retry_limit_us: MIN_RETRY_LIMIT_US,
             random,
         }
     }
 
-    /// Closes the connection, and tries the next replica after a random backoff.
-    pub fn reconnect(&mut self, world: &mut World) {
-        self.connection.send_to_replica(world, ReplicaInput::Close);
-        self.is_connected = false;
+    /// Starts connecting for a new process.
+    pub fn start_connecting(&mut self, world: &mut World) {
+        self.close_connections(world);
+        self.policy = create_policy(world, &mut self.random);
+        self.set_retry_timer(world);
+    }
+
+    /// Closes the connection and the pending attempts.
+    pub fn close_connections(&mut self, world: &mut World) {
+        for connection in self.pending_attempts.drain(..).chain(self.connection.take()) {
+            connection.send_to_replica(world, ReplicaInput::Close);
+        }
         self.delayed_inputs.clear();
-        self.connection.attempt += 1;
-        self.connection.replica = (self.connection.replica + 1) % world.workload.replica_count;
-        let delay_us = self.random.random_range(0..self.retry_limit_us);
-        self.retry_limit_us = MAX_RETRY_LIMIT_US.min(2 * self.retry_limit_us);
-        self.connection.schedule_input(world, delay_us, LinkInput::RetryTimeout);
+    }
+
+    /// Closes the connection, if any, and connects to the next replica.
+    pub fn disconnect(&mut self, world: &mut World) {
+        if self.connection.is_some() {
+            self.close_connections(world);
+            self.handle_failure(world);
+        }
+    }
+
+    pub fn send_message(&self, world: &mut World, message: HostMessage) {
+        if let Some(connection) = self.connection {
+            connection.send_to_replica(world, ReplicaInput::Message(message));
+        }
     }
 
     /// Queues `input` if it is stream data. Returns the input that the host receives now, if any.
@@ -103,9 +133,9 @@ impl DirectorLink {
         input: Box<LinkInput>,
     ) -> Option<Box<LinkInput>> {
         match *input {
-            LinkInput::Message(_) | LinkInput::Closed if self.is_connected => {
+            LinkInput::Connection(id, _) if Some(id) == self.connection => {
                 self.delayed_inputs.push_back((world.now_us, input));
-                self.connection.schedule_input(world, self.delay_us, LinkInput::DelayTimeout);
+                schedule_input(world, self.host, self.delay_us, LinkInput::DelayTimeout);
                 None
             }
             LinkInput::DelayTimeout => (self.delayed_inputs)
@@ -120,7 +150,7 @@ impl DirectorLink {
         self.delay_us += delay_us;
         for (arrival_us, _) in &self.delayed_inputs {
             let remaining_us = arrival_us + self.delay_us - world.now_us;
-            self.connection.schedule_input(world, remaining_us, LinkInput::DelayTimeout);
+            schedule_input(world, self.host, remaining_us, LinkInput::DelayTimeout);
         }
     }
 
@@ -132,32 +162,55 @@ impl DirectorLink {
         input: LinkInput,
     ) {
         match input {
-            LinkInput::RetryTimeout => {
-                self.connection.send_to_replica(world, ReplicaInput::Open);
-                self.connection.schedule_input(
-                    world,
-                    CONNECT_TIMEOUT_US,
-                    LinkInput::ConnectTimeout,
-                );
+            LinkInput::RetryTimeout => self.start_due_attempt(world),
+            LinkInput::Connection(id, input) if self.pending_attempts.contains(&id) => {
+                self.finish_attempt(world, id, matches!(input, ConnectionInput::Accepted));
+                if self.connection.is_some() {
+                    core.handle_director_connected(now);
+                }
             }
-            LinkInput::DelayTimeout => {}
-            LinkInput::ConnectTimeout if self.is_connected => {}
-            LinkInput::ConnectTimeout | LinkInput::Closed => {
-                if self.is_connected {
+            LinkInput::Connection(id, input) if Some(id) == self.connection => match input {
+                ConnectionInput::Message(message) => core.handle_director_message(now, message),
+                ConnectionInput::Closed => {
                     core.handle_director_disconnected();
+                    self.disconnect(world);
                 }
-                self.reconnect(world);
-            }
-            LinkInput::Accepted => {
-                self.is_connected = true;
-                core.handle_director_connected(now);
-            }
-            LinkInput::Message(message) => {
-                if matches!(message, DirectorMessage::Pong { .. }) {
-                    self.retry_limit_us = MIN_RETRY_LIMIT_US;
-                }
-                core.handle_director_message(now, message);
-            }
+                ConnectionInput::ConnectTimeout | ConnectionInput::Accepted => {}
+            },
+            LinkInput::Connection(..) | LinkInput::DelayTimeout => {}
         }
+    }
+
+    fn start_due_attempt(&mut self, world: &mut World) {
+        let Some(replica) = self.policy.poll_attempt(MonotonicTime(world.now_us)) else { return };
+        self.attempt_count += 1;
+        let id = ConnectionId { host: self.host, replica, attempt: self.attempt_count };
+        self.pending_attempts.push(id);
+        id.send_to_replica(world, ReplicaInput::Open);
+        let input = LinkInput::Connection(id, ConnectionInput::ConnectTimeout);
+        schedule_input(world, self.host, to_microseconds(ReconnectPolicy::CONNECT_TIMEOUT), input);
+        self.set_retry_timer(world);
+    }
+
+    fn finish_attempt(&mut self, world: &mut World, id: ConnectionId, is_accepted: bool) {
+        self.pending_attempts.retain(|other| *other != id);
+        if is_accepted {
+            self.close_connections(world);
+            self.connection = Some(id);
+            self.policy.handle_connected(MonotonicTime(world.now_us));
+        } else {
+            id.send_to_replica(world, ReplicaInput::Close);
+            self.handle_failure(world);
+        }
+    }
+
+    fn handle_failure(&mut self, world: &mut World) {
+        self.policy.handle_failure(MonotonicTime(world.now_us));
+        self.set_retry_timer(world);
+    }
+
+    fn set_retry_timer(&self, world: &mut World) {
+        let delay_us = self.policy.poll_timeout().0 - world.now_us;
+        schedule_input(world, self.host, delay_us, LinkInput::RetryTimeout);
     }
 }

@@ -14,8 +14,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 
 use super::SAMPLE_INTERVAL_US;
 use super::crew::derive_invitation;
-use super::director_link::{ConnectionId, DirectorLink, LinkInput};
-use super::replica::ReplicaInput;
+use super::director_link::{DirectorLink, LinkInput};
 use super::world::{Input, World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::network::{Downlink, NetworkConfig, Uplink};
@@ -33,10 +32,7 @@ pub(super) enum HostInput {
     /// A datagram that has yet to pass the downlink.
     Arrival(Datagram),
     Datagram(Datagram),
-    Link {
-        connection: ConnectionId,
-        input: Box<LinkInput>,
-    },
+    Link(Box<LinkInput>),
     Frame(CapturedFrame, SessionTimestamp),
     Timer,
 }
@@ -112,7 +108,7 @@ impl SimulatedHost {
         self.core = Some(Box::new(HostCore::new(config, self.read_clock(world))));
         self.backlog.clear();
         self.unread_frames.clear();
-        self.director.reconnect(world);
+        self.director.start_connecting(world);
     }
 
     fn read_clock(&self, world: &World) -> MonotonicTime {
@@ -144,11 +140,9 @@ impl SimulatedHost {
                     None => {}
                 }
             }
-            HostInput::Link { connection, input } => {
-                if connection == self.director.connection
-                    && let Some(input) = self.director.delay_input(world, input)
-                {
-                    self.pass_to_process(world, HostInput::Link { connection, input })?;
+            HostInput::Link(input) => {
+                if let Some(input) = self.director.delay_input(world, input) {
+                    self.pass_to_process(world, HostInput::Link(input))?;
                 }
             }
             HostInput::Timer if world.now_us != self.timer_us => {}
@@ -162,7 +156,7 @@ impl SimulatedHost {
             self.pass_to_core(world, input);
             return self.run_core(world);
         }
-        if self.backlog.len() < MAX_BACKLOG_LENGTH || matches!(input, HostInput::Link { .. }) {
+        if self.backlog.len() < MAX_BACKLOG_LENGTH || matches!(input, HostInput::Link(_)) {
             self.backlog.push(input);
         }
         Ok(())
@@ -176,9 +170,7 @@ impl SimulatedHost {
             HostInput::Datagram(datagram) => {
                 _ = core.handle_datagram(now, datagram.source, &datagram.payload)
             }
-            HostInput::Link { connection, input } if connection == self.director.connection => {
-                self.director.handle_input(world, core, now, *input);
-            }
+            HostInput::Link(input) => self.director.handle_input(world, core, now, *input),
             HostInput::Frame(frame, timestamp) => {
                 let track = &world.workload.tracks[frame.track as usize];
                 let metadata =
@@ -241,9 +233,7 @@ impl SimulatedHost {
             self.transmit_buffer.clear();
         }
         while let Some(message) = core.poll_director_message() {
-            if self.director.is_connected {
-                self.director.connection.send_to_replica(world, ReplicaInput::Message(message));
-            }
+            self.director.send_message(world, message);
         }
     }
 
@@ -263,10 +253,7 @@ impl SimulatedHost {
                 let tracks = &world.workload.get_host_session(host).tracks;
                 world.keyframe_requests.extend(tracks.get(&format!("{name}/{track}")));
             }
-            HostEvent::DirectorUnresponsive => {
-                let (connection, input) = (self.director.connection, Box::new(LinkInput::Closed));
-                self.pass_to_core(world, HostInput::Link { connection, input });
-            }
+            HostEvent::DirectorUnresponsive => self.director.disconnect(world),
             HostEvent::Rejected(rejection) => {
                 let message = format!("host={name:?} was rejected: {rejection}");
                 world.record_event(Event::HarnessError { message });
@@ -299,7 +286,7 @@ impl SimulatedHost {
 
     fn exit_process(&mut self, world: &mut World) {
         self.core = None;
-        self.director.connection.send_to_replica(world, ReplicaInput::Close);
+        self.director.close_connections(world);
     }
 
     pub fn start_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {

@@ -10,7 +10,7 @@ use trackmesh_director_core::{
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use super::director_link::{ConnectionId, LinkInput};
+use super::director_link::{ConnectionId, ConnectionInput};
 use super::group::{GroupInput, Proposal, Proposer, read_unix_time};
 use super::world::World;
 use crate::fault::FaultKind;
@@ -35,15 +35,15 @@ impl Connection {
         {
             match message {
                 DirectorMessage::Rejected(rejection) => self.reject_host(world, rejection),
-                message => self.id.send_to_host(world, LinkInput::Message(message)),
+                message => self.id.send_to_host(world, ConnectionInput::Message(message)),
             }
         }
     }
 
     fn reject_host(&mut self, world: &mut World, rejection: Rejection) {
         self.gateway = None;
-        self.id.send_to_host(world, LinkInput::Message(DirectorMessage::Rejected(rejection)));
-        self.id.send_to_host(world, LinkInput::Closed);
+        self.id.send_to_host(world, ConnectionInput::Message(DirectorMessage::Rejected(rejection)));
+        self.id.send_to_host(world, ConnectionInput::Closed);
     }
 }
 
@@ -54,7 +54,7 @@ pub(super) struct Replica {
     pub is_ready: bool,
     pub leader_contact_us: i64,
     faults: Vec<FaultKind>,
-    connections: BTreeMap<HostIndex, Connection>,
+    connections: BTreeMap<ConnectionId, Connection>,
     /// What arrived during a pause. Hosts stop sending on an unresponsive connection.
     backlog: Vec<GroupInput>,
     clock: SessionClock,
@@ -105,19 +105,19 @@ impl Replica {
         if self.faults.contains(&FaultKind::DirectorPowerLoss) {
             return;
         } else if self.faults.iter().copied().any(refuses_connections) {
-            return id.send_to_host(world, LinkInput::Closed);
+            return id.send_to_host(world, ConnectionInput::Closed);
         } else if !self.is_running() {
             return self.backlog.push(GroupInput::Connection(id, input));
         }
         let timestamp = self.get_timestamp(world);
-        let connection = self.connections.get_mut(&id.host).filter(|open| open.id == id);
+        let connection = self.connections.get_mut(&id);
         match (input, connection) {
             (ReplicaInput::Open, _) => {
-                self.connections.insert(id.host, Connection { id, gateway: None });
-                id.send_to_host(world, LinkInput::Accepted);
+                self.connections.insert(id, Connection { id, gateway: None });
+                id.send_to_host(world, ConnectionInput::Accepted);
             }
-            (_, None) => id.send_to_host(world, LinkInput::Closed),
-            (ReplicaInput::Close, Some(_)) => _ = self.connections.remove(&id.host),
+            (_, None) => id.send_to_host(world, ConnectionInput::Closed),
+            (ReplicaInput::Close, Some(_)) => _ = self.connections.remove(&id),
             (ReplicaInput::Message(HostMessage::Hello(hello)), Some(connection)) => {
                 match prepare_hello(&self.state, &hello, timestamp) {
                     Ok(Some(join)) if self.is_ready => {
@@ -166,8 +166,7 @@ impl Replica {
         admission: Result<(), Rejection>,
     ) {
         let timestamp = self.get_timestamp(world);
-        let Some(connection) = self.connections.get_mut(&id.host).filter(|open| open.id == id)
-        else {
+        let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
         match admission.and_then(|()| HostConnection::open(&self.state, hello, timestamp)) {
@@ -209,7 +208,7 @@ impl Replica {
         if refuses_connections(kind) {
             self.connections
                 .values()
-                .for_each(|open| open.id.send_to_host(world, LinkInput::Closed));
+                .for_each(|open| open.id.send_to_host(world, ConnectionInput::Closed));
         }
         if refuses_connections(kind) || kind == FaultKind::DirectorPowerLoss {
             self.is_ready = false;
