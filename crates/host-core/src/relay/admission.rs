@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::route::RouteNode;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::position::{Output, RoutePosition};
@@ -29,7 +30,12 @@ enum Precedence {
     Child,
     /// A planned backup whose host cannot reach the failed parent either.
     CorroboratedFailure,
-    PlannedBackup,
+    /// The plan reserves capacity for the children of a failed host. Their descendants see the
+    /// same lag, so a lease closer to the publisher comes first.
+    PlannedBackup {
+        cause: Reverse<RepairCause>,
+        depth: usize,
+    },
     OtherLease(Reverse<RepairCause>),
     UnrequestedLease,
 }
@@ -139,13 +145,15 @@ fn rank_output(
         None if node.backup.is_none() => Precedence::ChildWithoutBackup,
         None => Precedence::Child,
         Some(_) if output.is_unrequested() => Precedence::UnrequestedLease,
-        Some(lease)
-            if lease.cause == RepairCause::Silence && node.backup == Some(position.index) =>
-        {
-            let reaches_parent = node
-                .parent
-                .is_some_and(|parent| links.is_reachable(position.route.get_node(parent).host));
-            if reaches_parent { Precedence::PlannedBackup } else { Precedence::CorroboratedFailure }
+        Some(lease) if node.backup == Some(position.index) => {
+            let get_parent = |node: &RouteNode| Some(*position.route.get_node(node.parent?));
+            let reaches_parent =
+                get_parent(node).is_some_and(|parent| links.is_reachable(parent.host));
+            if lease.cause == RepairCause::Silence && !reaches_parent {
+                return Precedence::CorroboratedFailure;
+            }
+            let depth = std::iter::successors(get_parent(node), get_parent).count();
+            Precedence::PlannedBackup { cause: Reverse(lease.cause), depth }
         }
         Some(lease) => Precedence::OtherLease(Reverse(lease.cause)),
     }

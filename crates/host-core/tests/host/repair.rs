@@ -153,3 +153,21 @@ fn a_host_that_loses_only_its_link_to_the_publisher_repairs_from_its_child() {
         assert!(sequences.ends_with(&Vec::from_iter(70..150)), "sequences={sequences:?}");
     }
 }
+
+/// Each uplink carries exactly two copies, so only the reserve of host 1 can supply host 3.
+#[test]
+fn a_backup_uses_its_whole_reserve_for_a_parent_that_only_lags() {
+    let mut network = Network::with_uplink(5, 3_330_000);
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 2, Some(1)), (4, 1, None)]);
+    let is_unlinked = |source, destination| source + destination == 7;
+    network.drop_rule = Box::new(move |source, destination, _| is_unlinked(source, destination));
+    network.publish_frames(30);
+    // Host 2 receives no media, and so keeps sending heartbeats to host 3.
+    network.drop_rule = Box::new(move |source, destination, length| {
+        is_unlinked(source, destination) || destination == 2 && length > 200
+    });
+    network.publish_frames(90);
+    network.advance_time(500);
+    let sequences = network.get_sequences(3);
+    assert!(sequences.ends_with(&Vec::from_iter(45..120)), "sequences={sequences:?}");
+}
