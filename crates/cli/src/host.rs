@@ -12,7 +12,7 @@ use clap::{Args, Subcommand};
 use hex::FromHex;
 use trackmesh_host::api::{AccessPolicy, serve_api};
 use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
-use trackmesh_host::{Host, HostOptions, IngestAddress, IngestListener};
+use trackmesh_host::{ClockSkew, Host, HostOptions, IngestAddress, IngestListener};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::units::{BitrateError, parse_bitrate};
@@ -86,18 +86,24 @@ pub struct HostArguments {
     trace_file: Option<PathBuf>,
 }
 
-pub fn run_host(arguments: HostArguments) -> anyhow::Result<ExitCode> {
+pub fn run_host(
+    arguments: HostArguments,
+    clock_skew: Option<&'static dyn ClockSkew>,
+) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = match arguments.command {
         Some(HostCommand::Check(arguments)) => runtime.block_on(check::run_check(arguments)),
-        None => runtime.block_on(serve_host(arguments)).map(|()| ExitCode::SUCCESS),
+        None => runtime.block_on(serve_host(arguments, clock_skew)).map(|()| ExitCode::SUCCESS),
     };
     // A DNS lookup in progress must not delay the exit.
     runtime.shutdown_background();
     result
 }
 
-async fn serve_host(arguments: HostArguments) -> anyhow::Result<()> {
+async fn serve_host(
+    arguments: HostArguments,
+    clock_skew: Option<&'static dyn ClockSkew>,
+) -> anyhow::Result<()> {
     let mut shutdown = pin!(wait_for_shutdown_signal()?);
     let invitation = read_invitation(&arguments.network)?;
     let listen_address = arguments.network.listen.unwrap_or_else(find_default_listen_address);
@@ -124,6 +130,7 @@ async fn serve_host(arguments: HostArguments) -> anyhow::Result<()> {
         advertised_addresses: arguments.advertise,
         uplink_limit_bps,
         trace_file: arguments.trace_file,
+        clock_skew,
     };
     let host = Host::start(options).await?;
     for ingest_listener in ingest_listeners {

@@ -12,6 +12,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use trackmesh_director::platform::SystemPlatform;
 
 /// Peer network for live co-streams.
 #[derive(Parser)]
@@ -60,8 +61,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Crew(command) => crew::run_crew_command(*command),
         Command::Completions { shell } => print_completions(shell),
         Command::Up(arguments) => up::run_cluster(arguments),
-        Command::Director(arguments) => arguments.run_command(),
-        Command::Host(arguments) => host::run_host(*arguments),
+        Command::Director(arguments) => arguments.run_command(&SystemPlatform),
+        Command::Host(arguments) => host::run_host(*arguments, None),
     }
 }
 

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use trackmesh_protocol::api::*;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_support::DirectorUrls;
 use trackmesh_support::tls::create_http_client_builder;
 
@@ -56,6 +57,10 @@ impl DirectorClient {
     /// Returns the state of the replica that responds. `T` has a subset of the response's fields.
     pub async fn get_replica_status<T: DeserializeOwned>(&self) -> Result<T> {
         self.get_json(&["status"]).await
+    }
+
+    pub async fn get_clock(&self) -> Result<SessionTimestamp> {
+        Ok(self.get_json::<ClockResponse>(&["clock"]).await?.timestamp_us)
     }
 
     pub async fn create_session(&self, session: &str) -> Result<SessionSummary> {

@@ -16,6 +16,7 @@ use crate::consensus::connection::{ConnectionPool, GroupKey, create_replica_rout
 use crate::consensus::storage::Disk;
 use crate::consensus::{Consensus, ReplicaConfig, ReplicaMessage, ReplicatedState};
 use crate::group::{GroupFile, parse_replica_address};
+use crate::platform::Platform;
 
 /// How long requests in progress may take at shutdown. Event feeds never end by themselves.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -27,6 +28,7 @@ pub struct ServerConfig {
     pub listen_address: SocketAddr,
     /// Where the other replicas reach this one; by default `listen_address`.
     pub advertised_address: Option<String>,
+    pub platform: &'static dyn Platform,
 }
 
 pub struct ReplicaServer<S: ReplicatedState> {
@@ -39,7 +41,8 @@ pub struct ReplicaServer<S: ReplicatedState> {
 impl<S: ReplicatedState> ReplicaServer<S> {
     /// Binds the port and loads the data directory.
     pub fn open(config: &ServerConfig) -> anyhow::Result<(Self, mpsc::Receiver<ReplicaMessage>)> {
-        let ServerConfig { group, data_directory, listen_address, advertised_address } = config;
+        let ServerConfig { group, data_directory, listen_address, advertised_address, platform } =
+            config;
         let address = match advertised_address {
             Some(address) => parse_replica_address(address)?,
             None => parse_replica_address(&listen_address.to_string())
@@ -47,7 +50,7 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         };
         let listener = bind_tcp_listener(*listen_address)?;
         let http_server = HttpServer::new(Some(group.tls.create_server_config()?))?;
-        let disk = Disk::open_directory(data_directory)?;
+        let disk = Disk::open_on_platform(data_directory, *platform)?;
         let key = GroupKey::new(&group.group_key);
         let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?)?);
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());

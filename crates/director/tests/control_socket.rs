@@ -9,6 +9,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use trackmesh_director::driver::Driver;
 use trackmesh_director::group::{GroupFile, NewGroup};
+use trackmesh_director::platform::SystemPlatform;
 use trackmesh_director::server::{ReplicaServer, ServerConfig};
 use trackmesh_director_core::{Action, CrewRequest, DirectorState, SessionId};
 use trackmesh_protocol::codec::{decode, encode_wire};
@@ -35,10 +36,16 @@ async fn start_replica(directory: &std::path::Path) -> (Driver, SocketAddr) {
     files.create_files(&DirectorState::default()).unwrap();
     let (group, data_directory) =
         (GroupFile::read_file(&files.group_file).unwrap(), files.data_directory);
-    let config = ServerConfig { group, data_directory, listen_address, advertised_address: None };
+    let config = ServerConfig {
+        group,
+        data_directory,
+        listen_address,
+        advertised_address: None,
+        platform: &SystemPlatform,
+    };
     let (server, messages) = ReplicaServer::open(&config).unwrap();
     let mut leadership = server.consensus.watch_leadership();
-    let driver = Driver::start(server.consensus.clone(), messages);
+    let driver = Driver::start(server.consensus.clone(), messages, config.platform);
     tokio::spawn(server.serve(driver.create_control_router(), std::future::pending()));
     leadership.wait_for(|leadership| leadership.is_leader).await.unwrap();
     driver.submit_action(Action::CreateSession { session: "show".into() }).await.unwrap();

@@ -14,6 +14,7 @@ use trackmesh_director::backup::{
 use trackmesh_director::consensus::{Consensus, ReplicaMessage, ReplicatedState};
 use trackmesh_director::group::{GroupFile, NewGroup};
 use trackmesh_director::operator::OperatorClient;
+use trackmesh_director::platform::SystemPlatform;
 use trackmesh_director::server::{ReplicaServer, ServerConfig};
 use value_list::ValueList;
 
@@ -84,6 +85,7 @@ impl Group {
             data_directory: self.get_data_directory(index),
             listen_address: self.get_address(index),
             advertised_address: None,
+            platform: &SystemPlatform,
         }
     }
 

@@ -3,25 +3,38 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
+
+/// The offset, drift and steps that the lab adds to a host's monotonic clock.
+pub trait ClockSkew: std::fmt::Debug + Sync {
+    /// Returns what to add `elapsed_us` after the host's start. The sum must not decrease.
+    fn compute_skew_us(&self, elapsed_us: i64) -> i64;
+}
 
 #[derive(Clone, Copy)]
 pub struct Clock {
     origin: Instant,
+    skew: Option<&'static dyn ClockSkew>,
 }
 
 impl Clock {
-    pub fn start() -> Self {
-        Self { origin: Instant::now() }
+    pub fn start(skew: Option<&'static dyn ClockSkew>) -> Self {
+        Self { origin: Instant::now(), skew }
     }
 
     pub fn now(self) -> MonotonicTime {
-        MonotonicTime(0) + self.origin.elapsed()
+        let elapsed_us = self.read_elapsed_us();
+        MonotonicTime(elapsed_us + self.skew.map_or(0, |skew| skew.compute_skew_us(elapsed_us)))
     }
 
     /// Clamps `time`, which may be `MonotonicTime::MAX`, to what every platform can represent.
     pub fn to_instant(self, time: MonotonicTime) -> Instant {
         const MAX_OFFSET: Duration = Duration::from_hours(30 * 365 * 24);
-        self.origin + (time - MonotonicTime(0)).min(MAX_OFFSET)
+        let skew_us = self.skew.map_or(0, |skew| skew.compute_skew_us(self.read_elapsed_us()));
+        self.origin + (time - MonotonicTime(skew_us)).min(MAX_OFFSET)
+    }
+
+    fn read_elapsed_us(self) -> i64 {
+        to_microseconds(self.origin.elapsed())
     }
 }

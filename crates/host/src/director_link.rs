@@ -116,7 +116,7 @@ async fn maintain_connection(
     events: mpsc::Sender<TaskEvent>,
 ) {
     let connector = Connector::Rustls(create_client_config(pin).into());
-    let clock = Clock::start();
+    let clock = Clock::start(None);
     let mut policy = ReconnectPolicy::new(urls.len(), rand::random(), clock.now());
     let mut next_warning_at = Instant::now();
     let mut attempts = FuturesUnordered::new();

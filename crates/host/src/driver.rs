@@ -90,8 +90,8 @@ impl Driver {
         discovery: Option<Discovery>,
         director: DirectorLink,
         trace: Option<TraceWriter>,
+        clock: Clock,
     ) -> (Self, HostHandle) {
-        let clock = Clock::start();
         let traversal = Traversal::new(clock, &config, socket.local_address, discovery);
         let state = HostState {
             core: HostCore::new(config, clock.now()),

@@ -30,12 +30,14 @@ use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::validation::validate_range;
 
+pub use clock::ClockSkew;
 pub use frame_reader::FrameReader;
 pub use handle::{HostError, HostHandle};
 pub use ingest::{IngestAddress, IngestListener};
 pub use publisher::Publisher;
 pub use trace::TraceRecord;
 
+use clock::Clock;
 use director_link::DirectorLink;
 use driver::Driver;
 use network::{Discovery, resolve_static_addresses};
@@ -59,6 +61,8 @@ pub struct HostOptions {
     pub uplink_limit_bps: u64,
     /// The file to which the host appends a [`TraceRecord`] per line.
     pub trace_file: Option<PathBuf>,
+    /// `None` except in fault tests.
+    pub clock_skew: Option<&'static dyn ClockSkew>,
 }
 
 /// A running host. Dropping it stops the host without a handover, as a crash does.
@@ -98,8 +102,9 @@ impl Host {
             seed: rand::random(),
             trace: trace.is_some(),
         };
+        let clock = Clock::start(options.clock_skew);
         let (driver, handle) =
-            Driver::new(config, socket, discovery, DirectorLink::start(control_urls), trace);
+            Driver::new(config, socket, discovery, DirectorLink::start(control_urls), trace, clock);
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
     }
 

@@ -26,7 +26,7 @@ struct StreamName {
 pub struct PublisherRegistry {
     keyframe_requests: HashMap<Arc<StreamName>, watch::Sender<()>>,
     /// Frames that arrive before this time may have been sent during a pause.
-    backlog_ends_at: MonotonicTime,
+    backlog_ends_at: Option<MonotonicTime>,
 }
 
 impl PublisherRegistry {
@@ -39,7 +39,7 @@ impl PublisherRegistry {
     }
 
     pub fn handle_resume(&mut self, now: MonotonicTime) {
-        self.backlog_ends_at = now + BACKLOG_DRAIN_DURATION;
+        self.backlog_ends_at = Some(now + BACKLOG_DRAIN_DURATION);
     }
 
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
@@ -79,7 +79,7 @@ impl Publisher {
         self.keyframe_requests.has_changed().map_err(|_| self.get_close_reason())?;
         let stream = self.stream.clone();
         let result = self.host.call(move |state, now| {
-            if metadata.timestamp_us.is_none() && now < state.publishers.backlog_ends_at {
+            if metadata.timestamp_us.is_none() && Some(now) < state.publishers.backlog_ends_at {
                 return Err(HostError::UnknownFrameAge);
             }
             let StreamName { track, rendition } = &*stream;

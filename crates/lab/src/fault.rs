@@ -86,6 +86,14 @@ impl FaultKind {
         )
     }
 
+    pub fn affects_disk(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            DirectorPowerLoss | DirectorDiskFull | DirectorDiskLoss | DirectorDiskRollback
+        )
+    }
+
     /// Returns whether the fault can be limited to the datagrams of one peer.
     pub fn accepts_peer(self) -> bool {
         matches!(

@@ -7,6 +7,7 @@ pub mod distributed;
 pub mod emulator;
 pub mod explain;
 pub mod fault;
+pub mod machine;
 pub mod network;
 pub mod playback;
 pub mod process;

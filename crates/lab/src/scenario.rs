@@ -43,6 +43,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "fleet-surges",
     "fleet-replica-loss",
     "mixed-faults",
+    "disk-faults",
 ];
 
 /// Resizes a scenario without editing it.

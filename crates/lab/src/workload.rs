@@ -15,7 +15,7 @@ use trackmesh_protocol::operation::Operation;
 pub use self::edit::{EditAction, EditTarget, EditTracker, ScheduledEdit};
 pub use self::frames::{CapturedFrame, FrameSchedule, FrameSizes, FrameSource, TraceFrame};
 pub use self::observation::convert_verdict;
-use crate::fault::Fault;
+use crate::fault::{Fault, FaultKind};
 use crate::network::NetworkConfig;
 
 /// How long an engine keeps playing frames and recording after `Workload::end_us`.
@@ -40,6 +40,17 @@ pub struct Workload {
 }
 
 impl Workload {
+    pub fn list_faults(&self) -> impl Iterator<Item = &Fault> {
+        self.timeline.iter().filter_map(|timed_action| match &timed_action.action {
+            Action::StartFault(fault) => Some(fault),
+            _ => None,
+        })
+    }
+
+    pub fn list_fault_kinds(&self) -> impl Iterator<Item = FaultKind> {
+        self.list_faults().map(|fault| fault.kind)
+    }
+
     /// Counts the sessions up to the last that carries media. In real time, their hosts are
     /// daemons, and those of later sessions are [`crate::control_hosts`].
     pub fn count_daemon_sessions(&self) -> usize {

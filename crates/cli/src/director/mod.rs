@@ -13,6 +13,7 @@ use trackmesh_director::backup::{
 };
 use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
 use trackmesh_director::operator::OperatorClient;
+use trackmesh_director::platform::Platform;
 use trackmesh_director::server::ServerConfig;
 use trackmesh_director::{DirectorState, run_director};
 use trackmesh_support::wait_for_shutdown_signal;
@@ -141,25 +142,31 @@ struct TargetArguments {
 }
 
 impl DirectorArguments {
-    pub fn run_command(self) -> anyhow::Result<ExitCode> {
+    pub fn run_command(self, platform: &'static dyn Platform) -> anyhow::Result<ExitCode> {
         tokio::runtime::Runtime::new()?.block_on(async {
             match self.command {
                 Some(command) => run_operator_command(command).await,
                 None => {
                     let group_file = self.group_file.context("--group-file is required")?;
-                    run_replica(&group_file, self.replica.context("--listen is required")?).await
+                    let replica = self.replica.context("--listen is required")?;
+                    run_replica(&group_file, replica, platform).await
                 }
             }
         })
     }
 }
 
-async fn run_replica(group_file: &Path, arguments: ReplicaArguments) -> anyhow::Result<ExitCode> {
+async fn run_replica(
+    group_file: &Path,
+    arguments: ReplicaArguments,
+    platform: &'static dyn Platform,
+) -> anyhow::Result<ExitCode> {
     let config = ServerConfig {
         group: GroupFile::read_file(group_file)?,
         data_directory: arguments.data_directory,
         listen_address: arguments.listen,
         advertised_address: arguments.advertise,
+        platform,
     };
     run_director(&config, wait_for_shutdown_signal()?).await?;
     Ok(ExitCode::SUCCESS)

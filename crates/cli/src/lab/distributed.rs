@@ -9,7 +9,9 @@ use clap::{Args, Subcommand};
 use trackmesh_checker::{Event, Fault, FaultScope, Process, Recording};
 use trackmesh_client::{DirectorClient, HostClient};
 use trackmesh_lab::cluster::Node;
-use trackmesh_lab::distributed::{Player, SupervisedNode, find_host, serve_reference_clock};
+use trackmesh_lab::distributed::{
+    Player, SupervisedNode, find_host, list_manual_conditions, serve_reference_clock,
+};
 use trackmesh_lab::workload::Workload;
 use trackmesh_protocol::validation::validate_range;
 use trackmesh_support::read_secret_file;
@@ -164,6 +166,9 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
         DistributedCommand::Prepare { player, directors, invitation_directory } => {
             let (workload, client) = (player.workload.load_workload()?, directors.create_client()?);
             write_criteria(&player.record, &workload.criteria)?;
+            for condition in list_manual_conditions(&workload) {
+                eprintln!("note: `lab supervise` does not apply {condition}");
+            }
             let player = player.connect_player(&workload).await?;
             player.prepare_sessions(&client, &invitation_directory).await?;
         }

@@ -5,6 +5,7 @@ mod control_hosts;
 mod demo;
 mod distributed;
 mod explain;
+mod node;
 mod recording;
 mod run;
 mod start_time;
@@ -35,6 +36,9 @@ pub enum LabCommand {
     Export(recording::PathArguments),
     /// Separate machines: run and record many hosts without media in this process
     PlayControlHosts(control_hosts::ControlHostArguments),
+    /// For `lab run`: run a node with the clock and disk faults that standard input describes
+    #[command(subcommand, hide = true)]
+    RunNode(node::NodeCommand),
     #[command(flatten)]
     Distributed(distributed::DistributedCommand),
 }
@@ -43,6 +47,7 @@ impl LabCommand {
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Run(arguments) => run::run_scenario(arguments),
+            Self::RunNode(command) => node::run_node(command),
             Self::Campaign(arguments) => campaign::run_campaign(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
             Self::Compact(arguments) => recording::compact_recording(arguments),

@@ -5,6 +5,7 @@ mod distributed;
 mod engine;
 mod fleet;
 mod launcher;
+mod machine;
 
 use std::path::Path;
 use std::process::Command;

@@ -7,7 +7,7 @@ mod replica_messages;
 mod session_hub;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -27,6 +27,7 @@ use self::event_loop::EventLoop;
 use self::replica_messages::DriverMessage;
 use self::session_hub::SessionHub;
 use crate::consensus::{Consensus, ConsensusError, ReplicaMessage, ReplicatedState};
+use crate::platform::Platform;
 
 /// Holds two reports from each of 25,000 hosts after an election.
 const REPORT_QUEUE_CAPACITY: usize = 65_536;
@@ -69,6 +70,7 @@ struct Shared {
     consensus: Consensus<DirectorState>,
     hub: SessionHub,
     reports: mpsc::Sender<ForwardedReport>,
+    platform: &'static dyn Platform,
     started_at: Instant,
     clock: Mutex<SessionClock>,
     rate_limiter: Mutex<RateLimiter>,
@@ -81,6 +83,7 @@ impl Driver {
     pub fn start(
         consensus: Consensus<DirectorState>,
         messages: mpsc::Receiver<ReplicaMessage>,
+        platform: &'static dyn Platform,
     ) -> Self {
         let (reports, report_queue) = mpsc::channel(REPORT_QUEUE_CAPACITY);
         tokio::spawn(replica_messages::forward_reports(consensus.clone(), report_queue));
@@ -88,8 +91,9 @@ impl Driver {
             hub: SessionHub::new(consensus.clone()),
             consensus,
             reports,
+            platform,
             started_at: Instant::now(),
-            clock: Mutex::new(SessionClock::new(MonotonicTime(0), read_unix_time())),
+            clock: Mutex::new(SessionClock::new(MonotonicTime(0), read_unix_time(platform))),
             rate_limiter: Mutex::default(),
             preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
@@ -129,7 +133,7 @@ impl Driver {
 
     /// Reads this replica's session clock.
     pub fn get_timestamp(&self) -> SessionTimestamp {
-        self.advance_clock(read_unix_time())
+        self.advance_clock(read_unix_time(self.inner.platform))
     }
 
     /// Follows the local state of a session, from its current value; `None` means that it ended.
@@ -190,8 +194,8 @@ impl Driver {
     }
 }
 
-fn read_unix_time() -> SessionTimestamp {
-    SessionTimestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+fn read_unix_time(platform: &dyn Platform) -> SessionTimestamp {
+    SessionTimestamp(platform.read_unix_time_us().max(0).cast_unsigned())
 }
 
 fn count_cores() -> usize {

@@ -25,6 +25,7 @@ pub use port::{ReservedPort, reserve_port};
 pub struct Launcher {
     executable: String,
     directory: PathBuf,
+    emulates_machines: bool,
 }
 
 impl Launcher {
@@ -40,7 +41,13 @@ impl Launcher {
         format_path(&directory)?;
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create directory={directory:?}"))?;
-        Ok(Self { executable: format_path(executable)?, directory })
+        Ok(Self { executable: format_path(executable)?, directory, emulates_machines: false })
+    }
+
+    /// If `emulates_machines` is true, the nodes of the returned launcher accept the clock and
+    /// disk faults of [`crate::machine`].
+    pub fn with_emulation(&self, emulates_machines: bool) -> Self {
+        Self { emulates_machines, ..self.clone() }
     }
 
     pub fn directory(&self) -> &Path {
@@ -59,9 +66,14 @@ impl Launcher {
         options: &[(&str, String)],
     ) -> Node {
         let mut argv = vec![self.executable.clone()];
+        if self.emulates_machines {
+            argv.extend(["lab", "run-node"].map(str::to_owned));
+        }
         argv.extend(command.iter().map(ToString::to_string));
         argv.extend(options.iter().flat_map(|(name, value)| [format!("--{name}"), value.clone()]));
-        Node::new(name, argv, &self.directory)
+        let mut node = Node::new(name, argv, &self.directory);
+        node.machine = self.emulates_machines.then(Default::default);
+        node
     }
 }
 

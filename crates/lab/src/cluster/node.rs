@@ -1,6 +1,7 @@
 //! One child process with its command line and log file.
 
 use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use trackmesh_checker::{Event, Process};
 
 use super::operating_system::{self, ResourceUsage, Signal};
 use crate::fault::{FaultKind, Phase};
+use crate::machine::MachineCondition;
 use crate::recorder::Recorder;
 
 const LOG_TAIL_LINE_COUNT: usize = 20;
@@ -22,13 +24,15 @@ pub struct Node {
     /// Starts the node, also after it has exited.
     pub argv: Vec<String>,
     pub log_path: PathBuf,
+    /// `None` unless `argv` runs `trackmesh lab run-node`.
+    pub(super) machine: Option<MachineCondition>,
     child: Option<Child>,
 }
 
 impl Node {
     pub fn new(name: &str, argv: Vec<String>, log_directory: &Path) -> Self {
         let log_path = log_directory.join(format!("{name}.log"));
-        Self { name: name.to_owned(), argv, log_path, child: None }
+        Self { name: name.to_owned(), argv, log_path, machine: None, child: None }
     }
 
     /// Starts the process, after killing the previous one. The process ends with the calling
@@ -38,7 +42,8 @@ impl Node {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open log_path={:?}", self.log_path))?;
         let mut command = Command::new(&self.argv[0]);
-        command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let stdin = if self.machine.is_some() { Stdio::piped() } else { Stdio::null() };
+        command.args(&self.argv[1..]).stdin(stdin).stdout(log.try_clone()?).stderr(log);
         // The user's settings for another cluster must not reach this node.
         for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
             if name.starts_with("TRACKMESH_") && !name.starts_with("TRACKMESH_LOG") {
@@ -47,7 +52,28 @@ impl Node {
         }
         let child = operating_system::bind_to_parent_lifetime(&mut command).spawn();
         self.child = Some(child.with_context(|| format!("cannot start argv={:?}", self.argv))?);
-        Ok(())
+        self.send_machine_condition()
+    }
+
+    /// Changes the clock or disk of the running process and of its successors.
+    pub(crate) fn update_machine(
+        &mut self,
+        update: impl FnOnce(&mut MachineCondition),
+    ) -> anyhow::Result<()> {
+        let describe_failure = || format!("node={} has no emulated clock or disk", self.name);
+        update(self.machine.as_mut().with_context(describe_failure)?);
+        self.send_machine_condition()
+    }
+
+    fn send_machine_condition(&mut self) -> anyhow::Result<()> {
+        let Some(stdin) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) else {
+            return Ok(());
+        };
+        match stdin.write_all((serde_json::to_string(&self.machine)? + "\n").as_bytes()) {
+            // The process has exited, which `poll_exit` reports.
+            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+            result => result.with_context(|| format!("cannot write to node={}", self.name)),
+        }
     }
 
     /// Kills the process, if any, and waits for it to exit.
@@ -70,27 +96,50 @@ impl Node {
             .with_context(|| format!("cannot send signal={signal:?} to node={}", self.name))
     }
 
-    /// Applies the part of a fault that is a signal or a restart with unchanged files.
-    pub(crate) fn apply_fault(&mut self, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
+    /// Applies the part of a fault that needs neither a proxy nor a change of files.
+    pub fn apply_fault(&mut self, kind: FaultKind, phase: Phase) -> anyhow::Result<()> {
         use FaultKind::*;
         match (kind, phase) {
             (Crash | DirectorCrash | DirectorDiskLoss | DirectorDiskRollback, Phase::Start) => {
                 self.kill_process()
             }
-            (Hang | Pause | DirectorPause | DirectorPowerLoss, Phase::Start) => {
-                self.send_signal(Signal::Stop)?
-            }
+            (Hang | Pause | DirectorPause, Phase::Start) => self.send_signal(Signal::Stop)?,
             (Leave, Phase::Start) => self.send_signal(Signal::Terminate)?,
             (Pause | DirectorPause, Phase::End) => self.send_signal(Signal::Continue)?,
-            (Crash | Hang | Leave | DirectorCrash | DirectorPowerLoss, Phase::End) => {
-                self.start_process()?
+            (Crash | Hang | Leave | DirectorCrash, Phase::End) => self.start_process()?,
+            (ClockStepMs(step_ms), Phase::Start) => self.step_clock(step_ms.into())?,
+            (DirectorClockStepMs(step_ms), Phase::Start) => self.step_clock(step_ms.into())?,
+            (DirectorDiskFull, _) => {
+                self.apply_disk_fault(phase, |machine| &mut machine.is_disk_full)?
+            }
+            (DirectorPowerLoss, _) => {
+                self.apply_disk_fault(phase, |machine| &mut machine.is_losing_power)?
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// An exit invalidates the run, unless `may_leave` is true and the exit status is 0.
+    fn step_clock(&mut self, step_ms: i64) -> anyhow::Result<()> {
+        self.update_machine(|machine| machine.clock_offset_us += step_ms * 1000)
+    }
+
+    /// Sets the flag for the duration of the fault, and restarts the process at its end.
+    fn apply_disk_fault(
+        &mut self,
+        phase: Phase,
+        select_flag: fn(&mut MachineCondition) -> &mut bool,
+    ) -> anyhow::Result<()> {
+        if phase == Phase::Start {
+            return self.update_machine(|machine| *select_flag(machine) = true);
+        }
+        self.kill_process();
+        self.update_machine(|machine| *select_flag(machine) = false)?;
+        self.start_process()
+    }
+
+    /// An exit invalidates the run, unless `may_leave` is true and the exit status is 0. A node
+    /// that exits with status 1 on a full disk is restarted, as by a service manager.
     pub(crate) fn record_usage_or_exit(
         &mut self,
         recorder: &Recorder,
@@ -98,7 +147,11 @@ impl Node {
         may_leave: bool,
     ) {
         if let Some(status) = self.poll_exit() {
-            if !(may_leave && status.success()) {
+            if status.code() == Some(1) && self.machine.is_some_and(|machine| machine.is_disk_full)
+            {
+                self.start_process()
+                    .unwrap_or_else(|error| recorder.record_error(format!("{error:#}")));
+            } else if !(may_leave && status.success()) {
                 recorder.record_error(self.describe_failure(&format!("ended with {status}")));
             }
         } else if let Some(ResourceUsage { cpu_us, rss_bytes }) = self.read_resource_usage() {

@@ -41,6 +41,20 @@ pub fn send_signal(pid: u32, signal: Signal) -> io::Result<()> {
     Err(io::Error::other(format!("sending signal={signal:?} to pid={pid} requires Unix")))
 }
 
+/// Stops all threads without closing a socket.
+#[cfg(unix)]
+pub fn stop_current_process() -> ! {
+    loop {
+        nix::sys::signal::raise(nix::sys::signal::SIGSTOP).expect("SIGSTOP is a valid signal");
+    }
+}
+
+/// A process can stop with open sockets only on Unix.
+#[cfg(not(unix))]
+pub fn stop_current_process() -> ! {
+    std::process::abort()
+}
+
 /// Puts the child in its own process group, so that Ctrl-C reaches only the launcher. On Linux the
 /// kernel also kills the child, stopped or not, when the thread that spawns it ends.
 pub fn bind_to_parent_lifetime(command: &mut Command) -> &mut Command {

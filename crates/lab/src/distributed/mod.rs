@@ -15,7 +15,7 @@ use trackmesh_checker::{HostIndex, RecordingWriter};
 use trackmesh_client::{DirectorClient, HostClient};
 
 use self::machine_recorder::MachineRecorder;
-pub use self::node_supervisor::SupervisedNode;
+pub use self::node_supervisor::{SupervisedNode, list_manual_conditions};
 pub use self::reference_clock::serve_reference_clock;
 use crate::control_hosts::{ControlHosts, ROSTER_FILE_NAME, Roster, Shard};
 use crate::playback::{self, Playback, ProgressCallback};

@@ -15,7 +15,7 @@ use crate::fault::{
     ActiveFault, ClusterView, Fault, FaultKind, FaultTarget, Phase, Victim, VictimSelector,
 };
 use crate::playback::{Playback, describe_plan, list_backups, read_leader_term};
-use crate::workload::{Action, DRAIN_US};
+use crate::workload::{Action, Clock, DRAIN_US, Workload};
 
 /// How long before a fault the plan or the leader is read; also the timeout of that request.
 const OBSERVATION_LEAD_US: i64 = 1_500_000;
@@ -83,6 +83,15 @@ async fn record_traffic(playback: &Playback, host: HostIndex, path: &Path) -> an
 fn is_process_fault(kind: FaultKind) -> bool {
     use FaultKind::*;
     matches!(kind, Crash | Hang | Pause | Leave | DirectorCrash | DirectorPause)
+}
+
+/// Describes the faults of `workload` that no supervisor applies.
+pub fn list_manual_conditions(workload: &Workload) -> Vec<String> {
+    let faults = workload.list_faults().filter(|fault| !is_process_fault(fault.kind));
+    let faults =
+        faults.map(|fault| format!("the fault with index={} kind={}", fault.index, fault.kind));
+    let has_skew = workload.hosts.iter().any(|host| host.clock != Clock::default());
+    faults.chain(has_skew.then(|| "clock offset and drift".to_owned())).collect()
 }
 
 impl NodeSupervisor<'_> {

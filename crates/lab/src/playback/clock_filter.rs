@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 
 const WINDOW_LENGTH: usize = 4;
+/// The change of the offset within a window that is still attributed to drift.
+const MAX_DRIFT_US: i64 = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct ClockSample {
@@ -27,6 +29,11 @@ pub(crate) struct ClockFilter {
 impl ClockFilter {
     /// Returns the recent sample with the least error.
     pub fn add_sample(&mut self, sample: ClockSample) -> ClockSample {
+        // A sample that contradicts the new one predates a step or slew of the remote clock.
+        self.samples.retain(|old| {
+            (old.offset_us - sample.offset_us).abs()
+                <= old.error_us + sample.error_us + MAX_DRIFT_US
+        });
         self.samples.truncate(WINDOW_LENGTH - 1);
         self.samples.push_front(sample);
         *self.samples.iter().min_by_key(|sample| sample.error_us).unwrap_or(&sample)

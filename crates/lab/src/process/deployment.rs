@@ -7,9 +7,10 @@ use futures_util::future::try_join_all;
 use tokio::sync::watch;
 
 use super::control_shards::ControlShards;
+use super::faults::{needs_emulated_hosts, needs_emulated_replicas};
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
-use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads, list_fault_kinds};
+use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads};
 use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
 use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
 use crate::fault::FaultKind;
@@ -44,13 +45,15 @@ impl Deployment {
         trace: bool,
     ) -> anyhow::Result<Self> {
         let count_faults =
-            |expected| list_fault_kinds(workload).filter(|&kind| kind == expected).count();
+            |expected| workload.list_fault_kinds().filter(|&kind| kind == expected).count();
         let mut replica_network = ReplicaNetwork::default();
         let advertise = |replica, address| match count_faults(FaultKind::DirectorPartition) {
             0 => Ok(address),
             _ => replica_network.add_replica(replica, address),
         };
-        let directors = DirectorGroup::start(launcher, workload.replica_count, advertise).await?;
+        let replica_launcher = launcher.with_emulation(needs_emulated_replicas(workload));
+        let directors =
+            DirectorGroup::start(&replica_launcher, workload.replica_count, advertise).await?;
         let invitations = create_sessions(workload, recorder, &directors.client).await?;
         let mut control_shards = ControlShards::start(workload, launcher, &invitations).await?;
         control_shards.wait_until_planned(workload, &directors.client).await?;
@@ -76,6 +79,7 @@ impl Deployment {
             director_links: Vec::new(),
             director_proxies: Vec::new(),
         };
+        let host_launcher = launcher.with_emulation(needs_emulated_hosts(workload));
         for (index, (invitation, media_port)) in
             invitations.into_iter().zip(media_ports).enumerate()
         {
@@ -88,8 +92,9 @@ impl Deployment {
                 uplink_limit_bps: workload.hosts[index].uplink_limit_bps,
                 trace,
             };
-            deployment.hosts.push(HostNode::create(launcher, settings)?);
+            deployment.hosts.push(HostNode::create(&host_launcher, settings)?);
         }
+        deployment.skew_host_clocks(workload)?;
         deployment.hosts.iter_mut().try_for_each(|host| host.node.start_process())?;
         try_join_all(deployment.hosts.iter_mut().map(HostNode::wait_until_joined)).await?;
         Ok(deployment)

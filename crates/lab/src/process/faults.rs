@@ -2,45 +2,72 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 
 use super::deployment::Deployment;
-use super::list_fault_kinds;
 use crate::cluster::DirectorNode;
 use crate::cluster::operating_system::Signal;
 use crate::fault::{ActiveFault, FaultKind, FaultTarget, Phase};
 use crate::playback::Playback;
 use crate::workload::{Clock, Workload};
 
-/// Returns false for the faults that need privileges, which the process engine skips.
-pub(super) fn is_supported(kind: FaultKind) -> bool {
+const PROVOKED_WRITE_PERIOD: Duration = Duration::from_secs(1);
+const PROVOKED_WRITE_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) fn needs_emulated_replicas(workload: &Workload) -> bool {
     use FaultKind::*;
-    !matches!(kind, ClockStepMs(_) | DirectorClockStepMs(_) | DirectorDiskFull)
+    (workload.list_fault_kinds())
+        .any(|kind| matches!(kind, DirectorClockStepMs(_) | DirectorDiskFull | DirectorPowerLoss))
+}
+
+pub(super) fn needs_emulated_hosts(workload: &Workload) -> bool {
+    workload.hosts.iter().any(|host| host.clock != Clock::default())
+        || workload.list_fault_kinds().any(|kind| matches!(kind, FaultKind::ClockStepMs(_)))
 }
 
 /// Returns the parts of `workload` that only the simulator applies.
 pub(super) fn list_unsupported_conditions(workload: &Workload) -> Vec<String> {
-    let mut conditions: Vec<_> = list_fault_kinds(workload)
-        .filter_map(|kind| match kind {
-            FaultKind::ClockStepMs(_) | FaultKind::DirectorClockStepMs(_) => Some("clock steps"),
-            FaultKind::DirectorDiskFull => Some("a full disk"),
-            FaultKind::DirectorPowerLoss => Some("loss of unsynced writes"),
-            _ => None,
-        })
-        .collect();
-    if workload.hosts.iter().any(|host| host.clock != Clock::default()) {
-        conditions.push("clock offset and drift");
+    let control_hosts = &workload.hosts[workload.count_daemon_hosts()..];
+    let mut conditions = Vec::new();
+    if control_hosts.iter().any(|host| host.clock != Clock::default()) {
+        conditions.push("clock offset and drift of control hosts".to_owned());
     }
-    conditions.sort_unstable();
-    conditions.dedup();
-    conditions.into_iter().map(str::to_owned).collect()
+    if control_hosts.iter().any(|host| host.director_delay_us > 0) {
+        conditions.push("director delay of control hosts".to_owned());
+    }
+    conditions
 }
 
 impl Deployment {
+    pub(super) fn skew_host_clocks(&mut self, workload: &Workload) -> anyhow::Result<()> {
+        let clocks = self.hosts.iter_mut().zip(workload.hosts.iter().map(|host| host.clock));
+        clocks.filter(|(_, clock)| *clock != Clock::default()).try_for_each(|(host, clock)| {
+            host.node.update_machine(|machine| {
+                machine.clock_offset_us = i64::from(clock.offset_ms) * 1000;
+                machine.clock_drift_ppm = clock.drift_ppm;
+            })
+        })
+    }
+
+    /// Makes every replica write, so that a disk fault takes effect at once in an idle group. A
+    /// request to create an existing session is refused only after it is committed.
+    fn provoke_writes(&self, workload: &Workload) {
+        let client = self.directors.client.clone();
+        let session = workload.sessions[0].name.clone();
+        tokio::spawn(tokio::time::timeout(PROVOKED_WRITE_PERIOD, async move {
+            loop {
+                let result = client.create_session(&session).await;
+                tracing::debug!(?result, "provoked a write");
+                tokio::time::sleep(PROVOKED_WRITE_INTERVAL).await;
+            }
+        }));
+    }
+
     /// Saves the data directories for a later rollback.
     pub(super) fn prepare_faults(&self, workload: &Workload) -> anyhow::Result<()> {
-        if list_fault_kinds(workload).any(|kind| kind == FaultKind::DirectorDiskRollback) {
+        if workload.list_fault_kinds().any(|kind| kind == FaultKind::DirectorDiskRollback) {
             for replica in &self.directors.replicas {
                 replica.node.send_signal(Signal::Stop)?;
                 copy_directory(&replica.data_directory, &get_backup_path(replica))?;
@@ -73,6 +100,11 @@ impl Deployment {
                 .iter()
                 .try_for_each(|&replica| self.apply_replica_fault(replica, fault.kind, phase)),
         };
+        if let (FaultKind::DirectorDiskFull | FaultKind::DirectorPowerLoss, Phase::Start) =
+            (fault.kind, phase)
+        {
+            self.provoke_writes(&playback.workload);
+        }
         result.with_context(|| {
             format!("cannot apply phase={phase:?} of fault={:?}", fault.description)
         })

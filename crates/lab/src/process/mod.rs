@@ -23,12 +23,11 @@ pub use self::media_network::MediaNetwork;
 pub use self::report::HarnessReport;
 use self::supervisor::Supervisor;
 use crate::cluster::Launcher;
-use crate::fault::FaultKind;
 use crate::playback::{
     Playback, Progress, ProgressCallback, spawn_crew_clients, spawn_host_clients,
 };
 use crate::recorder::{HarnessClock, Recorder};
-use crate::workload::{Action, Workload};
+use crate::workload::Workload;
 
 /// Time for the clients to connect before the first frame.
 const START_DELAY_US: i64 = 500_000;
@@ -144,11 +143,4 @@ pub fn count_worker_threads(workload: &Workload, hosts_per_thread: usize) -> usi
     let media_host_count = workload.hosts.iter().filter(|host| host.carries_media).count();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     media_host_count.div_ceil(hosts_per_thread).min(core_count).max(1)
-}
-
-fn list_fault_kinds(workload: &Workload) -> impl Iterator<Item = FaultKind> {
-    workload.timeline.iter().filter_map(|timed_action| match &timed_action.action {
-        Action::StartFault(fault) => Some(fault.kind),
-        _ => None,
-    })
 }

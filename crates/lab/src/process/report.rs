@@ -16,7 +16,7 @@ pub struct HarnessReport {
     pub capture_lateness_max_ms: f64,
     /// Whether hosts wrote traces, without which duplicates on the wire are not counted.
     pub traced: bool,
-    /// The parts of the scenario that were not applied because they need the simulator.
+    /// The parts of the scenario that only the simulator applies.
     pub unsupported_conditions: Vec<String>,
 }
 

@@ -8,7 +8,6 @@ use trackmesh_checker::{Event, Process};
 use trackmesh_client::DirectorClient;
 
 use super::deployment::Deployment;
-use super::faults::is_supported;
 use crate::fault::{ClusterView, Fault, Phase, VictimSelector};
 use crate::playback::{Playback, describe_plan, list_backups, observe_plan, read_leader_term};
 use crate::workload::{Action, DRAIN_US};
@@ -36,7 +35,7 @@ impl<'a> Supervisor<'a> {
         self.observe_leader().await;
         for timed_action in &self.playback.workload.timeline {
             match &timed_action.action {
-                Action::StartFault(fault) if is_supported(fault.kind) => {
+                Action::StartFault(fault) => {
                     self.sample_until(timed_action.time_us).await;
                     self.start_fault(fault).await?;
                 }

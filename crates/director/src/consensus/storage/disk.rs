@@ -12,6 +12,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use trackmesh_protocol::codec::{decode, encode_stored};
 
+use crate::platform::{Platform, SystemPlatform};
+
 pub(super) const FORMAT_VERSION: u32 = 1;
 pub(super) const FORMAT_VERSION_KEY: &str = "format_version";
 /// Named single values. Both databases have this table.
@@ -58,6 +60,13 @@ impl Disk {
 
     /// Opens and locks the databases in `data_directory`, creating what is missing.
     pub fn open_directory(data_directory: &Path) -> anyhow::Result<Self> {
+        Self::open_on_platform(data_directory, &SystemPlatform)
+    }
+
+    pub fn open_on_platform(
+        data_directory: &Path,
+        platform: &dyn Platform,
+    ) -> anyhow::Result<Self> {
         let mut builder = std::fs::DirBuilder::new();
         #[cfg(unix)]
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
@@ -67,9 +76,11 @@ impl Disk {
             .with_context(|| format!("cannot create data_directory={data_directory:?}"))?;
         let open_database = |file_name| {
             let path = data_directory.join(file_name);
-            Database::builder().set_cache_size(CACHE_BYTES).create(path).with_context(|| {
-                format!("cannot open {file_name} in data_directory={data_directory:?}")
-            })
+            platform
+                .open_database(Database::builder().set_cache_size(CACHE_BYTES), &path)
+                .with_context(|| {
+                    format!("cannot open {file_name} in data_directory={data_directory:?}")
+                })
         };
         let disk = Self {
             log_database: open_database(LOG_FILE_NAME)?,
