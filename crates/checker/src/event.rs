@@ -121,6 +121,11 @@ pub enum Event {
         uplink_estimate_bps: u64,
         reachable_peer_count: u32,
     },
+    /// With `EditSubmitted`, if the command is to take effect `offset_us` after this record.
+    EditOffsetRequested {
+        command: u32,
+        offset_us: i64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

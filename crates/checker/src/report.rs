@@ -138,6 +138,9 @@ pub struct Metrics {
     pub max_refused_edit_lead_ms: Option<f64>,
     /// The accepted share of the commands submitted at least 100 ms before their target.
     pub edit_accepted_share_at_100ms_lead: Option<f64>,
+    /// Of the commands with an offset: how far from the requested time a frame was captured that
+    /// is on the wrong side of the target.
+    pub max_edit_offset_error_ms: Option<f64>,
 
     pub wire_bytes_per_payload_byte: Option<f64>,
     /// The highest share of its limit that any host sent in one second.

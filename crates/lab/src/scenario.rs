@@ -29,6 +29,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "version-skew",
     "director-delay",
     "late-edits",
+    "clock-steps",
     "director-outage",
     "global",
     "lossy",

@@ -3,7 +3,7 @@
 use super::{compute_percentile_ms, compute_ratio};
 use crate::Analysis;
 use crate::edits::EditResult;
-use crate::event::{EditVerdict, FaultScope};
+use crate::event::{EditVerdict, Event, FaultScope};
 use crate::interval::{
     INFINITY_US, Interval, MILLISECOND_US, to_finite_milliseconds, to_milliseconds,
 };
@@ -92,6 +92,31 @@ pub fn measure_edits(analysis: &Analysis, metrics: &mut Metrics) {
     metrics.max_refused_edit_lead_ms = max_refused_lead_us.map(to_milliseconds);
     metrics.edit_accepted_share_at_100ms_lead =
         compute_ratio(early_accepted_count.into(), early_count.into());
+    let offset_errors = analysis.run.events().filter_map(|(time_us, event)| {
+        let Event::EditOffsetRequested { command, offset_us } = *event else { return None };
+        let results = &analysis.edits.results;
+        let index = results.binary_search_by_key(&command, |result| result.command.command).ok()?;
+        compute_offset_error(analysis.run, &results[index], time_us.saturating_add(offset_us))
+    });
+    metrics.max_edit_offset_error_ms = offset_errors.max().map(to_milliseconds);
+}
+
+/// Returns by how much the edit took effect before or after `requested_us`. For a `too_late`
+/// verdict, that is the time by which the verdict preceded `requested_us`.
+fn compute_offset_error(run: &Run, result: &EditResult, requested_us: i64) -> Option<i64> {
+    let reply = result.replies.iter().find(|reply| reply.verdict != EditVerdict::Pending)?;
+    let target_timestamp_us = match reply.verdict {
+        EditVerdict::Accepted { target_timestamp_us }
+        | EditVerdict::Indeterminate { target_timestamp_us } => target_timestamp_us,
+        EditVerdict::TooLate => return Some(requested_us.saturating_sub(reply.time_us).max(0)),
+        EditVerdict::Pending | EditVerdict::PublisherUnavailable => return None,
+    };
+    let errors = run.tracks[&result.command.track].captures.iter().filter_map(|capture| {
+        let is_edited = capture.frame.timestamp_us? >= target_timestamp_us;
+        let delay_us = capture.time_us.saturating_sub(requested_us);
+        Some(if is_edited { delay_us.saturating_neg() } else { delay_us }.max(0))
+    });
+    errors.max()
 }
 
 /// Returns the time from submitting the command to the capture time of its target, or `None` if

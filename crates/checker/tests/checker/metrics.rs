@@ -175,6 +175,23 @@ fn edit_lead_is_measured_against_the_capture_of_the_target() {
 }
 
 #[test]
+fn edit_offset_is_compared_with_the_capture_time_at_which_the_edit_took_effect() {
+    let accepted = EditVerdict::Accepted { target_timestamp_us: to_timestamp(6000) };
+    for (verdict, offset_ms, expected_ms) in [
+        (accepted, 500, 0.0..=0.0),
+        (accepted, 800, 300.0..=300.0),
+        (accepted, -1500, 1900.0..=2000.0),
+        (EditVerdict::TooLate, 500, 470.0..=470.0),
+    ] {
+        let mut run = Fixture::new();
+        run.add_edit(1, (5500, 6000), EditEffect::Annotate, verdict);
+        run.add_event(5500, Event::EditOffsetRequested { command: 1, offset_us: offset_ms * 1000 });
+        let error_ms = run.build_report().metrics.max_edit_offset_error_ms.unwrap();
+        assert!(expected_ms.contains(&error_ms), "offset_ms={offset_ms} error_ms={error_ms}");
+    }
+}
+
+#[test]
 fn resource_use_excludes_the_warm_up_and_spans_restarts() {
     let mut run = Fixture::new();
     for (time_ms, cpu_us) in [(1000, 500_000), (3000, 700_000), (5000, 100_000), (END_MS, 900_000)]

@@ -1,5 +1,6 @@
 //! Submits the workload's edit commands and records their verdicts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,54 +8,57 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use trackmesh_checker::{EditVerdict, Event, HostIndex};
 use trackmesh_client::{ClientError, DirectorClient};
+use trackmesh_director_core::EditTarget;
 use trackmesh_protocol::api::{EditRequest, EditView, RefusalReason, VerdictKind};
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::Playback;
-use crate::workload::{Action, EditTracker, ScheduledEdit, TimedAction};
+use crate::workload::{EditTracker, ScheduledEdit};
 
 const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn submit_edits(playback: Arc<Playback>, client: DirectorClient) {
-    let mut schedule = list_edits(&playback.workload.timeline).into_iter().peekable();
-    let mut tracker = EditTracker::default();
+    let create_entry = |(time_us, edit): (i64, ScheduledEdit)| ((time_us, edit.command), edit);
+    let mut schedule: BTreeMap<_, _> = playback.workload.list_edits().map(create_entry).collect();
+    let mut tracker = EditTracker::new(&playback.workload);
     let mut requests = FuturesUnordered::new();
     loop {
-        let due_at_us = schedule.peek().map(|(time_us, _)| *time_us);
+        let due_at_us = schedule.keys().next().map(|(time_us, _)| *time_us);
         let edit = tokio::select! {
             () = playback.sleep_until(due_at_us.unwrap_or(0)), if due_at_us.is_some() => {
-                schedule.next().map(|(_, edit)| edit)
+                schedule.pop_first().expect("an edit is due").1
             }
-            Some(answer) = requests.next() => match answer {
-                Some((command, edit_id, verdict)) => tracker.record_verdict(command, edit_id, verdict),
-                None => None,
-            },
+            Some(answer) = requests.next() => {
+                if let Some((command, edit_id, verdict)) = answer
+                    && let Some((delay_us, clear)) = tracker.record_verdict(command, edit_id, verdict)
+                {
+                    let time_us = playback.get_workload_time_us() + delay_us;
+                    schedule.extend([create_entry((time_us, clear))]);
+                }
+                continue;
+            }
             else => return,
         };
-        let Some(edit) = edit else { continue };
         let track = &playback.workload.tracks[edit.track as usize];
         let now = estimate_session_time(&playback, track.publisher);
-        if let Some((operation, target_timestamp_us, event)) = tracker.prepare_edit(edit, now) {
-            playback.recorder.record_event(event);
+        let record_event = |event| playback.recorder.record_event(event);
+        if let Some((operation, target)) = tracker.prepare_edit(edit, now, record_event) {
             let session = &playback.workload.get_host_session(track.publisher).name;
+            let (target_timestamp_us, offset_us) = match target {
+                EditTarget::Timestamp(timestamp) => (Some(timestamp), None),
+                EditTarget::Offset(offset_us) => (None, Some(offset_us)),
+                EditTarget::NextFrame => (None, None),
+            };
             let request = EditRequest {
                 track: track.name.clone(),
                 target_timestamp_us,
-                offset_us: None,
+                offset_us,
                 operation,
             };
             requests.push(wait_for_verdict(&playback, &client, session, edit.command, request));
         }
     }
-}
-
-fn list_edits(timeline: &[TimedAction]) -> Vec<(i64, ScheduledEdit)> {
-    let edits = timeline.iter().filter_map(|timed_action| match timed_action.action {
-        Action::Edit(edit) => Some((timed_action.time_us, edit)),
-        _ => None,
-    });
-    edits.collect()
 }
 
 /// Uses Unix time, which the session clock follows, if `publisher` is down or on another machine.

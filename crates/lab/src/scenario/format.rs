@@ -211,8 +211,9 @@ pub struct TimedEdit {
     pub track: String,
     #[serde(deserialize_with = "deserialize_keyword")]
     pub operation: EditOperation,
-    /// `None` targets the next frame.
+    /// Without this and `offset_ms`, the edit targets the next frame.
     pub lead_ms: Option<i32>,
+    pub offset_ms: Option<i32>,
     pub clear_after: Option<HumanDuration>,
 }
 

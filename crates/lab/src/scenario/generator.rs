@@ -15,6 +15,7 @@ use super::expansion::{convert_duration, create_subscribe_operation, validate_sh
 use super::timeline::{Activity, PlannedEdit, TimeScale};
 use super::{Generator, HostSettings, PerKind, SessionSettings, TrackSettings};
 use crate::random::{Random, derive_random};
+use crate::workload::EditTarget;
 
 /// The generated tracks of one kind, and who subscribes to them.
 struct TrackPool {
@@ -272,11 +273,12 @@ impl Generator {
             // Drawing a subscription favors the tracks that many hosts receive.
             let ranks = pool.subscriptions.choose(random);
             let Some(&rank) = ranks.and_then(|ranks| ranks.choose(random)) else { continue };
+            let lead_ms = random.random_range(self.min_edit_lead_ms..=self.max_edit_lead_ms);
             activity.edits.push(PlannedEdit {
                 time_us,
                 track: pool.tracks[rank].1.clone(),
                 operation,
-                lead_ms: Some(random.random_range(self.min_edit_lead_ms..=self.max_edit_lead_ms)),
+                target: EditTarget::LeadUs(i64::from(lead_ms) * 1000),
                 clear_after_us: Some(interval_us),
             });
         }

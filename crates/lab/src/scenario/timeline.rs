@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use trackmesh_checker::{Change, SessionIndex, Subscription};
@@ -61,7 +61,7 @@ pub(super) struct PlannedEdit {
     pub time_us: i64,
     pub track: String,
     pub operation: EditOperation,
-    pub lead_ms: Option<i32>,
+    pub target: EditTarget,
     pub clear_after_us: Option<i64>,
 }
 
@@ -97,11 +97,19 @@ impl Timeline {
         }
         for edit in &settings.edits {
             let scale_delay = |delay| self.scale.scale_duration("clear_after", delay);
+            let target = match (edit.lead_ms, edit.offset_ms) {
+                (None, None) => EditTarget::NextFrame,
+                (Some(lead_ms), None) => EditTarget::LeadUs(i64::from(lead_ms) * 1000),
+                (None, Some(offset_ms)) => EditTarget::OffsetUs(i64::from(offset_ms) * 1000),
+                (Some(lead_ms), Some(offset_ms)) => {
+                    bail!("lead_ms={lead_ms} excludes offset_ms={offset_ms}")
+                }
+            };
             activity.edits.push(PlannedEdit {
                 time_us: self.scale.convert_time(edit.at).context("edits")?,
                 track: edit.track.clone(),
                 operation: edit.operation,
-                lead_ms: edit.lead_ms,
+                target,
                 clear_after_us: edit.clear_after.map(scale_delay).transpose()?,
             });
         }
@@ -157,18 +165,23 @@ impl Timeline {
         );
         edit.operation.validate_for_track(&edit.track, workload.tracks[track as usize].kind)?;
         let command = self.edit_count;
-        let mut schedule_edit = |time_us, lead_us: Option<i64>, action| {
-            let target = lead_us.map_or(EditTarget::NextFrame, EditTarget::LeadUs);
+        let mut schedule_edit = |time_us, target, action| {
             let edit = ScheduledEdit { command: self.edit_count, track, target, action };
             self.edit_count += 1;
             self.push_action(time_us, Action::Edit(edit));
         };
-        let lead_us = edit.lead_ms.map(|lead_ms| i64::from(lead_ms) * 1000);
-        schedule_edit(edit.time_us, lead_us, EditAction::Apply(edit.operation));
+        schedule_edit(edit.time_us, edit.target, EditAction::Apply(edit.operation));
         if let Some(delay_us) = edit.clear_after_us {
             // The next frame is never too late, but it could precede a distant target.
-            let lead_us = lead_us.filter(|lead_us| lead_us * 2 > delay_us);
-            schedule_edit(edit.time_us + delay_us, lead_us, EditAction::Clear { command });
+            let target = match edit.target {
+                EditTarget::LeadUs(lead_us) | EditTarget::OffsetUs(lead_us)
+                    if lead_us * 2 > delay_us =>
+                {
+                    edit.target
+                }
+                _ => EditTarget::NextFrame,
+            };
+            schedule_edit(edit.time_us + delay_us, target, EditAction::Clear { command });
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use trackmesh_checker::{
     ChangeOutcome, EditVerdict, Event, HostIndex, ManifestRead, PlanObservation, SessionIndex,
 };
 use trackmesh_director_core::{
-    Action, Command, CommandResult, CrewRequest, EditTarget, Response, Session, SessionId,
+    Action, Command, CommandResult, CrewRequest, Response, Session, SessionId,
 };
 use trackmesh_protocol::api::PlanView;
 use trackmesh_protocol::edit::Edit;
@@ -31,7 +31,6 @@ pub(super) enum RequestId {
     Edit(u32),
 }
 
-#[expect(clippy::large_enum_variant, reason = "the event queue boxes the whole value")]
 pub(super) enum CrewInput {
     /// `result` is `None` if the outcome of `action` is unknown.
     Reply {
@@ -40,6 +39,7 @@ pub(super) enum CrewInput {
         result: Option<CommandResult>,
     },
     SessionChanged(Arc<Session>),
+    ClearDue(ScheduledEdit),
 }
 
 #[derive(Default)]
@@ -89,7 +89,7 @@ fn record_change_result(world: &mut World, change: &ManifestChange, result: Opti
 
 impl<'a> Crew<'a> {
     pub fn set_up_sessions(world: &mut World<'a>, group: &mut DirectorGroup) -> Result<Self> {
-        let mut crew = Self::default();
+        let mut crew = Self { edit_tracker: EditTracker::new(world.workload), ..Self::default() };
         let timestamp = read_unix_time(world.now_us);
         let mut commit = |world: &mut World, action| {
             group.commit_command(world, &Command { timestamp, token_hash: None, action })
@@ -137,17 +137,18 @@ impl<'a> Crew<'a> {
         timestamp: Option<SessionTimestamp>,
     ) {
         let timestamp = timestamp.unwrap_or(read_unix_time(world.now_us));
-        let Some((operation, target, event)) = self.edit_tracker.prepare_edit(edit, timestamp)
+        let record_event = |event| world.record_event(event);
+        let Some((operation, target)) =
+            self.edit_tracker.prepare_edit(edit, timestamp, record_event)
         else {
             return;
         };
-        world.record_event(event);
         let track = &world.workload.tracks[edit.track as usize];
         let session = world.workload.hosts[track.publisher as usize].session;
         let action = Action::SubmitEdit {
             request: create_request(world, session, format!("edit-{}", edit.command)),
             track: track.name.clone(),
-            target: target.map_or(EditTarget::NextFrame, EditTarget::Timestamp),
+            target,
             operation,
         };
         Proposal::submit(world, action, Proposer::Crew(RequestId::Edit(edit.command)));
@@ -156,6 +157,7 @@ impl<'a> Crew<'a> {
     pub fn handle_input(&mut self, world: &mut World, input: CrewInput) -> Result<()> {
         match input {
             CrewInput::SessionChanged(session) => self.observe_session(world, &session)?,
+            CrewInput::ClearDue(clear) => self.submit_edit(world, clear, None),
             CrewInput::Reply { request: RequestId::Change(session), result, .. } => {
                 let changes = &mut self.sessions[session as usize].changes;
                 let change = changes[0];
@@ -187,8 +189,9 @@ impl<'a> Crew<'a> {
             return;
         }
         world.record_event(Event::EditAnswered { command, edit_id: edit.id.0, verdict });
-        if let Some(clear) = self.edit_tracker.record_verdict(command, edit.id, verdict) {
-            self.submit_edit(world, clear, None);
+        if let Some((delay_us, clear)) = self.edit_tracker.record_verdict(command, edit.id, verdict)
+        {
+            world.schedule_after(delay_us, CrewInput::ClearDue(clear));
         }
     }
 

@@ -66,6 +66,10 @@ fn refuses_connections(kind: FaultKind) -> bool {
     matches!(kind, DirectorCrash | DirectorDiskLoss | DirectorDiskRollback | DirectorDiskFull)
 }
 
+fn ends_process(kind: FaultKind) -> bool {
+    refuses_connections(kind) || kind == FaultKind::DirectorPowerLoss
+}
+
 impl Replica {
     pub fn new(world: &World) -> Self {
         Self {
@@ -88,9 +92,13 @@ impl Replica {
         self.faults.iter().all(|kind| *kind == FaultKind::DirectorPartition)
     }
 
+    fn read_wall_clock(&self, world: &World) -> SessionTimestamp {
+        read_unix_time(world.now_us + self.wall_clock_offset_us)
+    }
+
     pub fn get_timestamp(&mut self, world: &World) -> SessionTimestamp {
         let now = MonotonicTime(world.now_us);
-        let wall_time = read_unix_time(world.now_us + self.wall_clock_offset_us);
+        let wall_time = self.read_wall_clock(world);
         self.clock.observe_lower_bound(now, wall_time.max(self.state.get_clock_floor()));
         self.clock.get_timestamp(now)
     }
@@ -210,7 +218,7 @@ impl Replica {
                 .values()
                 .for_each(|open| open.id.send_to_host(world, ConnectionInput::Closed));
         }
-        if refuses_connections(kind) || kind == FaultKind::DirectorPowerLoss {
+        if ends_process(kind) {
             self.is_ready = false;
             self.connections.clear();
         }
@@ -219,6 +227,10 @@ impl Replica {
     pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) {
         if let Some(index) = self.faults.iter().position(|active| *active == kind) {
             self.faults.remove(index);
+        }
+        if ends_process(kind) {
+            self.clock =
+                SessionClock::new(MonotonicTime(world.now_us), self.read_wall_clock(world));
         }
         self.leader_contact_us = world.now_us;
         self.backlog.drain(..).for_each(|input| world.schedule_after(0, input));

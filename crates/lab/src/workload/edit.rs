@@ -1,11 +1,17 @@
 //! Scheduled edit commands, and the state that turns a scheduled `clear` into a request.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use trackmesh_checker::{EditCommand, EditEffect, EditVerdict, Event, TrackIndex};
+use trackmesh_director_core::EditTarget as RequestTarget;
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::time::SessionTimestamp;
+
+use super::{Action, Workload};
+
+/// The time after which the crew repeats a refused `clear`.
+const CLEAR_RETRY_DELAY_US: i64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ScheduledEdit {
@@ -20,6 +26,8 @@ pub enum EditTarget {
     NextFrame,
     /// The publisher's session time at submission plus this; negative for a late command.
     LeadUs(i64),
+    /// This long after the request, which the director converts to a timestamp.
+    OffsetUs(i64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,6 +39,16 @@ pub enum EditAction {
     },
 }
 
+impl Workload {
+    /// Lists the scheduled edit commands with their times.
+    pub fn list_edits(&self) -> impl Iterator<Item = (i64, ScheduledEdit)> {
+        self.timeline.iter().filter_map(|timed_action| match timed_action.action {
+            Action::Edit(edit) => Some((timed_action.time_us, edit)),
+            _ => None,
+        })
+    }
+}
+
 /// Remembers the edit IDs that the director assigned to commands.
 #[derive(Debug, Default)]
 pub struct EditTracker {
@@ -38,18 +56,26 @@ pub struct EditTracker {
     answers: BTreeMap<u32, Option<EditId>>,
     /// By the command to clear, which has no final verdict yet.
     deferred_clears: BTreeMap<u32, ScheduledEdit>,
-    /// The `clear` commands without a final verdict.
-    submitted_clears: BTreeSet<u32>,
+    /// The `clear` commands without a final verdict, each with the ID of its edit.
+    submitted_clears: BTreeMap<u32, (ScheduledEdit, EditId)>,
+    /// A repeated `clear` is a new command, whose number follows this one.
+    last_command: u32,
 }
 
 impl EditTracker {
-    /// Returns the operation and target to submit at the publisher's session time `now`, and the
-    /// event to record. Returns `None` for a `clear` whose edit was refused or has no verdict yet.
+    pub fn new(workload: &Workload) -> Self {
+        let last_command = workload.list_edits().map(|(_, edit)| edit.command).max().unwrap_or(0);
+        Self { last_command, ..Self::default() }
+    }
+
+    /// Records the submission, and returns the operation and target to submit at the publisher's
+    /// session time `now`. Returns `None` for a `clear` whose edit was refused or has no verdict yet.
     pub fn prepare_edit(
         &mut self,
         edit: ScheduledEdit,
         now: SessionTimestamp,
-    ) -> Option<(EditOperation, Option<SessionTimestamp>, Event)> {
+        mut record_event: impl FnMut(Event),
+    ) -> Option<(EditOperation, RequestTarget)> {
         let operation = match edit.action {
             EditAction::Apply(operation) => operation,
             EditAction::Clear { command } => {
@@ -58,40 +84,54 @@ impl EditTracker {
                     return None;
                 };
                 let edit_id = edit_id?;
-                self.submitted_clears.insert(edit.command);
+                self.submitted_clears.insert(edit.command, (edit, edit_id));
                 EditOperation::Clear { edit_id }
             }
         };
-        let target_timestamp_us = match edit.target {
-            EditTarget::NextFrame => None,
-            EditTarget::LeadUs(lead_us) => Some(now.0.saturating_add_signed(lead_us)),
+        let ScheduledEdit { command, track, .. } = edit;
+        let (target, target_timestamp_us) = match edit.target {
+            EditTarget::NextFrame => (RequestTarget::NextFrame, None),
+            EditTarget::LeadUs(lead_us) => {
+                let timestamp_us = now.0.saturating_add_signed(lead_us);
+                (RequestTarget::Timestamp(SessionTimestamp(timestamp_us)), Some(timestamp_us))
+            }
+            EditTarget::OffsetUs(offset_us) => {
+                record_event(Event::EditOffsetRequested { command, offset_us });
+                (RequestTarget::Offset(offset_us), None)
+            }
         };
         let effect = match operation {
             EditOperation::Clear { edit_id } => EditEffect::Clear { edit_id: edit_id.0 },
             EditOperation::Blank | EditOperation::Mute => EditEffect::RemovePayload,
             _ => EditEffect::Annotate,
         };
-        let command =
-            EditCommand { command: edit.command, track: edit.track, target_timestamp_us, effect };
-        let event = Event::EditSubmitted(Box::new(command));
-        Some((operation, target_timestamp_us.map(SessionTimestamp), event))
+        let command = EditCommand { command, track, target_timestamp_us, effect };
+        record_event(Event::EditSubmitted(Box::new(command)));
+        Some((operation, target))
     }
 
-    /// Returns the `clear` that waited for this verdict, if any. Pass it to `prepare_edit` again.
+    /// Returns the `clear` that waited for this verdict, or that repeats a refused one, with the
+    /// delay in microseconds after which to pass it to `prepare_edit`.
     pub fn record_verdict(
         &mut self,
         command: u32,
         edit_id: EditId,
         verdict: EditVerdict,
-    ) -> Option<ScheduledEdit> {
+    ) -> Option<(i64, ScheduledEdit)> {
         let answer = match verdict {
             EditVerdict::Pending => return None,
             EditVerdict::TooLate | EditVerdict::PublisherUnavailable => None,
             EditVerdict::Accepted { .. } | EditVerdict::Indeterminate { .. } => Some(edit_id),
         };
-        if !self.submitted_clears.remove(&command) {
+        let Some((clear, uncleared_id)) = self.submitted_clears.remove(&command) else {
             self.answers.insert(command, answer);
-        }
-        self.deferred_clears.remove(&command)
+            return self.deferred_clears.remove(&command).map(|clear| (0, clear));
+        };
+        let (None, EditAction::Clear { command }) = (answer, clear.action) else { return None };
+        self.answers.insert(command, Some(uncleared_id));
+        self.last_command += 1;
+        let retry =
+            ScheduledEdit { command: self.last_command, target: EditTarget::NextFrame, ..clear };
+        Some((CLEAR_RETRY_DELAY_US, retry))
     }
 }
