@@ -15,7 +15,8 @@ use trackmesh_protocol::plan::PlanDelta;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
-use crate::state::{CrewToken, EditRecord, SessionId, Uplink};
+use crate::Measurements;
+use crate::state::{CrewToken, DirectorState, EditRecord, SessionId, Uplink};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
@@ -77,6 +78,9 @@ pub enum Action {
         track: String,
         target: EditTarget,
         operation: EditOperation,
+        /// Added to an [`EditTarget::Offset`], because targets are on the publisher's clock.
+        #[serde(default)]
+        publisher_clock_lead_us: i64,
     },
     Join {
         session: String,
@@ -101,6 +105,26 @@ pub enum Action {
         edit: EditId,
         verdict: Verdict,
     },
+}
+
+impl Action {
+    /// Returns the session and publisher of an edit whose target is an offset.
+    pub fn find_offset_publisher(&self, state: &DirectorState) -> Option<(SessionId, HostId)> {
+        let Self::SubmitEdit { request, track, target: EditTarget::Offset(_), .. } = self else {
+            return None;
+        };
+        let session = state.find_session(&request.session)?;
+        Some((session.id, session.manifest.tracks[&session.manifest.find_track(track)?].publisher))
+    }
+
+    /// Makes an edit's offset count from the current time on the clock of `publisher`.
+    pub fn set_publisher_clock_lead(&mut self, publisher: HostId, measurements: &Measurements) {
+        if let Self::SubmitEdit { publisher_clock_lead_us, .. } = self
+            && let Some(measurement) = measurements.get(&publisher)
+        {
+            *publisher_clock_lead_us = measurement.clock_lead_us;
+        }
+    }
 }
 
 /// The parameters that changes and edits have in common.

@@ -89,6 +89,7 @@ impl Replica {
             track: track.into(),
             target,
             operation,
+            publisher_clock_lead_us: 0,
         })? {
             Response::Edit { record, .. } => Ok(record.edit),
             response => panic!("unexpected {response:?}"),

@@ -22,6 +22,9 @@ pub struct HostMeasurement {
     /// Whether every reachable link uses TLS instead of UDP. Such a performer forwards nothing.
     #[serde(default)]
     pub is_tunneled: bool,
+    /// By how much the host's session clock is certainly ahead of its replica's; negative if behind.
+    #[serde(default)]
+    pub clock_lead_us: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

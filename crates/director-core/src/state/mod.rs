@@ -138,10 +138,12 @@ impl DirectorState {
                         session.change_manifest(&request.author, operations, *expected_version)
                     })
                 }),
-            Action::SubmitEdit { request, track, target, operation } => {
+            Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us } => {
                 self.update_session(self.resolve_session(&request.session)?, |session| {
                     session.apply_once(request, &(track, target, operation), |session| {
-                        let target = edits::resolve_target(*target, command.timestamp)?;
+                        let now_us =
+                            command.timestamp.0.saturating_add_signed(*publisher_clock_lead_us);
+                        let target = edits::resolve_target(*target, SessionTimestamp(now_us))?;
                         session.submit_edit(&request.author, track, target, *operation)
                     })
                 })

@@ -112,7 +112,11 @@ fn track_at_edit_limit_accepts_a_clear() {
     let edits =
         (0..MAX_EDITS_PER_TRACK).map(|_| accept_edit(&mut replica, None, EditOperation::Blank));
     let edit_id = edits.map(|edit| edit.id).min().unwrap();
-    assert!(replica.submit_edit(None, "h0/video", EditOperation::Blank).is_err());
+    let error = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        r#"track="h0/video" has reached the limit of 512 uncleared edits"#
+    );
     accept_edit(&mut replica, None, EditOperation::Clear { edit_id });
     replica.timestamp.0 += SECOND_US;
     assert!(replica.submit_edit(None, "h0/video", EditOperation::Blank).is_ok());
@@ -129,6 +133,18 @@ fn token_of_ended_session_is_invalid_for_a_new_session_of_that_name() {
     replica.apply_action(Action::CreateSession { session }).unwrap();
     assert_eq!(replica.state.find_token(&hash), None);
     assert_ne!(replica.state.find_session(SESSION_NAME).unwrap().id, SESSION_ID);
+}
+
+#[test]
+fn clock_slews_toward_the_unix_time_and_steps_only_if_it_is_far_behind() {
+    for (unix_time_s, expected_us) in [(0, 11_000_000), (12, 11_010_000), (3600, 3_601_000_000)] {
+        let mut clock = SessionClock::new(MonotonicTime(0), SessionTimestamp(10 * SECOND_US));
+        for now_us in (0..=1_000_000).step_by(50) {
+            let unix_time = SessionTimestamp(unix_time_s * SECOND_US + now_us as u64);
+            clock.follow_unix_time(MonotonicTime(now_us), unix_time);
+        }
+        assert_eq!(clock.get_timestamp(MonotonicTime(1_000_000)), SessionTimestamp(expected_us));
+    }
 }
 
 #[test]

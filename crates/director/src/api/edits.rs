@@ -40,6 +40,7 @@ pub(super) async fn submit_edit(
         target: parse_target(&edit).map_err(convert_error)?,
         track: edit.track,
         operation: edit.operation,
+        publisher_clock_lead_us: 0,
     };
     let record = match api.driver.submit_with_token(action, token_hash).await? {
         Response::Edit { session, record } => {

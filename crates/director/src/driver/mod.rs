@@ -100,6 +100,7 @@ impl Driver {
         };
         let driver = Self { inner: Arc::new(shared) };
         driver.observe_clock_floor();
+        tokio::spawn(replica_messages::broadcast_clock(driver.clone()));
         let count = count_cores().div_ceil(CORES_PER_SHARD).min(MAX_SHARD_COUNT);
         let spawn_shard = |index| {
             let (sender, receiver) = mpsc::channel(REPORT_QUEUE_CAPACITY);
@@ -120,20 +121,24 @@ impl Driver {
     /// Commits `action` unless the stored token with `token_hash` is revoked earlier in the log.
     pub async fn submit_with_token(
         &self,
-        action: Action,
+        mut action: Action,
         token_hash: Option<SecretHash>,
     ) -> Result<Response, SubmitError> {
         let Shared { consensus, rate_limiter, .. } = &*self.inner;
         let now = self.get_monotonic_time();
         consensus.read_local(|state| rate_limiter.lock().admit_action(now, state, &action))?;
-        Ok(consensus
-            .propose(&Command { timestamp: self.get_timestamp(), token_hash, action })
-            .await??)
+        let timestamp = self.get_timestamp();
+        if let Some((session, publisher)) =
+            consensus.read_local(|state| action.find_offset_publisher(state))
+        {
+            action.set_publisher_clock_lead(publisher, &self.fetch_measurements(session).await?);
+        }
+        Ok(consensus.propose(&Command { timestamp, token_hash, action }).await??)
     }
 
     /// Reads this replica's session clock.
     pub fn get_timestamp(&self) -> SessionTimestamp {
-        self.advance_clock(read_unix_time(self.inner.platform))
+        self.advance_clock(SessionClock::follow_unix_time, read_unix_time(self.inner.platform))
     }
 
     /// Follows the local state of a session, from its current value; `None` means that it ended.
@@ -181,15 +186,23 @@ impl Driver {
     }
 
     fn observe_clock_floor(&self) {
-        self.advance_clock(self.inner.consensus.read_local(DirectorState::get_clock_floor));
+        self.observe_lower_bound(self.inner.consensus.read_local(DirectorState::get_clock_floor));
     }
 
-    /// Reads the monotonic clock after `lower_bound` was read, so that a preemption in between
+    fn observe_lower_bound(&self, timestamp: SessionTimestamp) {
+        self.advance_clock(SessionClock::observe_lower_bound, timestamp);
+    }
+
+    /// Reads the monotonic clock after `timestamp` was read, so that a preemption in between
     /// cannot set the session clock ahead.
-    fn advance_clock(&self, lower_bound: SessionTimestamp) -> SessionTimestamp {
+    fn advance_clock(
+        &self,
+        advance: fn(&mut SessionClock, MonotonicTime, SessionTimestamp),
+        timestamp: SessionTimestamp,
+    ) -> SessionTimestamp {
         let mut clock = self.inner.clock.lock();
         let now = self.get_monotonic_time();
-        clock.observe_lower_bound(now, lower_bound);
+        advance(&mut clock, now, timestamp);
         clock.get_timestamp(now)
     }
 }

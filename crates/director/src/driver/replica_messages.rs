@@ -8,6 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 use trackmesh_director_core::{DirectorState, ForwardedReport, Notice, SessionId, SessionShard};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use super::Driver;
 use crate::consensus::{Consensus, ReplicaMessage};
@@ -15,6 +16,7 @@ use crate::consensus::{Consensus, ReplicaMessage};
 const MAX_REPORTS_PER_BATCH: usize = 256;
 /// How long periodic reports wait for others with which they share a message.
 const BATCH_DELAY: Duration = Duration::from_millis(10);
+const CLOCK_BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum DriverMessage {
@@ -24,6 +26,8 @@ pub(super) enum DriverMessage {
     Notices(Vec<Notice>),
     /// The leader replies with the session's `Measurements`.
     GetMeasurements(SessionId),
+    /// From each replica to all, so that their session clocks agree without writes.
+    Clock(SessionTimestamp),
 }
 
 /// The part of a `DriverMessage` that concerns the event loop of one shard.
@@ -58,6 +62,7 @@ pub(super) async fn route_messages(
                 let message = ShardMessage::GetMeasurements { session, reply };
                 shards[find_shard(session)].send(message).await.ok();
             }
+            Ok(DriverMessage::Clock(timestamp)) => driver.observe_lower_bound(timestamp),
             Err(error) => tracing::warn!(%sender, %error, "ignored a replica message"),
         }
     }
@@ -89,7 +94,22 @@ fn is_periodic(report: &ForwardedReport) -> bool {
 }
 
 pub(super) fn broadcast_notices(consensus: &Consensus<DirectorState>, notices: Vec<Notice>) {
-    let body = encode_wire(&DriverMessage::Notices(notices));
+    broadcast_message(consensus, &DriverMessage::Notices(notices));
+}
+
+pub(super) async fn broadcast_clock(driver: Driver) {
+    let consensus = &driver.inner.consensus;
+    loop {
+        let timestamp = driver.get_timestamp();
+        if consensus.get_leadership().is_ready {
+            broadcast_message(consensus, &DriverMessage::Clock(timestamp));
+        }
+        tokio::time::sleep(CLOCK_BROADCAST_INTERVAL).await;
+    }
+}
+
+fn broadcast_message(consensus: &Consensus<DirectorState>, message: &DriverMessage) {
+    let body = encode_wire(message);
     for member in consensus.get_status().members {
         consensus.send_message(member.replica_id, body.clone());
     }

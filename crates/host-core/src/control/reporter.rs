@@ -12,6 +12,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const LINK_CHANGE_DELAY: Duration = Duration::from_millis(40);
 /// A change of the uplink estimate by more than 1/10 is reported at once.
 const ESTIMATE_CHANGE_DIVISOR: u64 = 10;
+/// A greater change of the clock's lead is reported at once, because edit offsets depend on it.
+const CLOCK_LEAD_CHANGE_US: u64 = 20_000;
 
 pub(crate) struct Reporter {
     next_review_at: MonotonicTime,
@@ -69,5 +71,6 @@ fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
     !last_links.eq(current_links)
         || last.uplink_estimate_bps.abs_diff(current.uplink_estimate_bps)
             > last.uplink_estimate_bps / ESTIMATE_CHANGE_DIVISOR
+        || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US
         || last.tracks_over_bitrate != current.tracks_over_bitrate
 }

@@ -49,6 +49,14 @@ impl SessionClock {
             .map(|best| offset_us.abs_diff(best.lower_us).max(offset_us.abs_diff(best.upper_us)))
     }
 
+    /// Returns the part of the lead over the director's clock that no path delay can explain.
+    pub fn get_lead_us(&self, now: MonotonicTime) -> i64 {
+        let offset_us = self.get_offset(now);
+        self.find_best_sample().map_or(0, |best| {
+            offset_us.saturating_sub(offset_us.clamp(best.lower_us, best.upper_us))
+        })
+    }
+
     /// Records that the director read `timestamp` between `sent_at` and `now`.
     pub fn record_exchange(
         &mut self,

@@ -300,6 +300,7 @@ impl Member {
             uplink_estimate_bps: self.endpoint.uplink_estimate_bps(),
             links: self.iter_links().collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
+            clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),
             ..HostMeasurement::default()
         }

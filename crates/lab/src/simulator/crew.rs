@@ -150,6 +150,7 @@ impl<'a> Crew<'a> {
             track: track.name.clone(),
             target,
             operation,
+            publisher_clock_lead_us: 0,
         };
         Proposal::submit(world, action, Proposer::Crew(RequestId::Edit(edit.command)));
     }

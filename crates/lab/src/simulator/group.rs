@@ -117,8 +117,14 @@ impl DirectorGroup {
                 world.record_director_trace("report", &report)?;
                 leader.handle_report(now, report)
             }
-            (GroupInput::Propose(proposal), Some(_)) => {
-                self.append_entry(world, proposal.action, proposal.proposer)
+            (GroupInput::Propose(Proposal { mut action, proposer, .. }), Some(leader)) => {
+                if let Some((session, publisher)) = action.find_offset_publisher(&self.state) {
+                    action.set_publisher_clock_lead(
+                        publisher,
+                        &leader.get_measurements(now, session),
+                    );
+                }
+                self.append_entry(world, action, proposer)
             }
             (GroupInput::Propose(proposal), None) if world.now_us < proposal.deadline_us => {
                 world.schedule_after(HEARTBEAT_INTERVAL_US, GroupInput::Propose(proposal));
@@ -254,7 +260,18 @@ impl DirectorGroup {
                 replica.reject_all_hosts(world);
             }
         }
+        self.exchange_clocks(world);
         world.schedule_after(HEARTBEAT_INTERVAL_US, GroupInput::Heartbeat);
+    }
+
+    fn exchange_clocks(&mut self, world: &World) {
+        let indices = self.current_replicas.iter();
+        let latest = indices.map(|&index| self.replicas[index].get_timestamp(world)).max();
+        for replica in self.replicas.iter_mut().filter(|replica| replica.is_reachable()) {
+            replica
+                .clock
+                .observe_lower_bound(MonotonicTime(world.now_us), latest.unwrap_or_default());
+        }
     }
 
     /// Without a leader, a restarted replica votes only if it can poll all others for its floor.

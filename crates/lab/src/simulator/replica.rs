@@ -57,7 +57,7 @@ pub(super) struct Replica {
     connections: BTreeMap<ConnectionId, Connection>,
     /// What arrived during a pause. Hosts stop sending on an unresponsive connection.
     backlog: Vec<GroupInput>,
-    clock: SessionClock,
+    pub clock: SessionClock,
     wall_clock_offset_us: i64,
 }
 
@@ -98,8 +98,8 @@ impl Replica {
 
     pub fn get_timestamp(&mut self, world: &World) -> SessionTimestamp {
         let now = MonotonicTime(world.now_us);
-        let wall_time = self.read_wall_clock(world);
-        self.clock.observe_lower_bound(now, wall_time.max(self.state.get_clock_floor()));
+        self.clock.follow_unix_time(now, self.read_wall_clock(world));
+        self.clock.observe_lower_bound(now, self.state.get_clock_floor());
         self.clock.get_timestamp(now)
     }
 

@@ -21,6 +21,30 @@ fn one_seed_gives_one_recording_and_trace() {
 }
 
 #[test]
+fn edit_offsets_count_in_real_time_after_clock_steps() {
+    let overrides = Overrides { host_count: Some(4), duration: None };
+    let workload = Scenario::load("clock-steps").unwrap().expand(1, &overrides).unwrap();
+    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn a_refused_clear_is_repeated_until_its_publisher_is_back() {
+    let text = r#"
+        duration = "8s"
+        faults = [{ at = "1s", kind = "crash", victim.host = "host-00", duration = "4s" }]
+        [[sessions]]
+        generator = { host_count = 3, edit_interval = "0s" }
+        edits = [{ at = "0s", track = "host-00/video-0", operation.type = "blank", clear_after = "3s" }]
+    "#;
+    let scenario = Scenario::parse_toml("clear", text).unwrap();
+    let workload = scenario.expand(1, &Overrides::default()).unwrap();
+    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    assert!(report.passed && report.metrics.refused_edits >= 2, "{report}");
+    assert_eq!(report.metrics.accepted_edits, 2, "{report}");
+}
+
+#[test]
 fn promises_hold_when_a_host_hangs() {
     let workload = create_workload(3);
     let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
