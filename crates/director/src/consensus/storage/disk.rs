@@ -76,11 +76,12 @@ impl Disk {
             .with_context(|| format!("cannot create data_directory={data_directory:?}"))?;
         let open_database = |file_name| {
             let path = data_directory.join(file_name);
-            platform
-                .open_database(Database::builder().set_cache_size(CACHE_BYTES), &path)
-                .with_context(|| {
-                    format!("cannot open {file_name} in data_directory={data_directory:?}")
-                })
+            // By default, redb verifies its checksums only after a crash.
+            let mut builder = Database::builder();
+            builder.set_check_integrity_on_open(true).set_cache_size(CACHE_BYTES);
+            platform.open_database(&builder, &path).with_context(|| {
+                format!("cannot open {file_name} in data_directory={data_directory:?}")
+            })
         };
         let disk = Self {
             log_database: open_database(LOG_FILE_NAME)?,

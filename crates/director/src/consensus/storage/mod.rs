@@ -17,6 +17,7 @@ pub(crate) use disk::Disk;
 pub(crate) use log_store::LogStore;
 pub(crate) use state_machine::StateMachine;
 
+use openraft::LogIdOptionExt;
 use snapshot_store::SnapshotStore;
 use trackmesh_protocol::codec::encode_stored;
 
@@ -42,6 +43,14 @@ impl Disk {
             log_database::load_log(&self.log_database, group_id, ReplicaId::generate_random())?;
         let state_machine = StateMachine::<S>::open(self.snapshot_database, self.executor)?;
         let snapshot_log_id = state_machine.get_meta().last_log_id;
+        if let Some(last_purged) = log.last_purged.filter(|log_id| Some(*log_id) > snapshot_log_id)
+        {
+            anyhow::bail!(
+                "the snapshot is too old: entries from index={} to index={} are missing",
+                snapshot_log_id.next_index(),
+                last_purged.index
+            );
+        }
         for entry in log.entries.into_values().filter(|entry| Some(entry.log_id) > snapshot_log_id)
         {
             state_machine.apply_entry(entry)?;

@@ -1,7 +1,7 @@
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::testing::{blank_ent, log_id};
-use openraft::{RaftLogReader, StorageError};
+use openraft::{RaftLogReader, RaftSnapshotBuilder, StorageError};
 
 use super::disk::{FORMAT_VERSION, FORMAT_VERSION_KEY, RECORDS, write_record};
 use super::{Disk, LogStore, StateMachine};
@@ -78,4 +78,40 @@ fn data_of_another_group_or_format_is_refused() {
         disk.replay_log::<ValueList>("first").unwrap_err().to_string(),
         "the data has format_version=2, but this release reads only 1"
     );
+}
+
+#[test]
+fn a_value_that_was_altered_after_a_clean_shutdown_is_refused() {
+    const VALUE: u64 = 0x0123_4567_89ab_cdef;
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Disk::open_directory(directory.path()).unwrap();
+    disk.store_initial_state("group", ReplicaId(1), &ValueList(vec![VALUE])).unwrap();
+
+    let path = directory.path().join("snapshot.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = bytes.windows(8).position(|window| window == VALUE.to_be_bytes()).unwrap();
+    bytes[offset] ^= 2;
+    std::fs::write(&path, bytes).unwrap();
+
+    let error = Disk::open_directory(directory.path()).err().expect("the checksum differs");
+    let message = format!("{error:#}");
+    assert!(message.contains("snapshot.redb") && message.contains("corrupt"), "{message}");
+}
+
+#[test]
+fn a_log_that_starts_after_its_snapshot_is_not_replayed() {
+    run_with_virtual_time(0, async {
+        let (rng, disk, replica_id) = (SharedRng::new(0), SimulatedDisk::default(), ReplicaId(7));
+        let create_entry = |index| blank_ent::<TypeConfig>(1, replica_id, index);
+        let (mut log, mut state_machine) =
+            disk.open_databases(&rng).load_stores::<ValueList>("group", replica_id).unwrap();
+        state_machine.apply_entry(create_entry(0)).unwrap();
+        state_machine.build_snapshot().await.unwrap();
+        log.purge(log_id::<TypeConfig>(1, replica_id, 4)).await.unwrap();
+        log.blocking_append([create_entry(5)]).await.unwrap();
+
+        let disk = SimulatedDisk::from_image(disk.capture_image(&rng)).open_databases(&rng);
+        let message = disk.replay_log::<ValueList>("group").unwrap_err().to_string();
+        assert!(message.contains("entries from index=1 to index=4 are missing"), "{message}");
+    });
 }
