@@ -119,13 +119,9 @@ impl MediaRegistry {
         Ok(ConnectionRecord(status))
     }
 
-    /// Returns false if no connection with `id` takes close requests.
-    pub fn request_close(&self, id: &str) -> bool {
-        let connection = self.list_connections().into_iter().find(|status| status.id == id);
-        connection
-            .and_then(|status| status.close_request)
-            .inspect(CancellationToken::cancel)
-            .is_some()
+    /// Returns `None` if no connection with `id` takes close requests.
+    pub fn find_close_request(&self, id: &str) -> Option<CancellationToken> {
+        self.list_connections().into_iter().find(|status| status.id == id)?.close_request
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionStatus> {
@@ -137,7 +133,7 @@ impl MediaRegistry {
 pub(crate) struct ConnectionRecord(Arc<Mutex<ConnectionStatus>>);
 
 impl ConnectionRecord {
-    /// Returns the connection's ID, and the token that `request_close` cancels for it.
+    /// Returns the connection's ID, and the token that `find_close_request` returns for it.
     pub fn enable_close_request(&self) -> (String, CancellationToken) {
         let mut status = self.0.lock();
         (status.id.clone(), status.close_request.get_or_insert_default().clone())

@@ -1,8 +1,9 @@
 //! The tracks of one source host as MPEG-TS.
 
 use bytes::Bytes;
+use tokio::time::timeout;
 use trackmesh_host_core::DeliveredFrame;
-use trackmesh_media::output::{MpegTsOutput, WithholdReason};
+use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, WithholdReason};
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::time::SessionTimestamp;
@@ -63,11 +64,18 @@ impl SourceOutput {
     /// Returns the next packets, or `None` once the host has stopped.
     pub async fn read_packets(&mut self) -> Option<Bytes> {
         loop {
-            let frame = self.reader.read_frame().await?;
+            let frame = match timeout(IDLE_INTERVAL, self.reader.read_frame()).await {
+                Ok(frame) => Some(frame?),
+                Err(_elapsed) => None,
+            };
             // The host has no session clock while it rejoins.
-            let now =
-                self.host.get_session_timestamp().await.unwrap_or(frame.metadata.timestamp_us);
-            self.write_frame(now, &frame);
+            let now = self.host.get_session_timestamp().await.ok();
+            let Some(now) = now.or(frame.as_ref().map(|frame| frame.metadata.timestamp_us)) else {
+                continue;
+            };
+            if let Some(frame) = &frame {
+                self.write_frame(now, frame);
+            }
             let packets = self.output.take_output(now);
             if !packets.is_empty() {
                 return Some(packets.into());

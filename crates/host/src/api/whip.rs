@@ -3,6 +3,7 @@
 use axum::extract::{ConnectInfo, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
+use tokio_util::sync::CancellationToken;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::ApiPath;
 use trackmesh_support::LocalIp;
@@ -46,6 +47,26 @@ pub async fn create_connection(
     Ok((StatusCode::CREATED, headers, answer))
 }
 
+/// Returns no content, as WHIP requires.
+#[utoipa::path(get, path = "/v1/whip", responses((status = 204), (status = "default", body = Problem)))]
+pub async fn get_endpoint() -> StatusCode {
+    StatusCode::NO_CONTENT
+}
+
+/// Returns no content if the WHIP connection is open or has ended recently.
+#[utoipa::path(
+    get,
+    path = "/v1/whip/{id}",
+    params(("id" = String, Path)),
+    responses((status = 204), (status = "default", body = Problem)),
+)]
+pub async fn get_connection(
+    State(host): State<HostHandle>,
+    ApiPath(id): ApiPath<String>,
+) -> Result<StatusCode, Problem> {
+    require_connection(&host, &id).map(|_| StatusCode::NO_CONTENT)
+}
+
 /// Ends a WHIP connection.
 #[utoipa::path(
     delete,
@@ -57,17 +78,22 @@ pub async fn delete_connection(
     State(host): State<HostHandle>,
     ApiPath(id): ApiPath<String>,
 ) -> Result<(), Problem> {
-    if host.media.request_close(&id) {
-        return Ok(());
-    }
-    Err(Problem::new(404, "unknown_connection", format!("no WHIP connection has id={id:?}")))
+    require_connection(&host, &id).map(|close_request| close_request.cancel())
+}
+
+fn require_connection(host: &HostHandle, id: &str) -> Result<CancellationToken, Problem> {
+    host.media.find_close_request(id).ok_or_else(|| {
+        Problem::new(404, "unknown_connection", format!("no WHIP connection has id={id:?}"))
+    })
 }
 
 /// Answers the CORS preflight of a page on an allowed origin, which never carries the token.
+///
+/// Allows `PATCH`, so that a page that trickles candidates gets a 405 and not a network error.
 pub async fn answer_preflight() -> impl IntoResponse {
     [
-        ("access-control-allow-methods", "POST, DELETE"),
-        ("access-control-allow-headers", "authorization, content-type"),
+        ("access-control-allow-methods", "POST, PATCH, DELETE"),
+        ("access-control-allow-headers", "authorization, content-type, if-match"),
         ("accept-post", SDP_CONTENT_TYPE),
     ]
 }

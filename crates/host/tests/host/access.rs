@@ -65,3 +65,31 @@ async fn errors_are_problem_details() {
         assert_eq!((problem.status, &*problem.code), (expected_status, expected_code));
     }
 }
+
+#[tokio::test]
+async fn whip_answers_get_and_options_and_lets_a_page_see_that_patch_is_refused() {
+    let director = MockDirector::bind().await;
+    let host = TestHost::start(director.build_options("alice")).await;
+    let send_request = async |method: &str, path, token| {
+        let request = host.build_request(path).header("origin", ALLOWED_ORIGIN).bearer_auth(token);
+        let (client, request) = request.build_split();
+        let mut request = request.unwrap();
+        *request.method_mut() = method.parse().unwrap();
+        client.execute(request).await.unwrap()
+    };
+    for (method, path, token, expected_status, header, expected_text) in [
+        ("GET", "/v1/whip", TOKEN, 204, "access-control-allow-origin", ALLOWED_ORIGIN),
+        ("GET", "/v1/whip/unknown", TOKEN, 404, "content-type", "problem"),
+        ("POST", "/v1/whip", "wrong", 401, "www-authenticate", "Bearer"),
+        ("POST", "/v1/whip", TOKEN, 415, "content-type", "problem"),
+        ("PATCH", "/v1/whip/unknown", TOKEN, 405, "allow", "DELETE"),
+        ("OPTIONS", "/v1/whip", "wrong", 200, "accept-post", "application/sdp"),
+        ("OPTIONS", "/v1/whip/unknown", "wrong", 200, "access-control-allow-methods", "PATCH"),
+        ("OPTIONS", "/v1/whip/unknown", "wrong", 200, "access-control-allow-headers", "if-match"),
+    ] {
+        let response = send_request(method, path, token).await;
+        assert_eq!(response.status(), expected_status, "method={method} path={path}");
+        let value = response.headers()[header].to_str().unwrap();
+        assert!(value.contains(expected_text), "method={method} path={path} {header}={value}");
+    }
+}

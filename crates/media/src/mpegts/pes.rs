@@ -44,7 +44,12 @@ pub(super) struct PesAssembler {
 
 impl PesAssembler {
     pub fn handle_packet(&mut self, packet: &Packet, results: &mut Vec<PesResult>) {
-        let Some(payload) = packet.payload() else { return };
+        let is_reset =
+            packet.adaptation_field().is_some_and(|field| field.discontinuity_indicator());
+        let Some(payload) = packet.payload() else {
+            self.previous_counter.take_if(|_| is_reset);
+            return;
+        };
         let counter = packet.continuity_counter();
         let previous_counter = self.previous_counter.replace(counter);
         if previous_counter == Some(counter) && self.previous_payload == payload {
@@ -56,8 +61,6 @@ impl PesAssembler {
         {
             return self.discard_packet(results);
         }
-        let is_reset =
-            packet.adaptation_field().is_some_and(|field| field.discontinuity_indicator());
         if !is_reset && previous_counter.is_some_and(|previous| !counter.follows(previous)) {
             self.discard_packet(results);
         }

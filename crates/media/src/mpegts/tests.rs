@@ -143,3 +143,17 @@ fn corrupt_input_never_panics_and_the_demuxer_recovers() {
         }
     }
 }
+
+#[test]
+fn packet_without_payload_may_announce_a_counter_discontinuity() {
+    const ADAPTATION_FIELD_ONLY: u8 = 0x20;
+    const DISCONTINUITY_INDICATOR: u8 = 0x80;
+    let frames =
+        [0, 40_000].map(|time_us| build_frame(0, time_us, build_payload(Codec::H264, 900)));
+    let [first, second] = frames.clone().map(|frame| mux_frames(&CODECS, &[frame]));
+    let mut announcement = first[first.len() - PACKET_BYTES..][..3].to_vec();
+    announcement.extend([ADAPTATION_FIELD_ONLY | 15, 183, DISCONTINUITY_INDICATOR]);
+    announcement.resize(PACKET_BYTES, 0xff);
+    let events = demux_input(Framing::ByteStream, &[first, announcement, second].concat());
+    assert_eq!(events[1..], frames.map(SourceEvent::Frame));
+}

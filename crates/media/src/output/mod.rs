@@ -3,6 +3,8 @@
 mod decode_time;
 mod gate;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::manifest::TrackKind;
@@ -21,6 +23,8 @@ use crate::mpegts::{MAX_STREAM_COUNT, Muxer};
 /// The PCR is the session clock, and a PTS is a frame's timestamp plus this. It exceeds the
 /// delivery deadline, so no frame is late for a player that follows the PCR.
 pub const PRESENTATION_DELAY_US: i64 = 500_000;
+/// Keeps PCRs within the 100 ms that MPEG-TS allows between two of them.
+pub const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const CLOCK_INTERVAL_US: u64 = 30_000;
 const TABLE_INTERVAL_US: u64 = 100_000;
 /// Readers expect all streams in the first PMT, and ffmpeg fails on one that stays empty. Only a
@@ -35,7 +39,7 @@ struct OutputStream {
     decode_times: DecodeTimeGenerator,
 }
 
-/// After one or more calls of `handle_frame`, send what `take_output` returns.
+/// Send what `take_output` returns after `handle_frame`, and after each [`IDLE_INTERVAL`] without it.
 pub struct MpegTsOutput {
     streams: Vec<OutputStream>,
     muxer: Muxer,
@@ -74,10 +78,7 @@ impl MpegTsOutput {
         payload: &Bytes,
     ) -> Result<Codec, WithholdReason> {
         self.first_frame_at.get_or_insert(now);
-        if now >= self.next_clock_at {
-            self.next_clock_at = SessionTimestamp(now.0 + CLOCK_INTERVAL_US);
-            self.muxer.write_clock(now.0.cast_signed(), &mut self.packets);
-        }
+        self.write_clock_if_due(now);
         if self.streams[stream_index].kind == TrackKind::Video {
             self.declare_stream(stream_index, Codec::H264);
         }
@@ -93,6 +94,13 @@ impl MpegTsOutput {
         Ok(codec)
     }
 
+    fn write_clock_if_due(&mut self, now: SessionTimestamp) {
+        if now >= self.next_clock_at {
+            self.next_clock_at = SessionTimestamp(now.0 + CLOCK_INTERVAL_US);
+            self.muxer.write_clock(now.0.cast_signed(), &mut self.packets);
+        }
+    }
+
     fn declare_stream(&mut self, stream_index: usize, codec: Codec) {
         if self.muxer.set_codec(stream_index, codec) {
             self.next_tables_at = SessionTimestamp(0);
@@ -102,7 +110,9 @@ impl MpegTsOutput {
     /// Returns whole packets, or nothing while the output waits for a frame of each track.
     pub fn take_output(&mut self, now: SessionTimestamp) -> Vec<u8> {
         let mut output = Vec::new();
-        let wait_us = now.0.saturating_sub(self.first_frame_at.unwrap_or(now).0);
+        let Some(first_frame_at) = self.first_frame_at else { return output };
+        self.write_clock_if_due(now);
+        let wait_us = now.0.saturating_sub(first_frame_at.0);
         if self.muxer.stream_count() < self.streams.len() && wait_us < CODEC_DETECTION_TIMEOUT_US {
             return output;
         }

@@ -1,3 +1,4 @@
+use mpeg2ts_reader::packet::Packet;
 use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::layout::Region;
@@ -120,4 +121,19 @@ fn invalid_audio_and_too_many_tracks_are_refused() {
         assert_eq!(result, Err(WithholdReason::UnsupportedPayload));
     }
     assert!(MpegTsOutput::new(&[TrackKind::Video; MAX_STREAM_COUNT + 1]).is_err());
+}
+
+#[test]
+fn clock_references_are_at_most_100_ms_apart_without_frames() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Video]).unwrap();
+    let payload = build_payload(Codec::H264, 10);
+    output.handle_frame(SessionTimestamp(0), 0, &build_metadata(0), &payload).unwrap();
+    let times_us = (0..=1_000_000).step_by(IDLE_INTERVAL.as_micros() as usize);
+    let bytes: Vec<_> =
+        times_us.flat_map(|now| output.take_output(SessionTimestamp(now))).collect();
+    let read_clock_ms =
+        |packet| Some(Packet::new(packet).adaptation_field()?.pcr().ok()?.base() / 90);
+    let times_ms: Vec<_> = bytes.chunks(Packet::SIZE).filter_map(read_clock_ms).collect();
+    assert_eq!((times_ms.first(), times_ms.last()), (Some(&0), Some(&1000)));
+    assert!(times_ms.windows(2).all(|pair| pair[1] - pair[0] <= 100), "times_ms={times_ms:?}");
 }

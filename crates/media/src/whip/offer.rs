@@ -11,7 +11,9 @@ pub(super) fn parse_offer(text: &str) -> Result<SdpOffer, String> {
     if text.len() > MAX_OFFER_BYTES {
         return Err(format!("offer_bytes={} exceeds {MAX_OFFER_BYTES}", text.len()));
     }
-    let offer = SdpOffer::from_sdp_string(text).map_err(|error| error.to_string())?;
+    // str0m mirrors the direction, and WHIP requires a `recvonly` answer.
+    let text = text.replace("\na=sendrecv", "\na=sendonly");
+    let offer = SdpOffer::from_sdp_string(&text).map_err(|error| error.to_string())?;
     let line_count = offer.media_lines.len();
     if line_count > MAX_TRACKS_PER_HOST {
         return Err(format!("media_line_count={line_count} exceeds {MAX_TRACKS_PER_HOST}"));

@@ -97,3 +97,18 @@ fn sender_reports_restore_lip_sync_through_drift_and_the_32_bit_wrap() {
         assert!(capture_us < 3_000_000 || error_us < 15_000, "error_us={error_us} at {capture_us}");
     }
 }
+
+#[test]
+fn a_sendrecv_offer_gets_a_recvonly_answer() {
+    let offer = create_offer(Rtc::builder()).replace("a=sendonly", "a=sendrecv");
+    let address = "127.0.0.1:5000".parse().unwrap();
+    let (_, answer) = WhipReceiver::accept_offer(Instant::now(), &offer, address, (1, 2)).unwrap();
+    assert_eq!(answer.matches("a=recvonly").count(), 2, "{answer}");
+}
+
+#[test]
+fn a_bundled_media_line_may_have_port_0() {
+    let offer = create_offer(Rtc::builder()).replace("m=video 9 ", "m=video 0 ");
+    assert!(offer.contains("m=video 0 "));
+    assert_eq!(accept_offer(&offer).unwrap().list_streams()[1], Codec::H264.into());
+}
