@@ -68,25 +68,20 @@ impl Handshake {
         Self(Box::new(state))
     }
 
-    /// Returns the next handshake datagram, or `None` if key agreement rejects the peer's key.
-    pub fn write_datagram(
-        &mut self,
-        header: Header,
-        hello: Hello,
-        mac_key: &MacKey,
-    ) -> Option<Vec<u8>> {
+    /// Returns the next handshake datagram.
+    pub fn write_datagram(&mut self, header: Header, hello: Hello, mac_key: &MacKey) -> Vec<u8> {
         let mut payload = Vec::with_capacity(HELLO_BYTES);
         payload.put_u32(hello.identity.incarnation.0);
         payload.put_u64(hello.identity.instance);
         payload.put_u16(hello.link_id.0);
         payload.put_i64(hello.sent_at.0);
         let mut message = [0; NOISE_MESSAGE_BYTES];
-        self.0.write_message(&payload, &mut message).ok()?;
+        self.0.write_message(&payload, &mut message).expect("snow accepts every X25519 public key");
         let mut datagram = Vec::new();
         header.encode(&mut datagram);
         datagram.extend_from_slice(&message);
         datagram.extend_from_slice(hmac::sign(&mac_key.0, &message).as_ref());
-        Some(datagram)
+        datagram
     }
 
     /// Returns `None`, and remains usable, if `message` fails authentication.

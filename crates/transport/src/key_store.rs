@@ -129,20 +129,16 @@ impl KeyStore {
         self.retain_keys(|key| key.peer_hello.identity.incarnation >= incarnation);
     }
 
-    pub fn create_initiation(
-        &mut self,
-        now: MonotonicTime,
-        context: &mut Context,
-    ) -> Option<Vec<u8>> {
+    pub fn create_initiation(&mut self, now: MonotonicTime, context: &mut Context) -> Vec<u8> {
         if self.initiations.len() == MAX_INITIATIONS {
             self.initiations.pop_front();
         }
         let mut handshake = self.create_handshake(context, true);
         let hello = self.create_hello(now);
         let header = Header::Initiation { sender: context.config.host };
-        let datagram = handshake.write_datagram(header, hello, &self.mac_key)?;
+        let datagram = handshake.write_datagram(header, hello, &self.mac_key);
         self.initiations.push_back(Initiation { link_id: hello.link_id, handshake, sent_at: now });
-        Some(datagram)
+        datagram
     }
 
     /// Stores an unconfirmed key and returns the response datagram.
@@ -171,8 +167,7 @@ impl KeyStore {
         self.latest_initiation = order;
         let hello = self.create_hello(now);
         let header = Header::Response { link_id: peer_hello.link_id };
-        let datagram =
-            handshake.write_datagram(header, hello, &self.mac_key).ok_or_else(failure)?;
+        let datagram = handshake.write_datagram(header, hello, &self.mac_key);
         self.insert_key(now, hello.link_id, handshake, peer_hello, now);
         Ok(datagram)
     }

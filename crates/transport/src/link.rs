@@ -187,7 +187,7 @@ impl Link {
         if destinations.is_empty() {
             return;
         }
-        let Some(datagram) = self.keys.create_initiation(now, context) else { return };
+        let datagram = self.keys.create_initiation(now, context);
         for address in destinations {
             context.enqueue_handshake(address, datagram.clone());
         }
