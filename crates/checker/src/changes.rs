@@ -8,6 +8,7 @@ use crate::interval::{INFINITY_US, Interval, SECOND_US};
 use crate::run::Run;
 
 /// A director outage lasts until the replicas serve again, at most this long after their restart.
+/// If they never restart, it lasts until this long after the others have saved a change.
 const DIRECTOR_RECOVERY_US: i64 = 5 * SECOND_US;
 
 pub struct ChangeHistory<'a> {
@@ -155,10 +156,16 @@ fn collect_results<'a>(run: &Run<'a>, findings: &mut Findings) -> BTreeMap<u32, 
 
 fn mark_director_faults(run: &Run, results: &mut [ChangeResult]) {
     for fault in run.find_faults(FaultScope::Director) {
-        let saves = results.iter().map(|result| result.timing.saved_us);
-        let resumed_us = saves
-            .filter(|saved_us| *saved_us >= fault.end_us)
-            .fold(fault.end_us + DIRECTOR_RECOVERY_US, i64::min);
+        let timings = results.iter().map(|result| result.timing);
+        let resumed_us = if fault.end_us == INFINITY_US {
+            let later = timings.filter(|timing| timing.submitted_us >= fault.start_us);
+            later.map(|timing| timing.saved_us).fold(INFINITY_US, i64::min) + DIRECTOR_RECOVERY_US
+        } else {
+            let saves = timings.map(|timing| timing.saved_us);
+            saves
+                .filter(|saved_us| *saved_us >= fault.end_us)
+                .fold(fault.end_us + DIRECTOR_RECOVERY_US, i64::min)
+        };
         let outage = Interval::new(fault.start_us, resumed_us);
         for ChangeResult { timing, .. } in results.iter_mut() {
             timing.met_director_fault |=

@@ -6,6 +6,7 @@ use crate::Analysis;
 use crate::event::Event;
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, MILLISECOND_US, to_milliseconds};
+use crate::report::Rule;
 use crate::run::Track;
 
 pub fn check_completeness(analysis: &Analysis, findings: &mut Findings) {
@@ -35,6 +36,16 @@ pub fn check_completeness(analysis: &Analysis, findings: &mut Findings) {
         }
     }
     check_published_frames(analysis, findings);
+    check_rejected_changes(analysis, findings);
+}
+
+/// A rejected change expects no frame, so a director that rejected every change would pass.
+fn check_rejected_changes(analysis: &Analysis, findings: &mut Findings) {
+    let count = analysis.changes.rejected_count;
+    let has_gate = analysis.criteria.gates.iter().any(|gate| gate.metric == "rejected_changes");
+    findings.require(Rule::Gate, count == 0 || has_gate, analysis.run.measurement.end_us, || {
+        format!("rejected_changes={count}, expected 0 unless a gate on that metric allows more")
+    });
 }
 
 /// Requires a `frame_published` record for every scheduled capture that a subscription expects.

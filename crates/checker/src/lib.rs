@@ -3,6 +3,7 @@
 //! This crate depends on no other trackmesh crate, so it shares no logic with what it checks.
 
 mod changes;
+mod clock_correction;
 mod compaction;
 mod completeness;
 mod criteria;

@@ -90,7 +90,7 @@ fn compute_frame_outcome(
     FrameOutcome {
         capture: Interval::new(capture.time_us, next_us.min(scheduled_next_us)),
         delay_us: delivery.map_or(INFINITY_US, |delivery| delivery.time_us - capture.time_us),
-        keyframe: delivery.map_or(capture.frame.keyframe, |delivery| delivery.frame.keyframe),
+        keyframe: capture.frame.keyframe,
         delivered_bytes: delivery.map_or(0, |delivery| delivery.frame.payload_bytes),
     }
 }

@@ -147,8 +147,8 @@ pub struct Metrics {
     pub max_uplink_utilization: Option<f64>,
     /// On-time payload over the sum of uplink limits, while demand is within 5% of its peak.
     pub on_time_payload_uplink_share: Option<f64>,
-    pub repair_duplicates: u64,
-    pub non_repair_duplicates: u64,
+    pub repair_duplicates: Option<u64>,
+    pub non_repair_duplicates: Option<u64>,
     pub cpu_seconds_per_gigabit: Option<f64>,
     pub host_rss_max_mib: Option<f64>,
     pub director_cpu_max_cores: Option<f64>,

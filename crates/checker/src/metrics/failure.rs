@@ -73,15 +73,16 @@ fn find_dependents(run: &Run, victim: HostIndex, time_us: i64) -> BTreeSet<Subsc
 }
 
 /// Returns the time of the first plan after the fault that does not use the failed `victim` and
-/// has no more unprotected subscriptions than the last plan before it.
+/// has no more unprotected or shed subscriptions than the last plan before it.
 fn find_protection_time(run: &Run, victim: HostIndex, fault: Interval) -> i64 {
     let session = run.hosts[&victim].session;
     let mut unprotected_before = 0;
     for (time_us, plan) in run.plans().filter(|(_, plan)| plan.session == session) {
+        let unprotected_count = plan.unprotected.len() + plan.shed.len();
         if time_us <= fault.start_us {
-            unprotected_before = plan.unprotected.len();
+            unprotected_before = unprotected_count;
         } else if (plan.unrouted_hosts.contains(&victim) || !fault.contains(time_us))
-            && plan.unprotected.len() <= unprotected_before
+            && unprotected_count <= unprotected_before
         {
             return time_us;
         }

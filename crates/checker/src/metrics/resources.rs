@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::compute_ratio;
+use crate::clock_correction::interpolate;
 use crate::event::{Event, Process};
 use crate::interval::{Interval, SECOND_US, to_seconds};
-use crate::recording::interpolate;
 use crate::report::Metrics;
 use crate::run::Run;
 
@@ -22,6 +22,8 @@ pub fn measure_resources(run: &Run, metrics: &mut Metrics) {
         .map(|delivery| f64::from(delivery.frame.payload_bytes))
         .sum();
     measure_traffic(run, payload_bytes, metrics);
+    metrics.repair_duplicates = count_duplicates(run, true);
+    metrics.non_repair_duplicates = count_duplicates(run, false);
     measure_processes(run, payload_bytes, metrics);
 }
 
@@ -55,27 +57,29 @@ fn measure_traffic(run: &Run, payload_bytes: f64, metrics: &mut Metrics) {
     let mut wire_bytes = None;
     let mut windows = BTreeMap::<_, RateWindow>::new();
     for (time_us, event) in run.events() {
-        match *event {
-            Event::WireSent { host, interval_us, ip_bytes } => {
-                let interval = Interval::new(time_us - i64::from(interval_us.max(1)), time_us);
-                let measured_us = interval.intersect(run.measurement).duration_us();
-                let measured_share = measured_us as f64 / interval.duration_us() as f64;
-                *wire_bytes.get_or_insert(0.0) += ip_bytes as f64 * measured_share;
-                let rate_bps = windows.entry(host).or_default().add_sample(interval, ip_bytes);
-                let utilization = compute_ratio(rate_bps, run.hosts[&host].uplink_limit_bps as f64);
-                update_maximum(&mut metrics.max_uplink_utilization, utilization);
-            }
-            Event::DuplicatesReceived { count, repair: true, .. } => {
-                metrics.repair_duplicates += u64::from(count)
-            }
-            Event::DuplicatesReceived { count, repair: false, .. } => {
-                metrics.non_repair_duplicates += u64::from(count)
-            }
-            _ => {}
-        }
+        let Event::WireSent { host, interval_us, ip_bytes } = *event else { continue };
+        let interval = Interval::new(time_us - i64::from(interval_us.max(1)), time_us);
+        let measured_us = interval.intersect(run.measurement).duration_us();
+        let measured_share = measured_us as f64 / interval.duration_us() as f64;
+        *wire_bytes.get_or_insert(0.0) += ip_bytes as f64 * measured_share;
+        let rate_bps = windows.entry(host).or_default().add_sample(interval, ip_bytes);
+        let utilization = compute_ratio(rate_bps, run.hosts[&host].uplink_limit_bps as f64);
+        update_maximum(&mut metrics.max_uplink_utilization, utilization);
     }
     metrics.wire_bytes_per_payload_byte =
         wire_bytes.and_then(|wire_bytes| compute_ratio(wire_bytes, payload_bytes));
+}
+
+/// Returns `None` if the recording has nothing from host traces, which alone show duplicates.
+fn count_duplicates(run: &Run, is_repair: bool) -> Option<u64> {
+    let counts = run.events().filter_map(|(_, event)| match *event {
+        Event::DuplicatesReceived { count, repair, .. } if repair == is_repair => {
+            Some(count.into())
+        }
+        Event::DuplicatesReceived { .. } | Event::MediaReceived { .. } => Some(0),
+        _ => None,
+    });
+    counts.reduce(u64::saturating_add)
 }
 
 /// The CPU time of one node, accumulated over its restarts.

@@ -14,7 +14,8 @@ pub fn check_delivery_order(analysis: &Analysis, findings: &mut Findings) {
         let mut previous = None;
         for delivery in deliveries {
             let defect = find_frame_defect(analysis, track, delivery)
-                .or_else(|| find_order_defect(previous?, delivery));
+                .or_else(|| find_order_defect(previous?, delivery))
+                .or_else(|| find_keyframe_defect(track, delivery));
             findings.require(Rule::P2, defect.is_none(), delivery.time_us, || {
                 format!(
                     "{}: frame with incarnation={} sequence={} {}",
@@ -66,4 +67,9 @@ fn find_order_defect(previous: &Delivery, delivery: &Delivery) -> Option<String>
     }
     (frame.incarnation == incarnation && frame.sequence - sequence > 1 && !frame.gap)
         .then(|| format!("follows sequence={sequence} with gap=false"))
+}
+
+fn find_keyframe_defect(track: &Track, delivery: &Delivery) -> Option<String> {
+    let keyframe = track.captures[delivery.capture_index?].frame.keyframe;
+    (delivery.frame.keyframe != keyframe).then(|| format!("was published with keyframe={keyframe}"))
 }

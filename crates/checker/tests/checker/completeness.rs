@@ -58,3 +58,24 @@ fn a_threshold_must_name_a_metric() {
         Criteria { goals: vec![Threshold::at_most("freeze", 1.0)], ..Criteria::default() };
     assert_eq!(criteria.validate(), Err(CriteriaError::UnknownMetric("freeze".into())));
 }
+
+#[test]
+fn a_gate_on_duplicates_fails_without_host_traces() {
+    let mut run = Fixture::new();
+    run.criteria.gates = vec![Threshold::at_most("non_repair_duplicates", 0.0)];
+    run.assert_violates(Rule::Gate, "measured -");
+    run.add_event(3000, Event::MediaReceived { host: LEAF, track: VIDEO });
+    run.assert_passes();
+    run.add_event(4000, Event::DuplicatesReceived { host: LEAF, count: 2, repair: false });
+    run.assert_violates(Rule::Gate, "measured 2");
+}
+
+#[test]
+fn a_rejected_change_fails_the_run_unless_a_gate_allows_it() {
+    let mut run = Fixture::new();
+    let outcome = ChangeOutcome::Rejected { reason: "rate_limited".into() };
+    run.submit_change(3000, build_empty_change(1), outcome);
+    run.assert_violates(Rule::Gate, "rejected_changes=1");
+    run.criteria.gates = vec![Threshold::at_most("rejected_changes", 1.0)];
+    run.assert_passes();
+}

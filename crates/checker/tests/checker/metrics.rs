@@ -228,3 +228,26 @@ fn election_count_is_the_increase_of_the_term() {
     run.add_event(9000, Event::LeaderObserved { replica: 0, term: 5 });
     assert_eq!(run.assert_passes().election_count, Some(3));
 }
+
+#[test]
+fn changes_count_as_usual_once_the_group_serves_without_a_lost_replica() {
+    let mut run = Fixture::new();
+    run.add_fault(FaultScope::Director, 3000..END_MS);
+    run.recording.records.retain(|record| !matches!(record.event, Event::FaultEnded { .. }));
+    run.submit_change(3100, build_empty_change(1), ChangeOutcome::Unknown);
+    run.save_change(3690, 2, build_empty_change(1));
+    run.save_change(9000, 3, build_empty_change(2));
+    let metrics = run.assert_passes();
+    assert_eq!(metrics.director_fault_commit_latency_max_ms, Some(600.0));
+    assert_eq!(metrics.commit_latency_p99_ms, Some(10.0));
+}
+
+#[test]
+fn shedding_a_subscription_does_not_restore_its_protection() {
+    let mut run = Fixture::new();
+    let restored = PlanObservation { unrouted_hosts: vec![RELAY], ..PlanObservation::default() };
+    run.add_fault(FaultScope::Host(RELAY), 4000..END_MS);
+    run.add_plan(4500, PlanObservation { shed: vec![LEAF_VIDEO], ..restored.clone() });
+    run.add_plan(5500, restored);
+    assert_eq!(run.assert_passes().protection_restore_ms, Some(1500.0));
+}

@@ -40,6 +40,7 @@ fn p1_rejects_a_retry_that_is_applied_twice() {
 #[test]
 fn p1_rejects_a_skipped_version_unless_an_unresolved_change_explains_it() {
     let mut run = Fixture::new();
+    run.criteria.gates = vec![Threshold::at_most("rejected_changes", 1.0)];
     run.save_change(4000, 3, build_empty_change(1));
     run.submit_change(
         3000,
@@ -235,4 +236,13 @@ fn p8_rejects_frames_that_continue_after_a_removal() {
     run.assert_violates(Rule::P8, r#"host="leaf" track="publisher/video""#);
     run.remove_deliveries(LEAF_VIDEO, 4500..END_MS);
     run.assert_passes();
+}
+
+#[test]
+fn p2_rejects_an_altered_keyframe_flag() {
+    for captures_ms in [4000..4040, 4040..4080] {
+        let mut run = Fixture::new();
+        run.alter_deliveries(LEAF_VIDEO, captures_ms, |_, frame| frame.keyframe ^= true);
+        run.assert_violates(Rule::P2, "was published with keyframe=");
+    }
 }
