@@ -55,15 +55,30 @@ export function computeTally(manifest) {
   return tally;
 }
 
+/** @param {Edit} edit */
+function isEffective({ verdict }) {
+  return verdict === "accepted" || verdict === "indeterminate";
+}
+
+/**
+ * Returns the `clear`, in force or scheduled, that ends the edit with `editId`.
+ *
+ * @param {Edit[]} edits
+ * @param {number | undefined} editId
+ */
+export function findClear(edits, editId) {
+  return edits
+    .filter(isEffective)
+    .find(({ operation }) => operation.type === "clear" && operation.edit_id === editId);
+}
+
 /**
  * Returns the edits that are in force or scheduled, and that no `clear` ends.
  *
  * @param {Edit[]} edits
  */
 export function listEditsInForce(edits) {
-  const effective = edits.filter(
-    ({ verdict }) => verdict === "accepted" || verdict === "indeterminate",
-  );
+  const effective = edits.filter(isEffective);
   const ended = new Set(
     effective.flatMap(({ id, operation }) =>
       operation.type === "clear" ? [id, operation.edit_id] : [],

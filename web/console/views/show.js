@@ -1,9 +1,15 @@
 // The scenes, and every source with its tally and its cut button.
 
 import { createElement } from "../../common/dom.js";
-import { computeTally, getLocalName, groupTracks, listAppliedEdits } from "../analysis.js";
+import {
+  computeTally,
+  findClear,
+  getLocalName,
+  groupTracks,
+  listAppliedEdits,
+} from "../analysis.js";
 import { createBadge, createBox, createButton, renderChildren } from "../elements.js";
-import { formatIdentifier, formatList } from "../format.js";
+import { formatIdentifier, formatList, formatTime } from "../format.js";
 import { createScenesPanel } from "./scenes.js";
 
 /** @import { Session } from "../session.js" */
@@ -36,12 +42,11 @@ export function createShowView(session) {
     );
     groups.forEach(({ host, tracks }, index) => {
       const state = status.hosts.find((other) => other.host === host)?.state ?? "not_joined";
-      const sources = tracks.map(({ track, kind }) => ({
-        track,
-        kind,
-        onAirAt: [...(tally.get(track) ?? [])],
-        cutId: cuts.find((edit) => edit.track === track)?.id,
-      }));
+      const sources = tracks.map(({ track, kind }) => {
+        const cutId = cuts.find((edit) => edit.track === track)?.id;
+        const cutEndUs = findClear(edits, cutId)?.target_timestamp_us;
+        return { track, kind, onAirAt: [...(tally.get(track) ?? [])], cutId, cutEndUs };
+      });
       renderChildren(cards.children[index], [state, sources], () => [
         createBox(
           "row",
@@ -67,9 +72,9 @@ export function createShowView(session) {
 
 /**
  * @param {Session} session
- * @param {{track: string, kind: string, onAirAt: string[], cutId?: number}} source
+ * @param {{track: string, kind: string, onAirAt: string[], cutId?: number, cutEndUs?: ?number}} source
  */
-function createSourceRow(session, { track, kind, onAirAt, cutId }) {
+function createSourceRow(session, { track, kind, onAirAt, cutId, cutEndUs }) {
   const isOnAir = onAirAt.length > 0 && cutId === undefined;
   const title = isOnAir ? `On air at ${formatList(onAirAt, 10)}` : "Not on air";
   const tally = createElement(
@@ -93,6 +98,7 @@ function createSourceRow(session, { track, kind, onAirAt, cutId }) {
     "row",
     tally,
     createElement("span", { className: "name", title: track }, getLocalName(track)),
-    button,
+    // An edit takes only one `clear`.
+    cutEndUs ? createBadge(`Cut until ${formatTime(cutEndUs)}`, "pending") : button,
   );
 }

@@ -127,7 +127,8 @@ test("the tally follows a scheduled cut or clear only from its target", async ()
   const { id } = await submitEdit(track, { type: "blank" });
   await submitEdit(track, { type: "clear", edit_id: id }, 3_600_000_000);
   await page.reload();
-  await getButton(`Restore ${track}`).waitFor();
+  await page.getByText(/^Cut until \d/).waitFor();
+  assert.equal(await getButton(`Restore ${track}`).count(), 0);
 });
 
 test("a proxy's error is not shown as a saved change, and a form waits for its request", async () => {
