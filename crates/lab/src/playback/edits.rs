@@ -96,7 +96,9 @@ async fn wait_for_verdict(
                 edit_id = Some(edit.id);
             }
             Err(ClientError::Problem(problem)) if problem.status < 500 => {
-                playback.report_progress(format!("edit command={command} rejected: {problem}"));
+                playback
+                    .recorder
+                    .record_error(format!("edit command={command} rejected: {problem}"));
                 return None;
             }
             Err(error) => tracing::debug!(command, %error, "edit request failed; retrying"),

@@ -7,16 +7,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use trackmesh_checker::{Event, HostIndex, SessionIndex, TrackIndex};
+use trackmesh_checker::{HostIndex, SessionIndex, TrackIndex};
 use trackmesh_host::TraceRecord;
 use trackmesh_host_core::{RepairCause, TraceEvent};
 use trackmesh_protocol::ids::TrackId;
 
 use super::world::World;
 use crate::workload::Workload;
-
-/// One in this many received frames is recorded.
-const MEDIA_SAMPLE_INTERVAL: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct TraceCollector {
@@ -56,23 +53,12 @@ impl World<'_> {
     }
 
     pub fn record_trace(&mut self, host: HostIndex, event: TraceEvent) -> Result<()> {
-        match event {
-            TraceEvent::Duplicate { repair, .. } => {
-                self.record_event(Event::DuplicatesReceived { host, count: 1, repair });
-            }
-            TraceEvent::FrameCompleted { stream, frame, .. }
-                if frame % MEDIA_SAMPLE_INTERVAL == 0 =>
-            {
-                let session = self.workload.hosts[host as usize].session;
-                let track = self.traces.track_indices[&(session, stream.track)];
-                if self.workload.tracks[track as usize].publisher != host {
-                    self.record_event(Event::MediaReceived { host, track });
-                }
-            }
-            TraceEvent::RepairRequested { cause, .. } => {
-                _ = self.traces.repair_causes.insert(cause)
-            }
-            _ => {}
+        if let Some(event) = self.workload.describe_trace(host, &event, &self.traces.track_indices)
+        {
+            self.record_event(event);
+        }
+        if let TraceEvent::RepairRequested { cause, .. } = event {
+            self.traces.repair_causes.insert(cause);
         }
         if let Some(file) = self.traces.files.get_mut(&Some(host)) {
             let line = serde_json::to_string(&TraceRecord { unix_time_us: self.now_us, event })?;

@@ -1,15 +1,22 @@
 //! Conversions from the workload and the product's replies to the events of a recording.
 
+use std::collections::BTreeMap;
+
 use trackmesh_checker::{
     DeliveredFrame, EditVerdict, Event, HostDeclaration, HostIndex, MediaKind, Payload, Record,
-    Subscription, TrackDeclaration,
+    SessionIndex, Subscription, TrackDeclaration, TrackIndex,
 };
+use trackmesh_host_core::TraceEvent;
 use trackmesh_media::synthetic::SyntheticFrame;
 use trackmesh_protocol::edit::{Refusal, Verdict};
 use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::ids::TrackId;
 use trackmesh_protocol::manifest::{HostRole, TrackKind};
 
 use super::{Session, Workload};
+
+/// One in this many received frames is recorded.
+const MEDIA_SAMPLE_INTERVAL: u64 = 16;
 
 impl Workload {
     /// Returns the declarations of all sessions, hosts and tracks, and the measurement's bounds.
@@ -48,6 +55,29 @@ impl Workload {
 
     pub fn get_host_session(&self, host: HostIndex) -> &Session {
         &self.sessions[self.hosts[host as usize].session as usize]
+    }
+
+    /// Returns what only the trace of `host` shows: a duplicate, or a sample of the received media.
+    pub(crate) fn describe_trace(
+        &self,
+        host: HostIndex,
+        event: &TraceEvent,
+        track_indices: &BTreeMap<(SessionIndex, TrackId), TrackIndex>,
+    ) -> Option<Event> {
+        match *event {
+            TraceEvent::Duplicate { repair, .. } => {
+                Some(Event::DuplicatesReceived { host, count: 1, repair })
+            }
+            TraceEvent::FrameCompleted { stream, frame, .. }
+                if frame % MEDIA_SAMPLE_INTERVAL == 0 =>
+            {
+                let track =
+                    *track_indices.get(&(self.hosts[host as usize].session, stream.track))?;
+                (self.tracks[track as usize].publisher != host)
+                    .then_some(Event::MediaReceived { host, track })
+            }
+            _ => None,
+        }
     }
 
     /// Verifies the payload of a frame that `host` delivered, and returns the event to record.
