@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{
@@ -17,14 +17,13 @@ use tokio_util::task::AbortOnDropHandle;
 use trackmesh_host_core::ReconnectPolicy;
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
-use trackmesh_support::DirectorUrls;
 use trackmesh_support::tls::create_client_config;
+use trackmesh_support::{DirectorUrls, WarningThrottle};
 
 use crate::clock::Clock;
 
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const EVENT_QUEUE_LENGTH: usize = 64;
 const OUTGOING_QUEUE_LENGTH: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 << 10;
@@ -118,7 +117,7 @@ async fn maintain_connection(
     let connector = Connector::Rustls(create_client_config(pin).into());
     let clock = Clock::start(None);
     let mut policy = ReconnectPolicy::new(urls.len(), rand::random(), clock.now());
-    let mut next_warning_at = Instant::now();
+    let mut throttle = WarningThrottle::default();
     let mut attempts = FuturesUnordered::new();
     loop {
         if let Some(index) = policy.poll_attempt(clock.now()) {
@@ -143,9 +142,8 @@ async fn maintain_connection(
             Err(error) => Err(error),
         };
         if let Err(error) = result
-            && Instant::now() >= next_warning_at
+            && throttle.admit_warning()
         {
-            next_warning_at = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(%url, %error, "director connection failed; trying the next replica");
         }
         policy.handle_failure(clock.now());

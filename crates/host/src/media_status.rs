@@ -2,21 +2,19 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_support::WarningThrottle;
 use utoipa::ToSchema;
 
 /// Enough for one output per host of the largest session.
 const MAX_OPEN_CONNECTIONS: usize = 512;
 const MAX_CLOSED_CONNECTIONS: usize = 16;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -52,7 +50,7 @@ pub struct StreamStatus {
     /// The latest problem, such as why frames were withheld.
     pub warning: Option<String>,
     #[serde(skip)]
-    logged_at: Option<Instant>,
+    throttle: WarningThrottle,
 }
 
 impl StreamStatus {
@@ -65,7 +63,7 @@ impl StreamStatus {
             withheld_frames: 0,
             newest_timestamp_us: None,
             warning: None,
-            logged_at: None,
+            throttle: WarningThrottle::default(),
         }
     }
 
@@ -75,8 +73,7 @@ impl StreamStatus {
 
     pub(crate) fn record_warning(&mut self, warning: impl Display) {
         let reason = self.warning.insert(warning.to_string());
-        if self.logged_at.is_none_or(|logged_at| logged_at.elapsed() >= WARNING_INTERVAL) {
-            self.logged_at = Some(Instant::now());
+        if self.throttle.admit_warning() {
             tracing::warn!(kind = ?self.kind, track = self.track, reason, "media stream degraded");
         }
     }

@@ -12,7 +12,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -21,14 +21,13 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use trackmesh_protocol::api::Problem;
 
-use crate::{Permit, PermitPool};
+use crate::{Permit, PermitPool, WarningThrottle};
 
 const MAX_CONNECTIONS: u64 = 65_536;
 /// File descriptors left for storage and outbound connections.
 const RESERVED_DESCRIPTORS: u64 = 128;
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_HEADER_BYTES: usize = 64 << 10;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The first byte of a TLS connection. No HTTP request starts with it.
 const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
 
@@ -77,15 +76,14 @@ impl HttpServer {
         let (server, connections) = (Arc::new(self), TaskTracker::new());
         // This converts the handlers to services once, instead of for each request.
         let router: Router = router.with_state(());
-        let mut next_warning_time = Instant::now();
+        let mut throttle = WarningThrottle::default();
         while let Some((stream, peer)) =
             shutdown.run_until_cancelled(Listener::accept(&mut listener)).await
         {
             let source_limit =
                 if server.is_local(peer) { usize::MAX } else { server.max_connections_per_source };
             let Some(permit) = permits.try_acquire(derive_source(peer), source_limit) else {
-                if Instant::now() >= next_warning_time {
-                    next_warning_time = Instant::now() + WARNING_INTERVAL;
+                if throttle.admit_warning() {
                     tracing::warn!(
                         server.max_connections,
                         server.max_connections_per_source,

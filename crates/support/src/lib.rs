@@ -9,6 +9,7 @@ pub mod stun;
 mod text_file;
 pub mod tls;
 mod unix_time;
+mod warning_throttle;
 
 #[cfg(test)]
 mod tests;
@@ -24,3 +25,4 @@ pub use service::{
 };
 pub use text_file::read_text_file;
 pub use unix_time::read_unix_time_us;
+pub use warning_throttle::WarningThrottle;

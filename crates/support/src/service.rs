@@ -64,13 +64,7 @@ pub fn wait_for_shutdown_signal() -> io::Result<impl Future<Output = ()> + Send 
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_open_file_limit() {
-    #[cfg(unix)]
-    {
-        use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-        let result =
-            getrlimit(RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(RLIMIT_NOFILE, hard, hard));
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
-        }
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
     }
 }

@@ -10,12 +10,13 @@ use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trackmesh_protocol::api::{Problem, PublisherMessage};
 use trackmesh_protocol::frame::{PublishMetadata, decode_frame_message};
 use trackmesh_protocol::http::{ApiPath, ApiQuery};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_FRAME_METADATA_BYTES};
 use trackmesh_protocol::validation::validate_name;
+use trackmesh_support::WarningThrottle;
 use utoipa::IntoParams;
 
 use super::INVALID_TIMESTAMP_CODE;
@@ -30,7 +31,6 @@ const REPLY_QUEUE_LENGTH: usize = 64;
 /// has not taken, and then close the connection on a keep-alive timeout.
 const MAX_UNREQUESTED_ERRORS: usize = 8;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -101,7 +101,7 @@ async fn receive_frames(
     feedback: bool,
     replies: &mpsc::Sender<Message>,
 ) -> Result<(), Problem> {
-    let mut next_warning_at = Instant::now();
+    let mut throttle = WarningThrottle::default();
     let mut previous_problem = None;
     let mut error_count = 0;
     loop {
@@ -129,8 +129,7 @@ async fn receive_frames(
         if let Err(problem) = result
             && !previous.is_some_and(|previous| has_same_cause(&previous, &problem))
         {
-            if Instant::now() >= next_warning_at {
-                next_warning_at = Instant::now() + WARNING_INTERVAL;
+            if throttle.admit_warning() {
                 tracing::warn!(reason = problem.detail, "frame not published");
             }
             error_count += 1;

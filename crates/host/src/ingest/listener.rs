@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio_util::io::ReaderStream;
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_protocol::validation::InvalidValue;
-use trackmesh_support::bind_udp_socket;
+use trackmesh_support::{bind_tcp_listener, bind_udp_socket};
 
 use super::mpegts::receive_byte_stream;
 use super::udp::receive_datagrams;
@@ -87,7 +87,7 @@ impl IngestListener {
             Endpoint::Udp(address) => {
                 bind_udp_socket(address).and_then(UdpSocket::from_std).map(Input::Udp)
             }
-            Endpoint::Tcp(address) => TcpListener::bind(address).await.map(Input::Tcp),
+            Endpoint::Tcp(address) => Ok(Input::Tcp(bind_tcp_listener(address)?)),
             Endpoint::Pipe => Ok(Input::Pipe),
         };
         let input = input.with_context(|| format!("cannot listen on ingest={endpoint:?}"))?;
