@@ -7,12 +7,13 @@ use ring::hmac;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver, RingResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
-use snow::{Builder, HandshakeState, StatelessTransportState};
+use snow::{Builder, HandshakeState};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::PublicKey;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::EndpointConfig;
+use crate::cipher::TransportCipher;
 use crate::packet::{Header, LinkId, TAG_BYTES, WIRE_VERSION};
 
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
@@ -100,8 +101,8 @@ impl Handshake {
         })
     }
 
-    pub fn into_cipher(self) -> StatelessTransportState {
-        self.0.into_stateless_transport_mode().expect("both handshake messages were processed")
+    pub fn into_cipher(self) -> TransportCipher {
+        TransportCipher::new(*self.0)
     }
 }
 

@@ -8,17 +8,17 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use rand::RngExt;
-use snow::StatelessTransportState;
 use trackmesh_protocol::control::Peer;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::PublicKey;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::DatagramError;
+use crate::cipher::TransportCipher;
 use crate::clock::LinkClock;
 use crate::endpoint::Context;
 use crate::handshake::{Handshake, Hello, Identity, MacKey};
-use crate::packet::{Header, LinkId, TAG_BYTES};
+use crate::packet::{Header, LinkId};
 
 /// Bounds the round trip of a handshake, and so the error of the first clock offset.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ struct Initiation {
 
 pub struct TransportKey {
     link_id: LinkId,
-    cipher: StatelessTransportState,
+    cipher: TransportCipher,
     pub peer_hello: Hello,
     hello_sent_at: MonotonicTime,
     hello_received_at: MonotonicTime,
@@ -51,11 +51,7 @@ impl TransportKey {
     pub fn encrypt_packet(&self, packet_number: i64, plaintext: &[u8], buffer: &mut Vec<u8>) {
         Header::Data { link_id: self.peer_hello.link_id, truncated_number: packet_number as u32 }
             .encode(buffer);
-        let start = buffer.len();
-        buffer.resize(start + plaintext.len() + TAG_BYTES, 0);
-        self.cipher
-            .write_message(packet_number as u64, plaintext, &mut buffer[start..])
-            .expect("the buffer has space for the plaintext and the tag");
+        self.cipher.encrypt_message(packet_number as u64, plaintext, buffer);
     }
 
     pub fn decrypt_packet(
@@ -68,9 +64,8 @@ impl TransportKey {
         if block.capacity() < ciphertext.len() {
             *block = BytesMut::with_capacity(RECEIVE_BLOCK_BYTES);
         }
-        block.resize(ciphertext.len(), 0);
-        let nonce = u64::try_from(packet_number).ok()?;
-        let length = self.cipher.read_message(nonce, ciphertext, block).ok()?;
+        block.extend_from_slice(ciphertext);
+        let length = self.cipher.decrypt_in_place(u64::try_from(packet_number).ok()?, block)?;
         Some(block.split_to(length).freeze())
     }
 }
@@ -227,6 +222,12 @@ impl KeyStore {
     pub fn remove_expired(&mut self, now: MonotonicTime) {
         self.initiations.retain(|initiation| now - initiation.sent_at < HANDSHAKE_TIMEOUT);
         let active_ids = [self.send_id, self.receive_id];
+        let active_count = usize::from(self.send_id.is_some())
+            + usize::from(self.receive_id.is_some() && self.receive_id != self.send_id);
+        // Each link timer calls this, and normally need not read the keys.
+        if self.keys.len() == active_count {
+            return;
+        }
         let retains_superseded = now - self.confirmed_at < KEY_RETENTION;
         self.keys.retain(|key| {
             active_ids.contains(&Some(key.link_id))

@@ -4,6 +4,7 @@
 //! performs no I/O and reads no clock, so one seed gives one trace. `docs/wire-format.md`
 //! specifies the datagrams.
 
+mod cipher;
 mod clock;
 mod connection;
 mod endpoint;
