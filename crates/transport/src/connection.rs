@@ -70,6 +70,7 @@ impl Connection {
         }
     }
 
+    #[inline(always)]
     pub fn get_status(&self) -> LinkStatus {
         LinkStatus {
             suspected: self.liveness.is_suspected(),
