@@ -22,8 +22,8 @@ const OBSERVATION_TAG: u8 = 2;
 const FIRST_STREAM_TAG: u64 = 3;
 const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
 const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
-const MAX_FRAGMENTS_PER_FRAME: usize =
-    MAX_FRAME_BYTES / (MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES) + 2;
+const MIN_FRAGMENT_PAYLOAD_BYTES: usize = MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES;
+const MAX_FRAGMENTS_PER_FRAME: usize = MAX_FRAME_BYTES / MIN_FRAGMENT_PAYLOAD_BYTES + 2;
 /// Keeps arithmetic on received frame numbers far from overflow.
 const MAX_FRAME_NUMBER: u64 = 1 << 48;
 
@@ -179,40 +179,47 @@ pub fn encode_segment(segment: &Segment) -> Bytes {
     [&[SEGMENT_TAG], codec::encode_wire(segment).as_slice()].concat().into()
 }
 
-/// Splits a frame into messages. `header` supplies every field but `index` and `last`.
+/// Splits a frame into messages that share one buffer.
+///
+/// `header` supplies every field but `index` and `last`.
 pub fn encode_fragments(
-    mut header: FragmentHeader,
+    header: FragmentHeader,
     frame_header: &FrameHeader,
     mut payload: &[u8],
 ) -> Vec<(FragmentHeader, Bytes)> {
     let stream_tag = FIRST_STREAM_TAG
         + u64::from(header.stream.track.0) * STREAMS_PER_TRACK
         + u64::from(header.stream.rendition);
-    let mut fragments = Vec::new();
-    loop {
-        header.index = fragments.len() as u16;
-        let capacity = MAX_MEDIA_MESSAGE_BYTES.min(payload.len() + 2 * MAX_FRAGMENT_HEADER_BYTES);
-        let mut message = append_postcard(
-            Vec::with_capacity(capacity),
+    let max_header_count = payload.len() / MIN_FRAGMENT_PAYLOAD_BYTES + 2;
+    let mut buffer =
+        Vec::with_capacity(payload.len() + max_header_count * MAX_FRAGMENT_HEADER_BYTES);
+    for index in 0_u16.. {
+        let end_offset = buffer.len() + MAX_MEDIA_MESSAGE_BYTES;
+        buffer = append_postcard(
+            buffer,
             &(stream_tag, header.incarnation, header.segment, header.frame),
         );
-        let flags_offset = message.len();
-        message = append_postcard(message, &(header.index << 2 | u16::from(header.excess) << 1));
-        if header.index == 0 {
-            message = append_postcard(message, frame_header);
+        let flags_offset = buffer.len();
+        buffer = append_postcard(buffer, &(index << 2 | u16::from(header.excess) << 1));
+        if index == 0 {
+            buffer = append_postcard(buffer, frame_header);
         }
-        let (part, rest) =
-            payload.split_at(payload.len().min(MAX_MEDIA_MESSAGE_BYTES - message.len()));
+        let (part, rest) = payload.split_at(payload.len().min(end_offset - buffer.len()));
         payload = rest;
-        header.last = rest.is_empty();
-        // A varint starts with its least significant bits.
-        message[flags_offset] |= u8::from(header.last);
-        message.extend_from_slice(part);
-        fragments.push((header, message.into()));
-        if header.last {
-            return fragments;
+        buffer.extend_from_slice(part);
+        if rest.is_empty() {
+            // A varint starts with its least significant bits.
+            buffer[flags_offset] |= 1;
+            break;
         }
     }
+    let mut buffer = Bytes::from(buffer);
+    (0..buffer.len().div_ceil(MAX_MEDIA_MESSAGE_BYTES) as u16)
+        .map(move |index| {
+            let message = buffer.split_to(buffer.len().min(MAX_MEDIA_MESSAGE_BYTES));
+            (FragmentHeader { index, last: buffer.is_empty(), ..header }, message)
+        })
+        .collect()
 }
 
 /// Joins all messages of one frame, given in order, into its header and payload.
