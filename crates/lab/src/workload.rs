@@ -80,7 +80,7 @@ pub struct Session {
     /// By host name.
     pub hosts: std::collections::BTreeMap<String, HostIndex>,
     /// By `HOST/TRACK`.
-    pub tracks: std::collections::BTreeMap<String, trackmesh_checker::TrackIndex>,
+    pub tracks: std::collections::HashMap<String, trackmesh_checker::TrackIndex>,
     /// Adds the hosts, tracks and first subscriptions.
     pub setup: ManifestChange,
     /// When the control hosts of the session join, if not before time 0.

@@ -40,7 +40,7 @@ pub(super) enum HostInput {
 pub(super) struct Datagram {
     source: SocketAddr,
     destination_port: u16,
-    payload: Box<[u8]>,
+    pub payload: Box<[u8]>,
 }
 
 pub(super) struct SimulatedHost {

@@ -53,7 +53,11 @@ impl<'a> World<'a> {
             recording: Recording { records: workload.list_declarations() },
             traces: TraceCollector::new(workload, trace_directory)?,
             keyframe_requests: BTreeSet::new(),
-            queue: EventQueue::new(workload.hosts.len() + 1, lookahead_us.unwrap_or(0)),
+            queue: EventQueue::new(
+                workload.hosts.len() + 1,
+                lookahead_us.unwrap_or(0),
+                prefetch_input,
+            ),
         })
     }
 
@@ -82,6 +86,14 @@ impl<'a> World<'a> {
 
     pub fn record_event(&mut self, event: Event) {
         self.recording.push(self.now_us, event);
+    }
+}
+
+fn prefetch_input(input: &Input) {
+    const CACHE_LINE_BYTES: usize = 64;
+    if let Input::Host(_, HostInput::Arrival(datagram)) = input {
+        let lines = datagram.payload.chunks(CACHE_LINE_BYTES);
+        std::hint::black_box(lines.fold(0, |checksum, line| checksum ^ line[0]));
     }
 }
 

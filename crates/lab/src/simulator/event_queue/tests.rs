@@ -1,7 +1,7 @@
 use super::EventQueue;
 
 fn list_times(lookahead_us: i64, inputs: &[(Option<usize>, i64)]) -> Vec<i64> {
-    let mut queue = EventQueue::new(2, lookahead_us);
+    let mut queue = EventQueue::new(2, lookahead_us, |()| {});
     inputs.iter().for_each(|&(node, time_us)| queue.push_input(node, time_us, ()));
     std::iter::from_fn(|| queue.pop_input(100)).map(|(time_us, ())| time_us).collect()
 }
