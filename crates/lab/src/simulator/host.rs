@@ -40,7 +40,7 @@ pub(super) enum HostInput {
 pub(super) struct Datagram {
     source: SocketAddr,
     destination_port: u16,
-    pub payload: Box<[u8]>,
+    pub payload: Vec<u8>,
 }
 
 pub(super) struct SimulatedHost {
@@ -168,7 +168,8 @@ impl SimulatedHost {
         let Some(core) = &mut self.core else { return };
         match input {
             HostInput::Datagram(datagram) => {
-                _ = core.handle_datagram(now, datagram.source, &datagram.payload)
+                _ = core.handle_datagram(now, datagram.source, &datagram.payload);
+                world.free_payloads.push(datagram.payload);
             }
             HostInput::Link(input) => self.director.handle_input(world, core, now, *input),
             HostInput::Frame(frame, timestamp) => {
@@ -222,7 +223,7 @@ impl SimulatedHost {
                     let datagram = Datagram {
                         source: self.address,
                         destination_port,
-                        payload: payload.into(),
+                        payload: world.copy_payload(payload),
                     };
                     world.schedule_at(
                         time_us,

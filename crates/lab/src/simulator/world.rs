@@ -36,6 +36,8 @@ pub(super) struct World<'a> {
     pub recording: Recording,
     pub traces: TraceCollector,
     pub keyframe_requests: BTreeSet<TrackIndex>,
+    /// The buffers of handled datagrams. The last ones are still in the CPU cache.
+    pub free_payloads: Vec<Vec<u8>>,
     /// Each host is a node, and the directors with their client are the last one.
     queue: EventQueue<Input>,
 }
@@ -53,6 +55,7 @@ impl<'a> World<'a> {
             recording: Recording { records: workload.list_declarations() },
             traces: TraceCollector::new(workload, trace_directory)?,
             keyframe_requests: BTreeSet::new(),
+            free_payloads: Vec::new(),
             queue: EventQueue::new(
                 workload.hosts.len() + 1,
                 lookahead_us.unwrap_or(0),
@@ -82,6 +85,12 @@ impl<'a> World<'a> {
         let (time_us, input) = self.queue.pop_input(end_us + 1)?;
         self.now_us = time_us;
         Some(input)
+    }
+
+    pub fn copy_payload(&mut self, payload: &[u8]) -> Vec<u8> {
+        let mut buffer = self.free_payloads.pop().unwrap_or_default();
+        payload.clone_into(&mut buffer);
+        buffer
     }
 
     pub fn record_event(&mut self, event: Event) {
