@@ -5,8 +5,9 @@
 
 use std::net::SocketAddr;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use trackmesh_protocol::codec;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation, RouteId, StreamId, TrackId};
@@ -224,15 +225,17 @@ pub fn encode_fragments(
 
 /// Joins all messages of one frame, given in order, into its header and payload.
 pub fn assemble_frame<'a>(
-    messages: impl Iterator<Item = &'a Bytes> + Clone,
+    messages: impl Iterator<Item = &'a Bytes>,
 ) -> Option<(FrameHeader, Bytes)> {
-    let mut data = Vec::with_capacity(messages.clone().map(Bytes::len).sum());
+    let mut parts = SmallVec::<[&[u8]; 16]>::new();
     for message in messages {
-        data.extend_from_slice(postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?.1);
+        parts.push(postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?.1);
     }
-    let data = Bytes::from(data);
+    // A `Vec` without spare capacity becomes `Bytes` without a second allocation.
+    let mut data = Bytes::from(parts.concat());
     let (header, payload) = postcard::take_from_bytes(&data).ok()?;
-    Some((header, data.slice_ref(payload)))
+    data.advance(data.len() - payload.len());
+    Some((header, data))
 }
 
 /// Returns `None` if `message` is malformed.

@@ -42,7 +42,7 @@ impl CachedFrame {
     }
 
     /// Returns the received messages with their fragment indices.
-    pub fn iter_fragments(&self) -> impl Iterator<Item = (usize, &Bytes)> + Clone {
+    pub fn iter_fragments(&self) -> impl Iterator<Item = (usize, &Bytes)> {
         self.fragments
             .iter()
             .enumerate()

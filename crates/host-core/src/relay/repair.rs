@@ -1,5 +1,6 @@
 //! The repair messages of one stream: advertisements, requests, leases and backfill.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
@@ -42,7 +43,7 @@ impl Stream {
         };
         let signal =
             Signal::Advertisement { incarnation: self.incarnation, segment: newest.segment, frame };
-        let body = encode_signal(self.id, &signal);
+        let body = LazyCell::new(|| encode_signal(self.id, &signal));
         for host in position.iter_protected_hosts() {
             links.send_advertisement(host, newest.captured_at, &body);
         }
