@@ -23,18 +23,23 @@ impl Clock {
     }
 
     pub fn now(self) -> MonotonicTime {
-        let elapsed_us = self.read_elapsed_us();
+        self.to_monotonic_time(Instant::now())
+    }
+
+    pub fn to_monotonic_time(self, instant: Instant) -> MonotonicTime {
+        let elapsed_us = self.to_elapsed_us(instant);
         MonotonicTime(elapsed_us + self.skew.map_or(0, |skew| skew.compute_skew_us(elapsed_us)))
     }
 
     /// Clamps `time`, which may be `MonotonicTime::MAX`, to what every platform can represent.
     pub fn to_instant(self, time: MonotonicTime) -> Instant {
         const MAX_OFFSET: Duration = Duration::from_hours(30 * 365 * 24);
-        let skew_us = self.skew.map_or(0, |skew| skew.compute_skew_us(self.read_elapsed_us()));
+        let skew_us =
+            self.skew.map_or(0, |skew| skew.compute_skew_us(self.to_elapsed_us(Instant::now())));
         self.origin + (time - MonotonicTime(skew_us)).min(MAX_OFFSET)
     }
 
-    fn read_elapsed_us(self) -> i64 {
-        to_microseconds(self.origin.elapsed())
+    fn to_elapsed_us(self, instant: Instant) -> i64 {
+        to_microseconds(instant - self.origin)
     }
 }

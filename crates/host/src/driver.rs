@@ -146,11 +146,9 @@ impl Driver {
     fn receive_datagrams(&mut self) {
         let now = self.clock.now();
         let mut datagram_count = 0;
-        self.socket.receive_datagrams(MAX_DATAGRAMS_PER_ITERATION, |source, datagram| {
+        self.socket.receive_datagrams(MAX_DATAGRAMS_PER_ITERATION, |instant, source, datagram| {
             datagram_count += 1;
-            // A time read before the system call precedes the arrival if the thread is preempted
-            // in between. That would lower the link's minimum delay, which rises by only 1 ms/s.
-            let now = self.clock.now();
+            let now = self.clock.to_monotonic_time(instant);
             if is_stun_datagram(datagram) {
                 self.traversal.handle_stun_datagram(now, source, datagram);
             } else if let Err(error) = self.state.core.handle_datagram(now, source, datagram) {

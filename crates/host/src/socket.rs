@@ -7,6 +7,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::SockRef;
 use tokio::io::Interest;
+use tokio::time::Instant;
 use trackmesh_support::bind_udp_socket;
 
 /// The most that the kernel coalesces into one received message.
@@ -70,7 +71,7 @@ impl MediaSocket {
     pub fn receive_datagrams(
         &self,
         max_count: usize,
-        mut handle_datagram: impl FnMut(SocketAddr, &[u8]),
+        mut handle_datagram: impl FnMut(Instant, SocketAddr, &[u8]),
     ) {
         let mut was_ready = false;
         if let Some(notifier) = &self.notifier {
@@ -90,7 +91,7 @@ impl MediaSocket {
     fn drain_socket(
         &self,
         max_count: usize,
-        mut handle_datagram: impl FnMut(SocketAddr, &[u8]),
+        mut handle_datagram: impl FnMut(Instant, SocketAddr, &[u8]),
     ) -> bool {
         for _ in 0..max_count.div_ceil(BATCH_SIZE) {
             match RECEIVE_BUFFER
@@ -109,18 +110,21 @@ impl MediaSocket {
     fn receive_batch(
         &self,
         buffer: &mut [u8],
-        handle_datagram: &mut impl FnMut(SocketAddr, &[u8]),
+        handle_datagram: &mut impl FnMut(Instant, SocketAddr, &[u8]),
     ) -> io::Result<usize> {
         let mut chunks = buffer.chunks_mut(RECEIVE_SLOT_BYTES);
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut messages = [RecvMeta::default(); BATCH_SIZE];
         let count = self.state.recv((&self.socket).into(), &mut slots, &mut messages)?;
+        // A time read before the system call precedes the arrival if the thread is preempted in
+        // between. That would lower the link's minimum delay, which rises by only 1 ms/s.
+        let received_at = Instant::now();
         for (message, slot) in messages[..count].iter().zip(&slots) {
             let mut source = message.addr;
             source.set_ip(source.ip().to_canonical());
             for datagram in slot[..message.len].chunks(message.stride.max(1)) {
-                handle_datagram(source, datagram);
+                handle_datagram(received_at, source, datagram);
             }
         }
         Ok(count)

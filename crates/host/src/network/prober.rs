@@ -170,7 +170,8 @@ impl Channel {
             Self::Udp(socket) => {
                 socket.set_notifications(true)?;
                 socket.wait_readable().await;
-                socket.receive_datagrams(MAX_BATCH_LENGTH, |_, bytes| messages.push(bytes.into()));
+                socket
+                    .receive_datagrams(MAX_BATCH_LENGTH, |_, _, bytes| messages.push(bytes.into()));
             }
             Self::WebSocket(socket) => {
                 let message = socket.try_next().await?.context("the director disconnected")?;
