@@ -6,9 +6,9 @@
 #[path = "../../crates/host-core/tests/host/network.rs"]
 mod network;
 
-use arbitrary::Arbitrary;
 use network::Network;
-use trackmesh_fuzz::MessageInput;
+use serde::{Deserialize, Serialize};
+use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::codec;
 use trackmesh_protocol::control::*;
@@ -17,7 +17,7 @@ use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::keys::PublicKey;
 use trackmesh_protocol::operation::Operation;
 
-#[derive(Arbitrary, Debug)]
+#[derive(Serialize, Deserialize)]
 enum Step {
     Message(MessageInput),
     Reconnect,
@@ -55,6 +55,7 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
     let mut templates = vec![
         DirectorMessage::Welcome { host: network.get_host_id(0), incarnation, timestamp },
         DirectorMessage::Rejected(Rejection::Expired),
+        DirectorMessage::ReportRequested,
         DirectorMessage::Snapshot(Box::new(snapshot)),
         DirectorMessage::Pong { sent_at: network.now, timestamp },
         DirectorMessage::EditQuery(Edit { target: Some(timestamp), ..edit }),
@@ -63,11 +64,16 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
     templates
 }
 
-libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
+fn start_network() -> Network {
     let mut network = Network::new(2);
     network.set_route(&[(1, 0, None)]);
     network.verifies_timestamps = false;
     network.drop_rule = Box::new(|_, destination, _| destination >= 2);
+    network
+}
+
+fn run_steps(steps: Vec<Step>) {
+    let mut network = start_network();
     for step in steps {
         match step {
             Step::Message(input) => {
@@ -90,4 +96,19 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         });
         assert!(versions.is_sorted(), "the manifest version decreased");
     }
+}
+
+fn build_seeds() -> impl Iterator<Item = Vec<u8>> {
+    let templates = build_templates(&mut start_network());
+    MessageInput::list_valid_inputs(&templates, codec::encode_wire).into_iter().map(|message| {
+        encode_steps(&[
+            Step::Message(message),
+            Step::Publish { keyframe: true },
+            Step::Advance { milliseconds: 50 },
+        ])
+    })
+}
+
+libfuzzer_sys::fuzz_target!(init: write_seeds(build_seeds()), |input: &[u8]| {
+    run_steps(decode_steps(input))
 });

@@ -8,20 +8,20 @@ mod test_harness;
 
 use std::time::Duration;
 
-use arbitrary::Arbitrary;
+use serde::{Deserialize, Serialize};
 use test_harness::{Replica, SESSION_ID, create_join};
 use trackmesh_director_core::*;
-use trackmesh_fuzz::MessageInput;
+use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_protocol::codec;
 use trackmesh_protocol::control::{Hello, HelloIntent, HostMessage, HostReport};
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId};
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 const HOST_COUNT: u32 = 4;
 
-#[derive(Arbitrary, Debug)]
+#[derive(Serialize, Deserialize)]
 enum Step {
     Message { sender: u8, message: MessageInput },
     SubmitEdit,
@@ -41,15 +41,21 @@ fn create_measurement() -> HostReport {
 }
 
 fn build_templates(sender: u32) -> Vec<HostMessage> {
+    let verdict = Verdict::Accepted { target: SessionTimestamp(2_000_000) };
     let reports = [
         create_measurement(),
         HostReport::RoutesAdopted { through: RouteId(0) },
         HostReport::EditObserved { edit: EditId(1), verdict: Verdict::Pending },
+        HostReport::EditDecided { edit: EditId(1), verdict },
+        HostReport::PeerEditObserved { peer: HostId(1), edit: EditId(1), verdict },
+        HostReport::AddressesChanged(vec![([127, 0, 0, 1], 1000).into()]),
+        HostReport::Left,
     ];
     let intent = HelloIntent::Resume { incarnation: Incarnation(1), revision: 1 };
     let hellos = [create_join(sender, 1), Hello { intent, ..create_join(sender, 0) }];
     let hellos = hellos.map(|hello| HostMessage::Hello(Box::new(hello)));
-    reports.into_iter().map(HostMessage::Report).chain(hellos).collect()
+    let ping = HostMessage::Ping { sent_at: MonotonicTime(0) };
+    reports.into_iter().map(HostMessage::Report).chain(hellos).chain([ping]).collect()
 }
 
 struct Director {
@@ -101,7 +107,7 @@ impl Director {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
+fn run_steps(steps: Vec<Step>) {
     let (mut replica, now) = (Replica::new(HOST_COUNT), MonotonicTime(0));
     let join_host = |index| replica.connect_host(&create_join(index, 0)).unwrap();
     let connections = (0..HOST_COUNT).map(join_host).collect();
@@ -132,4 +138,22 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         director.now += Duration::from_millis(10);
         director.run_leader();
     }
+}
+
+fn build_seeds() -> Vec<Vec<u8>> {
+    let mut seeds = Vec::new();
+    for sender in 0..2 {
+        for message in
+            MessageInput::list_valid_inputs(&build_templates(u32::from(sender)), codec::encode_wire)
+        {
+            let (step, advance) =
+                (Step::Message { sender, message }, || Step::Advance { centiseconds: 100 });
+            seeds.push(encode_steps(&[advance(), Step::SubmitEdit, step, advance()]));
+        }
+    }
+    seeds
+}
+
+libfuzzer_sys::fuzz_target!(init: write_seeds(build_seeds()), |input: &[u8]| {
+    run_steps(decode_steps(input))
 });

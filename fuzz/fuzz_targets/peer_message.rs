@@ -6,20 +6,19 @@
 #[path = "../../crates/host-core/tests/host/network.rs"]
 mod network;
 
-use arbitrary::Arbitrary;
 use network::Network;
 use serde::{Deserialize, Serialize};
-use trackmesh_fuzz::MessageInput;
+use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_host_core::message::*;
 use trackmesh_protocol::control::SessionUpdate;
-use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation, StreamId};
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
 const HOST_COUNT: usize = 3;
 
-#[derive(Arbitrary, Debug)]
+#[derive(Serialize, Deserialize)]
 enum Step {
     Message { receiver: u8, from_successor: bool, age_ms: i16, message: MessageInput },
     Publish,
@@ -64,6 +63,11 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         Signal::RepairRelease { route: route.id },
         Signal::Decline { route: route.id },
         Signal::KeyframeRequest,
+        Signal::EditQuery(EditQuery { id: EditId(1), incarnation, target: Some(base_timestamp) }),
+        Signal::EditObserved {
+            edit: EditId(1),
+            verdict: Verdict::Accepted { target: base_timestamp },
+        },
     ];
     let requests = [RepairCause::Hole, RepairCause::Silence].map(|cause| {
         let holdings = vec![Holding::Partial(vec![1])];
@@ -96,7 +100,7 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
     media.into_iter().chain(signals).chain([observation]).collect()
 }
 
-libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
+fn run_steps(steps: Vec<Step>) {
     let mut network = Network::new(HOST_COUNT);
     let templates = start_stream(&mut network);
     network.verifies_timestamps = false;
@@ -131,4 +135,20 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             "frames are out of order"
         );
     }
+}
+
+fn build_seeds() -> Vec<Vec<u8>> {
+    let templates = start_stream(&mut Network::new(HOST_COUNT));
+    let mut seeds = Vec::new();
+    for (receiver, from_successor) in [(0, false), (1, false), (1, true), (2, false)] {
+        for message in MessageInput::list_valid_inputs(&templates, encode_message) {
+            let step = Step::Message { receiver, from_successor, age_ms: 0, message };
+            seeds.push(encode_steps(&[step, Step::Publish]));
+        }
+    }
+    seeds
+}
+
+libfuzzer_sys::fuzz_target!(init: write_seeds(build_seeds()), |input: &[u8]| {
+    run_steps(decode_steps(input))
 });

@@ -1,12 +1,46 @@
-//! Message generation that the fuzz targets share.
+//! The input format, seeds and message generation that the fuzz targets share.
 
-use arbitrary::Arbitrary;
-use serde::Serialize;
+use std::path::Path;
+
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+/// Bounds the time of one input.
+const MAX_STEP_COUNT: usize = 24;
+
+/// Decodes consecutive steps in postcard, skipping each byte at which none starts.
+pub fn decode_steps<T: DeserializeOwned>(mut input: &[u8]) -> Vec<T> {
+    let mut steps = Vec::new();
+    while !input.is_empty() && steps.len() < MAX_STEP_COUNT {
+        match postcard::take_from_bytes(input) {
+            Ok((step, rest)) => {
+                steps.push(step);
+                input = rest;
+            }
+            Err(_) => input = &input[1..],
+        }
+    }
+    steps
+}
+
+pub fn encode_steps(steps: &[impl Serialize]) -> Vec<u8> {
+    steps.iter().flat_map(|step| postcard::to_stdvec(step).expect("steps serialize")).collect()
+}
+
+/// Writes one file per seed to `FUZZ_SEED_DIRECTORY`, if that is set. Generated seeds stay valid
+/// when a format changes.
+pub fn write_seeds(seeds: impl IntoIterator<Item = Vec<u8>>) {
+    let Some(directory) = std::env::var_os("FUZZ_SEED_DIRECTORY") else { return };
+    for (index, seed) in seeds.into_iter().enumerate() {
+        let path = Path::new(&directory).join(format!("seed-{index}"));
+        std::fs::write(&path, seed)
+            .unwrap_or_else(|error| panic!("cannot write path={path:?}: {error}"));
+    }
+}
+
 /// Random bytes rarely decode, so two of the three forms start from a well-typed message.
-#[derive(Arbitrary, Debug)]
+#[derive(Serialize, Deserialize)]
 pub enum MessageInput {
     Wire(Vec<u8>),
     /// The message in postcard, in which most byte strings are valid.
@@ -18,7 +52,7 @@ pub enum MessageInput {
     },
 }
 
-#[derive(Arbitrary, Clone, Copy, Debug)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Number {
     Small(u8),
     Offset(i16),
@@ -29,6 +63,17 @@ pub enum Number {
 }
 
 impl MessageInput {
+    /// Returns each template in its wire form and by its index.
+    pub fn list_valid_inputs<T>(templates: &[T], encode: impl Fn(&T) -> Vec<u8>) -> Vec<Self> {
+        let build_inputs = |(template, index)| {
+            [
+                Self::Wire(encode(template)),
+                Self::Template { index, replacements: vec![(0, Number::Offset(0)); 2] },
+            ]
+        };
+        templates.iter().zip(0..).flat_map(build_inputs).collect()
+    }
+
     /// Returns `None` if the input describes no value of `T`.
     pub fn encode_message<T: Serialize + DeserializeOwned>(
         &self,

@@ -36,3 +36,5 @@ pub use types::{
     DatagramError, EndpointConfig, InboundMessage, LinkStatus, MessageClass, OutboundMessage,
     Transmit, TransportCounters, TransportEvent,
 };
+#[cfg(fuzzing)]
+pub use {frame::decode_plaintext, packet::Header};

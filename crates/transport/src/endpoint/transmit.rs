@@ -137,4 +137,14 @@ impl Endpoint {
         key.expect("link 0 is established").encrypt_packet(packet_number, plaintext, &mut datagram);
         datagram
     }
+
+    #[cfg(fuzzing)]
+    pub fn decrypt_for_first_link(&self, datagram: &[u8]) -> Option<Vec<u8>> {
+        use crate::packet::Header;
+        let (Header::Data { truncated_number, .. }, body) = Header::decode(datagram).ok()? else {
+            return None;
+        };
+        let key = self.links[0].as_ref()?.keys.get_send_key()?;
+        key.decrypt_packet(truncated_number.into(), body, &mut Default::default()).map(Vec::from)
+    }
 }
