@@ -1,12 +1,14 @@
 //! The faults that both engines inject.
 
 mod selection;
+mod stall;
 
 use serde::Deserialize;
 use trackmesh_checker::{Event, FaultScope, HostIndex, SessionIndex};
-use trackmesh_protocol::units::HumanDuration;
+use trackmesh_protocol::units::{Bitrate, HumanDuration};
 
 pub use self::selection::{ClusterView, VictimSelector};
+pub(crate) use self::stall::StallSchedule;
 
 /// Each variant says what starts the fault, and what ends it unless that is the plain reverse.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, derive_more::Display)]
@@ -31,6 +33,12 @@ pub enum FaultKind {
     ClockStepMs(u32),
     /// The host's public UDP address changes without notice, and the old one drops all. Has no end.
     AddressChange,
+    /// The host process stops repeatedly for 25 to 160 ms, in total for this share of the time.
+    #[display("process_stalls={_0}")]
+    ProcessStalls(f64),
+    /// `ProcessStalls` and `UplinkStalls` at the same times, as when a hypervisor stops a machine.
+    #[display("machine_stalls={_0}")]
+    MachineStalls(f64),
 
     // `crate::network::Uplink` implements this group.
     /// Datagrams between the victim and the peer, or all hosts, are dropped in both directions.
@@ -44,6 +52,12 @@ pub enum FaultKind {
     /// The victim's uplink cap is multiplied by this factor, unannounced.
     #[display("uplink_factor={_0}")]
     UplinkFactor(f64),
+    /// The victim's uplink holds its datagrams during stalls like those of `ProcessStalls`.
+    #[display("uplink_stalls={_0}")]
+    UplinkStalls(f64),
+    /// The victim's downlink is capped at this rate, unannounced.
+    #[display("downlink_bps={}", _0.0)]
+    Downlink(Bitrate),
     /// This share of the victim's datagrams is lost, on top of the usual loss.
     #[display("loss={_0}")]
     Loss(f64),

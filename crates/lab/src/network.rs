@@ -3,7 +3,7 @@
 //! A datagram passes its sender's [`Uplink`], which yields arrival times, and at each of those
 //! its receiver's [`Downlink`]. No state is shared, so each host's pair may live on any thread.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use trackmesh_checker::HostIndex;
 use trackmesh_protocol::small_map::SmallMap;
 
-use crate::fault::{ActiveFault, FaultKind, FaultTarget};
+use crate::fault::{ActiveFault, FaultKind, FaultTarget, StallSchedule};
 use crate::random::{Random, derive_random};
 
 /// IPv4 and UDP headers.
@@ -21,6 +21,8 @@ pub const IP_HEADER_BYTES: usize = 28;
 const MIN_MEDIA_DATAGRAM_BYTES: usize = 160;
 /// A reordered datagram arrives this much later, so that its successors pass it.
 const REORDERING_DELAY_US: i64 = 10_000;
+/// A datagram sent this shortly before a stall has not yet left the machine.
+const SEND_PATH_US: i64 = 3000;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NetworkConfig {
@@ -98,10 +100,13 @@ pub struct Uplink {
     config: Arc<NetworkConfig>,
     host: HostIndex,
     link: AccessLink,
+    seed: u64,
     random: Random,
     bottleneck: Bottleneck,
     paths: SmallMap<HostIndex, PathState>,
     faults: Vec<ActiveFault>,
+    /// By fault index.
+    stall_schedules: BTreeMap<u32, StallSchedule>,
     counters: UplinkCounters,
 }
 
@@ -119,10 +124,12 @@ impl Uplink {
             link: config.access_links[host as usize],
             config,
             host,
+            seed,
             random: derive_random(seed, "uplink", host),
             bottleneck: Bottleneck::default(),
             paths: Default::default(),
             faults: Vec::new(),
+            stall_schedules: BTreeMap::new(),
             counters: UplinkCounters::default(),
         }
     }
@@ -130,10 +137,17 @@ impl Uplink {
     /// Call this on every host's uplink. Faults that do not concern the network have no effect.
     pub fn start_fault(&mut self, fault: &ActiveFault) {
         self.faults.push(fault.clone());
+        if let FaultKind::MachineStalls(share) | FaultKind::UplinkStalls(share) = fault.kind
+            && fault.target == (FaultTarget::Host { host: self.host, peer: None })
+        {
+            let schedule = StallSchedule::new(self.seed, fault.index, share);
+            self.stall_schedules.insert(fault.index, schedule);
+        }
     }
 
     pub fn end_fault(&mut self, index: u32) {
         self.faults.retain(|fault| fault.index != index);
+        self.stall_schedules.remove(&index);
     }
 
     pub fn counters(&self) -> UplinkCounters {
@@ -153,8 +167,9 @@ impl Uplink {
         self.counters.sent_datagrams += 1;
         let mut arrivals = SmallVec::new();
         let conditions = self.compute_conditions(destination, length);
+        let release_us = self.find_release_time(now_us);
         let Some(departure_us) = self.bottleneck.enqueue_packet(
-            now_us,
+            release_us,
             ip_bytes,
             conditions.uplink_bps,
             self.link.queue_us,
@@ -190,6 +205,14 @@ impl Uplink {
             arrivals.push(arrival_us);
         }
         arrivals
+    }
+
+    /// Returns the end of the stall that holds a datagram sent at `now_us`, or else `now_us`.
+    fn find_release_time(&mut self, now_us: i64) -> i64 {
+        (self.stall_schedules.values_mut())
+            .map(|schedule| schedule.find_next_stall(now_us))
+            .filter(|stall_us| stall_us.start <= now_us + SEND_PATH_US)
+            .fold(now_us, |release_us, stall_us| release_us.max(stall_us.end))
     }
 
     fn compute_conditions(&self, destination: HostIndex, length: usize) -> Conditions {
@@ -240,19 +263,37 @@ fn compute_loss_probability(mean_loss: f64, burst_length: f64, in_burst: bool) -
 /// The cap on what one host receives.
 #[derive(Debug)]
 pub struct Downlink {
+    host: HostIndex,
     link: AccessLink,
     bottleneck: Bottleneck,
+    /// By fault index.
+    fault_caps_bps: BTreeMap<u32, u64>,
 }
 
 impl Downlink {
     pub fn new(config: &NetworkConfig, host: HostIndex) -> Self {
-        Self { link: config.access_links[host as usize], bottleneck: Bottleneck::default() }
+        let link = config.access_links[host as usize];
+        Self { host, link, bottleneck: Bottleneck::default(), fault_caps_bps: BTreeMap::new() }
+    }
+
+    /// Faults that do not concern this downlink have no effect.
+    pub fn start_fault(&mut self, fault: &ActiveFault) {
+        if let FaultKind::Downlink(rate) = fault.kind
+            && fault.target == (FaultTarget::Host { host: self.host, peer: None })
+        {
+            self.fault_caps_bps.insert(fault.index, rate.0);
+        }
+    }
+
+    pub fn end_fault(&mut self, index: u32) {
+        self.fault_caps_bps.remove(&index);
     }
 
     /// Call this in order of `arrival_us`. Returns when the host's socket receives the datagram,
     /// which is `arrival_us` without a cap, or `None` if the queue is full.
     pub fn receive_datagram(&mut self, arrival_us: i64, length: usize) -> Option<i64> {
-        let Some(rate_bps) = self.link.downlink_bps else { return Some(arrival_us) };
+        let caps_bps = self.fault_caps_bps.values().copied().chain(self.link.downlink_bps);
+        let Some(rate_bps) = caps_bps.min() else { return Some(arrival_us) };
         let ip_bytes = length + IP_HEADER_BYTES;
         self.bottleneck.enqueue_packet(arrival_us, ip_bytes, rate_bps as f64, self.link.queue_us)
     }

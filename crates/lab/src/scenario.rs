@@ -33,6 +33,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "director-outage",
     "global",
     "lossy",
+    "stalls",
     "heavy",
     "overload",
     "overload-renditions",

@@ -19,7 +19,7 @@ use self::crew::Crew;
 use self::group::DirectorGroup;
 use self::host::SimulatedHost;
 use self::world::{Input, World};
-use crate::fault::{ActiveFault, Fault, FaultTarget, VictimSelector};
+use crate::fault::{ActiveFault, Fault, FaultKind, FaultTarget, Phase, VictimSelector};
 use crate::workload::{Action, DRAIN_US, FrameSource, Workload};
 
 const SAMPLE_INTERVAL_US: i64 = 50_000;
@@ -125,6 +125,15 @@ impl<'a> Simulation<'a> {
                 self.crew.submit_edit(&mut self.world, *edit, timestamp);
             }
             Action::StartFault(fault) => self.start_fault(fault)?,
+            Action::Stall(index, phase) => {
+                let host =
+                    self.selector.find_victim(*index).expect("stalls lie within their fault");
+                let host = &mut self.hosts[host as usize];
+                match phase {
+                    Phase::Start => host.start_fault(&mut self.world, FaultKind::Pause)?,
+                    Phase::End => host.end_fault(&mut self.world, FaultKind::Pause)?,
+                }
+            }
             Action::EndFault(index) => {
                 if let Some(fault) = self.selector.end_fault(*index) {
                     self.world.record_event(Event::FaultEnded { fault: *index });
@@ -143,6 +152,7 @@ impl<'a> Simulation<'a> {
         let fault = self.selector.resolve_fault(world.workload, fault, &view)?;
         world.record_event(fault.to_event());
         self.hosts.iter_mut().for_each(|host| host.uplink.start_fault(&fault));
+        self.hosts.iter_mut().for_each(|host| host.downlink.start_fault(&fault));
         match &fault.target {
             FaultTarget::Host { host, .. } => {
                 self.hosts[*host as usize].start_fault(world, fault.kind)?
@@ -155,6 +165,7 @@ impl<'a> Simulation<'a> {
     fn end_fault(&mut self, fault: &ActiveFault) -> Result<()> {
         let world = &mut self.world;
         self.hosts.iter_mut().for_each(|host| host.uplink.end_fault(fault.index));
+        self.hosts.iter_mut().for_each(|host| host.downlink.end_fault(fault.index));
         match &fault.target {
             FaultTarget::Host { host, .. } => {
                 self.hosts[*host as usize].end_fault(world, fault.kind)?

@@ -15,7 +15,7 @@ use trackmesh_protocol::operation::Operation;
 pub use self::edit::{EditAction, EditTarget, EditTracker, ScheduledEdit};
 pub use self::frames::{CapturedFrame, FrameSchedule, FrameSizes, FrameSource, TraceFrame};
 pub use self::observation::convert_verdict;
-use crate::fault::{Fault, FaultKind};
+use crate::fault::{Fault, FaultKind, Phase};
 use crate::network::NetworkConfig;
 
 /// How long an engine keeps playing frames and recording after `Workload::end_us`.
@@ -139,6 +139,8 @@ pub enum Action {
     StartFault(Fault),
     /// Undoes the fault with this index.
     EndFault(u32),
+    /// Starts or ends one stall of the victim of the fault with this index.
+    Stall(u32, Phase),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rand::seq::IteratorRandom;
 use trackmesh_checker::{FaultScope, HostIndex, ObservedRoute};
 
-use super::{ActiveFault, Fault, FaultTarget, Victim};
+use super::{ActiveFault, Fault, FaultKind, FaultTarget, Victim};
 use crate::random::derive_random;
 use crate::workload::Workload;
 
@@ -82,6 +82,22 @@ impl VictimSelector {
     /// Returns the fault to undo, or `None` if it never started.
     pub fn end_fault(&mut self, index: u32) -> Option<ActiveFault> {
         self.active_faults.remove(&index)
+    }
+
+    /// Returns the victim of the host fault `index`, if that fault is active.
+    pub fn find_victim(&self, index: u32) -> Option<HostIndex> {
+        match self.active_faults.get(&index)?.target {
+            FaultTarget::Host { host, .. } => Some(host),
+            FaultTarget::Replicas(_) => None,
+        }
+    }
+
+    /// Returns whether a hang or a pause keeps the process of `host` stopped.
+    pub fn is_host_stopped(&self, host: HostIndex) -> bool {
+        self.active_faults.values().any(|fault| {
+            matches!(fault.kind, FaultKind::Hang | FaultKind::Pause)
+                && fault.get_scope() == FaultScope::Host(host)
+        })
     }
 
     pub fn is_host_down(&self, host: HostIndex) -> bool {

@@ -43,10 +43,12 @@ impl MediaNetwork {
 
     pub fn start_fault(&self, fault: &ActiveFault) {
         self.senders.iter().for_each(|sender| sender.lock().uplink.start_fault(fault));
+        self.downlinks.iter().for_each(|downlink| downlink.lock().start_fault(fault));
     }
 
     pub fn end_fault(&self, index: u32) {
         self.senders.iter().for_each(|sender| sender.lock().uplink.end_fault(index));
+        self.downlinks.iter().for_each(|downlink| downlink.lock().end_fault(index));
     }
 
     pub fn count_recent_bytes(&self, now_us: i64) -> Vec<u64> {

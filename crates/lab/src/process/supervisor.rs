@@ -8,7 +8,7 @@ use trackmesh_checker::{Event, Process};
 use trackmesh_client::DirectorClient;
 
 use super::deployment::Deployment;
-use crate::fault::{ClusterView, Fault, Phase, VictimSelector};
+use crate::fault::{ClusterView, Fault, FaultKind, Phase, VictimSelector};
 use crate::playback::{Playback, describe_plan, list_backups, observe_plan, read_leader_term};
 use crate::workload::{Action, DRAIN_US};
 
@@ -42,6 +42,10 @@ impl<'a> Supervisor<'a> {
                 &Action::EndFault(index) => {
                     self.sample_until(timed_action.time_us).await;
                     self.end_fault(index)?;
+                }
+                &Action::Stall(index, phase) => {
+                    self.sample_until(timed_action.time_us).await;
+                    self.apply_stall(index, phase)?;
                 }
                 _ => {}
             }
@@ -99,6 +103,14 @@ impl<'a> Supervisor<'a> {
             self.playback.report_progress(format!("fault ended: {}", fault.description));
         }
         Ok(())
+    }
+
+    /// Has no effect on a host without its own process.
+    fn apply_stall(&mut self, index: u32, phase: Phase) -> anyhow::Result<()> {
+        let host =
+            self.selector.find_victim(index).filter(|host| !self.selector.is_host_stopped(*host));
+        let host = host.and_then(|host| self.deployment.hosts.get_mut(host as usize));
+        host.map_or(Ok(()), |host| host.node.apply_fault(FaultKind::Pause, phase))
     }
 
     /// Records the current routes or, during a director outage, the last ones reported.

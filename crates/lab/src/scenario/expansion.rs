@@ -31,7 +31,7 @@ pub(super) fn validate_share(parameter: &str, share: f64) -> Result<f64> {
     Ok(share)
 }
 
-fn convert_bitrate(parameter: &str, bitrate: Bitrate) -> Result<u64> {
+pub(super) fn convert_bitrate(parameter: &str, bitrate: Bitrate) -> Result<u64> {
     validate_range(parameter, bitrate.0, 1000..=1_000_000_000_000)?;
     Ok(bitrate.0)
 }

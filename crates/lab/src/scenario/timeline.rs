@@ -1,6 +1,7 @@
 //! Validates and numbers the timed changes, edits and faults of a scenario.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::RngExt;
@@ -12,9 +13,9 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::HumanDuration;
 use trackmesh_protocol::validation::validate_range;
 
-use super::expansion::{convert_duration, validate_share};
+use super::expansion::{convert_bitrate, convert_duration, validate_share};
 use super::{Overrides, Scenario, SessionSettings, TimedFault};
-use crate::fault::{Fault, FaultKind, Victim};
+use crate::fault::{Fault, FaultKind, Phase, StallSchedule, Victim};
 use crate::random::derive_random;
 use crate::workload::{
     Action, EditAction, EditTarget, ManifestChange, ScheduledEdit, Session, TimedAction, Workload,
@@ -226,11 +227,27 @@ impl Timeline {
         let time_us =
             derive_random(workload.seed, "fault time", index).random_range(earliest_us..=latest_us);
         self.push_action(time_us, Action::StartFault(fault));
-        if let Some(duration) = settings.duration {
-            let end_us = time_us + self.scale.scale_duration("duration", duration)?;
-            self.push_action(end_us, Action::EndFault(index));
+        let scale_duration = |duration| self.scale.scale_duration("duration", duration);
+        let duration_us = settings.duration.map(scale_duration).transpose()?;
+        let end_us = duration_us.map_or(i64::MAX, |duration_us| time_us + duration_us);
+        if let FaultKind::ProcessStalls(share) | FaultKind::MachineStalls(share) = kind {
+            let schedule = StallSchedule::new(workload.seed, index, share);
+            self.add_stalls(index, schedule, time_us..end_us.min(self.scale.end_us));
         }
+        self.push_action(end_us, Action::EndFault(index));
         Ok(())
+    }
+
+    fn add_stalls(&mut self, index: u32, mut schedule: StallSchedule, period_us: Range<i64>) {
+        let mut stall_us = schedule.find_next_stall(period_us.start);
+        while stall_us.start < period_us.end {
+            self.push_action(
+                stall_us.start.max(period_us.start),
+                Action::Stall(index, Phase::Start),
+            );
+            self.push_action(stall_us.end.min(period_us.end), Action::Stall(index, Phase::End));
+            stall_us = schedule.find_next_stall(stall_us.end);
+        }
     }
 }
 
@@ -240,6 +257,14 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
         FaultKind::UplinkFactor(factor) => validate_range("uplink_factor", factor, 0.001..=1000.0)?,
         FaultKind::Loss(share) | FaultKind::Duplication(share) | FaultKind::Reordering(share) => {
             validate_share("share", share).with_context(|| kind.to_string())?;
+        }
+        FaultKind::ProcessStalls(share)
+        | FaultKind::MachineStalls(share)
+        | FaultKind::UplinkStalls(share) => {
+            validate_range("share", share, 0.001..=0.9).with_context(|| kind.to_string())?
+        }
+        FaultKind::Downlink(rate) => {
+            convert_bitrate("downlink", rate)?;
         }
         FaultKind::DirectorDelay(delay) => {
             convert_duration("director_delay", delay)?;

@@ -45,7 +45,7 @@ pub(super) struct Datagram {
 
 pub(super) struct SimulatedHost {
     pub uplink: Uplink,
-    downlink: Downlink,
+    pub downlink: Downlink,
     index: HostIndex,
     address: SocketAddr,
     /// `None` while no process runs.
