@@ -23,6 +23,8 @@ const STEP_THRESHOLD: i64 = -2000;
 /// A larger decrease of a minimum may be a clock step that is shorter than the round trip.
 const MAX_TRANSIT_DECREASE: i64 = 30_000;
 const MAX_ROUND_TRIP_INCREASE: i64 = 50_000;
+/// The standing delay is the minimum over the current and the previous window of this length.
+const STANDING_DELAY_WINDOW: Duration = Duration::from_millis(1500);
 
 pub fn to_ticks(time: MonotonicTime) -> i64 {
     time.0.div_euclid(TICK_MICROSECONDS)
@@ -61,6 +63,30 @@ impl MinimumTransit {
         }
         self.value = transit.min(self.value + rise);
         to_duration(transit - self.value)
+    }
+}
+
+/// The part of a queueing delay that has lasted for seconds, as after a small clock step or a
+/// change of the path.
+pub struct StandingDelay {
+    previous_minimum: Duration,
+    current_minimum: Duration,
+    window_end: MonotonicTime,
+}
+
+impl StandingDelay {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self { previous_minimum: Duration::ZERO, current_minimum: Duration::ZERO, window_end: now }
+    }
+
+    /// Records `queue_delay` and returns its excess over the standing delay.
+    pub fn record_sample(&mut self, now: MonotonicTime, queue_delay: Duration) -> Duration {
+        if now >= self.window_end {
+            self.window_end = now + STANDING_DELAY_WINDOW;
+            self.previous_minimum = std::mem::replace(&mut self.current_minimum, queue_delay);
+        }
+        self.current_minimum = self.current_minimum.min(queue_delay);
+        queue_delay - self.current_minimum.min(self.previous_minimum)
     }
 }
 

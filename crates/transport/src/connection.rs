@@ -6,7 +6,7 @@ use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
-use crate::clock::{LinkClock, TICK_MICROSECONDS, to_ticks};
+use crate::clock::{LinkClock, StandingDelay, TICK_MICROSECONDS, to_ticks};
 use crate::endpoint::Context;
 use crate::estimator::DelayReport;
 use crate::frame::{
@@ -39,6 +39,7 @@ pub struct Connection {
     /// Whether a packet that requests feedback must be sent at once.
     pub requests_feedback: bool,
     received: ReceiveHistory,
+    outbound_standing_delay: StandingDelay,
     loss_detector: LossDetector,
     reassembler: Reassembler,
     pending_nack_acks: Vec<u32>,
@@ -63,6 +64,7 @@ impl Connection {
             sent: SendHistory::new(now),
             requests_feedback: true,
             received: ReceiveHistory::new(now),
+            outbound_standing_delay: StandingDelay::new(now),
             loss_detector: LossDetector::default(),
             reassembler: Reassembler::default(),
             pending_nack_acks: Vec::new(),
@@ -145,7 +147,12 @@ impl Connection {
             return Err(DatagramError::Replayed { host: self.peer });
         }
         let peer_time = self.clock.expand_timestamp(now, preamble.timestamp);
-        self.received.record_queue_delay(now, self.clock.record_inbound(now, peer_time));
+        let queue_delay = self.clock.record_inbound(now, peer_time);
+        if context.stalls.explains_delay(now - queue_delay, queue_delay) {
+            self.received.discard_arrival_time();
+        } else {
+            self.received.record_queue_delay(now, queue_delay);
+        }
         self.received.feedback_required |= preamble.feedback_requested;
         let is_newest = number >= expected_number;
         if is_newest {
@@ -218,9 +225,9 @@ impl Connection {
             let transit = arrival_time - interval.last_packet.sent_at.0;
             let queue_delay =
                 self.clock.record_outbound(now, interval.last_packet.sent_at, transit);
-            context
-                .estimator
-                .handle_report(now, DelayReport { peer: self.peer, queue_delay, interval });
+            let delay_increase = self.outbound_standing_delay.record_sample(now, queue_delay);
+            let report = DelayReport { peer: self.peer, queue_delay, delay_increase, interval };
+            context.estimator.handle_report(now, report, &context.stalls);
         }
     }
 

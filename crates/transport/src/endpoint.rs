@@ -22,6 +22,7 @@ use crate::link::Link;
 use crate::pacer::Pacer;
 use crate::packet::{Header, LinkId, compute_ip_bytes};
 use crate::scheduler::Scheduler;
+use crate::stall_history::StallHistory;
 use crate::{
     DatagramError, EndpointConfig, LinkStatus, MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES,
     MessageClass, OutboundMessage, TransportCounters, TransportEvent,
@@ -43,6 +44,7 @@ pub(crate) struct Context {
     pub events: VecDeque<TransportEvent>,
     pub counters: TransportCounters,
     pub estimator: UplinkEstimator,
+    pub stalls: StallHistory,
     /// The packet under construction.
     pub plaintext: Vec<u8>,
     pub receive_block: BytesMut,
@@ -88,6 +90,7 @@ impl Endpoint {
                 events: VecDeque::new(),
                 counters: TransportCounters::default(),
                 estimator: UplinkEstimator::new(config.uplink_limit_bps),
+                stalls: StallHistory::default(),
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
                 handshakes: VecDeque::new(),
@@ -221,6 +224,16 @@ impl Endpoint {
         self.context.estimator.estimate_bps
     }
 
+    /// Returns the estimate without a recent decrease, which may still prove brief.
+    pub fn confirmed_uplink_estimate_bps(&self) -> u64 {
+        self.context.estimator.get_confirmed_estimate_bps(self.now)
+    }
+
+    /// Returns the share of the uplink that stalls of this process cost in the last 2 s.
+    pub fn compute_stall_share(&self) -> f64 {
+        self.context.stalls.compute_lost_share(self.now)
+    }
+
     /// Returns the time needed to send all queued messages.
     pub fn queue_delay(&self) -> Duration {
         let queued_bits = 8 * self.scheduler.queued_bytes.iter().sum::<usize>() as u64;
@@ -284,6 +297,8 @@ impl Endpoint {
             && now > self.scheduler.get_next_timer() + STALL_THRESHOLD
         {
             self.context.counters.local_stalls += 1;
+            self.context.stalls.record_stall(previous..now);
+            self.context.estimator.handle_stall(now, self.context.counters.sent_ip_bytes);
             // A part stays counted, so that timeouts expire even on a host that is always late.
             let duration = now - previous - STALL_THRESHOLD / 2;
             for index in 0..self.links.len() {

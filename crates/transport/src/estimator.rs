@@ -7,6 +7,7 @@
 
 mod episode;
 mod loss_monitor;
+mod probe;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,10 +15,11 @@ use std::time::Duration;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
-use self::episode::{EpisodeMeasurement, measure_episode};
+use self::episode::{EpisodeMeasurement, find_last_interruption, measure_episode};
 use self::loss_monitor::{LossMonitor, LossVerdict};
-use crate::packet::MAX_IP_PACKET_BYTES;
+use self::probe::CapacityProbe;
 use crate::send_history::DeliveryInterval;
+use crate::stall_history::StallHistory;
 
 /// A smaller queueing delay counts as an empty queue.
 pub const QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
@@ -38,15 +40,12 @@ const DRAIN_DIVISOR: u32 = 5;
 /// The queue of a real bottleneck usually takes longer to drain at the reduced rate.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(700);
+/// A decrease is confirmed once it has lasted this long without a large increase.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
 const MIN_ESTIMATE_BPS: u64 = 500_000;
 
 /// The nearest peers, which receive padding and feedback requests.
 pub const PROBE_PEER_COUNT: usize = PEER_QUORUM + 1;
-/// At a bottleneck without a queue, a probe fails if it loses more than this share of its bytes.
-const MAX_PROBE_LOSS: f64 = 0.1;
-const PROBE_DURATION: Duration = Duration::from_millis(80);
-/// Packets sent this close to the end of a probe measure it.
-const PROBE_TOLERANCE: Duration = Duration::from_millis(8);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -55,6 +54,8 @@ pub struct DelayReport {
     pub peer: HostId,
     /// The queueing delay of `interval.last_packet`.
     pub queue_delay: Duration,
+    /// The part of `queue_delay` that the link did not have throughout the last seconds.
+    pub delay_increase: Duration,
     pub interval: DeliveryInterval,
 }
 
@@ -83,20 +84,12 @@ enum QueueHistory {
     Decreased,
 }
 
-/// A short period of sending above the estimate, filled with padding.
-struct CapacityProbe {
-    started_at: MonotonicTime,
-    initial_uplink_bytes: u64,
-    rate_bps: u64,
-    sending: bool,
-    /// The estimate that the probe supports, if it was not lost.
-    estimate_bps: u64,
-    lost_bytes: i64,
-}
-
 pub struct UplinkEstimator {
     limit_bps: u64,
     pub estimate_bps: u64,
+    /// The estimate before the decreases that are unconfirmed until `confirm_at`.
+    previous_estimate_bps: u64,
+    confirm_at: MonotonicTime,
     /// Sorted by send time.
     episode: VecDeque<DelayReport>,
     /// Packets sent until this time belong to no episode.
@@ -106,8 +99,8 @@ pub struct UplinkEstimator {
     /// Delay on all links that does not respond to the sending rate.
     base_delay: Duration,
     drain_until: MonotonicTime,
-    /// A queue that empties before this time suggests that the last decrease measured a stall.
-    earliest_drained_at: MonotonicTime,
+    /// The time of a decrease for delay, until the queue is empty or a probe starts.
+    draining_since: Option<MonotonicTime>,
     probe: Option<CapacityProbe>,
     probe_at: MonotonicTime,
     probe_interval: Duration,
@@ -123,13 +116,15 @@ impl UplinkEstimator {
         Self {
             limit_bps,
             estimate_bps: limit_bps,
+            previous_estimate_bps: limit_bps,
+            confirm_at: MonotonicTime::MIN,
             episode: VecDeque::new(),
             episode_start: MonotonicTime::MIN,
             evaluate_at: MonotonicTime::MAX,
             queue_history: QueueHistory::Abrupt,
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
-            earliest_drained_at: MonotonicTime::MIN,
+            draining_since: None,
             probe: None,
             probe_at: MonotonicTime::MAX,
             probe_interval: MIN_PROBE_INTERVAL,
@@ -153,19 +148,41 @@ impl UplinkEstimator {
         self.probe.as_ref().is_some_and(|probe| probe.sending)
     }
 
-    pub fn handle_report(&mut self, now: MonotonicTime, mut report: DelayReport) {
+    pub fn get_confirmed_estimate_bps(&self, now: MonotonicTime) -> u64 {
+        self.estimate_bps.max(if now < self.confirm_at { self.previous_estimate_bps } else { 0 })
+    }
+
+    /// Repeats a probe that was interrupted by the local stall that ended at `now`.
+    pub fn handle_stall(&mut self, now: MonotonicTime, uplink_bytes: u64) {
+        if let Some(probe) = &mut self.probe
+            && probe.try_restart(now, uplink_bytes)
+        {
+            self.probe_at = probe.get_end_time();
+            self.restart_episode(self.probe_at);
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        mut report: DelayReport,
+        stalls: &StallHistory,
+    ) {
+        let sent_at = report.get_send_time();
         self.base_delay = self.base_delay.min(report.queue_delay);
         report.queue_delay -= self.base_delay;
-        self.measure_probe(now, &report);
         self.loss_monitor.handle_report(now, &report);
-        let sent_at = report.get_send_time();
+        if stalls.explains_delay(sent_at, report.queue_delay) {
+            return;
+        }
+        self.measure_probe(now, &report);
         if sent_at <= self.episode_start {
             return;
         }
         let index = self.episode.partition_point(|other| other.get_send_time() <= sent_at);
         if report.queue_delay < QUEUE_THRESHOLD {
-            if sent_at < std::mem::replace(&mut self.earliest_drained_at, MonotonicTime::MIN) {
-                self.is_increasing = true;
+            if let Some(decreased_at) = self.draining_since.take() {
+                self.is_increasing = sent_at - decreased_at < MIN_DRAIN_DURATION;
                 self.probe_at = now;
             }
             self.episode_start = sent_at;
@@ -174,6 +191,10 @@ impl UplinkEstimator {
             self.episode.drain(..index);
         } else {
             self.episode.insert(index, report);
+            if let Some(index) = find_last_interruption(&self.episode, stalls) {
+                self.episode_start = self.episode[index].get_send_time();
+                self.episode.drain(..=index);
+            }
             if self.episode.len() > MAX_EPISODE_REPORTS {
                 self.episode.pop_front();
             }
@@ -207,13 +228,14 @@ impl UplinkEstimator {
             return Evaluation::FeedbackNeeded;
         }
         if let Some(probe) = self.probe.take() {
-            let probe_bytes = probe.rate_bps as f64 / 8.0 * PROBE_DURATION.as_secs_f64();
-            if probe.lost_bytes as f64 <= MAX_PROBE_LOSS * probe_bytes {
-                self.increase_estimate(probe.estimate_bps, probe.started_at);
+            if let Some(capacity_bps) = probe.capacity_bps.filter(|_| !probe.has_excessive_loss()) {
+                self.increase_estimate(now, capacity_bps);
             }
             if !self.is_increasing {
-                self.probe_at = probe.started_at + PROBE_DURATION + self.probe_interval;
-                self.probe_interval = MAX_PROBE_INTERVAL.min(self.probe_interval * 2);
+                self.probe_at = probe.get_end_time() + self.probe_interval;
+                if probe.capacity_bps.is_some() || self.is_loss_limited {
+                    self.probe_interval = MAX_PROBE_INTERVAL.min(self.probe_interval * 2);
+                }
                 return Evaluation::Unchanged;
             }
         }
@@ -221,10 +243,10 @@ impl UplinkEstimator {
         Evaluation::Unchanged
     }
 
-    fn start_probe(&mut self, now: MonotonicTime, initial_uplink_bytes: u64, peer_count: usize) {
+    fn start_probe(&mut self, now: MonotonicTime, uplink_bytes: u64, peer_count: usize) {
         if self.estimate_bps == self.limit_bps {
             self.probe_at = MonotonicTime::MAX;
-        } else if peer_count == 0 || self.get_episode_duration() >= MIN_EPISODE_DURATION * 3 {
+        } else if peer_count == 0 || self.is_queue_occupied() {
             self.probe_at = now + MIN_PROBE_INTERVAL;
         } else {
             let rate_bps = self.limit_bps.min(match std::mem::take(&mut self.is_increasing) {
@@ -233,15 +255,9 @@ impl UplinkEstimator {
                 true if self.is_loss_limited => self.limit_bps,
                 true => 2 * self.estimate_bps,
             });
-            self.probe = Some(CapacityProbe {
-                started_at: now,
-                initial_uplink_bytes,
-                rate_bps,
-                sending: true,
-                estimate_bps: 0,
-                lost_bytes: 0,
-            });
-            self.probe_at = now + PROBE_DURATION;
+            self.draining_since = None;
+            let probe = CapacityProbe::new(now, uplink_bytes, rate_bps, self.estimate_bps);
+            self.probe_at = self.probe.insert(probe).get_end_time();
             self.restart_episode(self.probe_at);
         }
     }
@@ -249,40 +265,37 @@ impl UplinkEstimator {
     /// Raises the estimate if `report` shows how fast the bytes of the last probe left the queue.
     fn measure_probe(&mut self, now: MonotonicTime, report: &DelayReport) {
         let Some(probe) = &mut self.probe else { return };
-        let elapsed = report.get_send_time() - probe.started_at;
-        if !elapsed.is_zero() && report.interval.started_at < probe.started_at + PROBE_DURATION {
-            probe.lost_bytes += report.interval.lost_bytes;
+        let Some(added_delay) = probe.handle_report(report) else { return };
+        let end_time = probe.get_end_time();
+        if let Some(capacity_bps) = probe.capacity_bps.filter(|_| !self.is_loss_limited) {
+            self.increase_estimate(now, capacity_bps);
         }
-        // At a low rate, the pacer spaces packets by more than the tolerance.
-        let packet_time =
-            Duration::from_micros(MAX_IP_PACKET_BYTES as u64 * 8_000_000 / self.estimate_bps);
-        if elapsed.abs_diff(PROBE_DURATION) > PROBE_TOLERANCE + packet_time {
-            return;
+        if added_delay < QUEUE_THRESHOLD {
+            if self.is_increasing {
+                self.probe_at = now.max(end_time);
+            }
+        } else if report.get_send_time() >= self.episode_start {
+            self.drain_until = now + MAX_DRAIN_DURATION.min(added_delay * DRAIN_DIVISOR);
         }
-        let sent_bytes = report.interval.last_packet.uplink_bytes - probe.initial_uplink_bytes;
-        let capacity_bps = sent_bytes as f64 * 8.0 / (elapsed + report.queue_delay).as_secs_f64();
+    }
+
+    fn increase_estimate(&mut self, now: MonotonicTime, capacity_bps: f64) {
         let estimate_bps = if capacity_bps >= 0.96 * self.limit_bps as f64 {
             self.limit_bps
         } else {
             (capacity_bps * TARGET_UTILIZATION) as u64
         };
-        probe.estimate_bps = probe.estimate_bps.max(estimate_bps);
-        if !self.is_loss_limited {
-            let started_at = probe.started_at;
-            self.increase_estimate(estimate_bps, started_at);
-        }
-        if report.queue_delay >= QUEUE_THRESHOLD && report.get_send_time() >= self.episode_start {
-            self.drain_until = now + MAX_DRAIN_DURATION.min(report.queue_delay * DRAIN_DIVISOR);
-        }
-    }
-
-    fn increase_estimate(&mut self, estimate_bps: u64, probed_at: MonotonicTime) {
         // A smaller increase is measurement noise, and would only cause replanning.
-        if estimate_bps >= self.limit_bps.min(self.estimate_bps + self.estimate_bps / 16) {
-            self.is_increasing |= estimate_bps >= self.estimate_bps + self.estimate_bps / 4;
-            self.estimate_bps = estimate_bps;
-            self.probe_interval = MIN_PROBE_INTERVAL;
-            self.probe_at = self.probe_at.min(probed_at + MIN_PROBE_INTERVAL);
+        if estimate_bps < self.limit_bps.min(self.estimate_bps + self.estimate_bps / 16) {
+            return;
+        }
+        self.is_increasing |= estimate_bps >= self.estimate_bps + self.estimate_bps / 4;
+        self.estimate_bps = estimate_bps;
+        self.probe_interval = MIN_PROBE_INTERVAL;
+        if estimate_bps >= self.previous_estimate_bps {
+            self.confirm_at = MonotonicTime::MIN;
+        } else if self.is_increasing && now < self.confirm_at {
+            self.confirm_at = now + CONFIRMATION_DELAY;
         }
     }
 
@@ -352,7 +365,7 @@ impl UplinkEstimator {
     ) -> Evaluation {
         self.loss_monitor.ignore_packets_until(now);
         self.is_loss_limited = false;
-        self.earliest_drained_at = now + MIN_DRAIN_DURATION;
+        self.draining_since = Some(now);
         self.decrease_estimate(
             now,
             measurement.send_rate_bps * measurement.delivery_ratio.max(0.25),
@@ -361,6 +374,10 @@ impl UplinkEstimator {
 
     fn decrease_estimate(&mut self, now: MonotonicTime, capacity_bps: f64) -> Evaluation {
         let estimate_bps = ((capacity_bps * TARGET_UTILIZATION) as u64).max(MIN_ESTIMATE_BPS);
+        if now >= self.confirm_at {
+            self.previous_estimate_bps = self.estimate_bps;
+            self.confirm_at = now + CONFIRMATION_DELAY;
+        }
         self.estimate_bps = self.estimate_bps.min(estimate_bps);
         self.drain_until = now + MAX_DRAIN_DURATION;
         self.probe = None;
@@ -370,6 +387,14 @@ impl UplinkEstimator {
         self.probe_at = self.drain_until + MIN_PROBE_INTERVAL;
         self.restart_episode(now);
         Evaluation::Decreased
+    }
+
+    /// A small delay that has stood for seconds does not count, because it may last much longer.
+    fn is_queue_occupied(&self) -> bool {
+        self.get_episode_duration() >= MIN_EPISODE_DURATION * 3
+            && self.episode.back().is_some_and(|report| {
+                report.delay_increase >= QUEUE_THRESHOLD || report.queue_delay >= DECREASE_THRESHOLD
+            })
     }
 
     fn restart_episode(&mut self, start: MonotonicTime) {

@@ -24,6 +24,7 @@ mod receive_history;
 mod scheduler;
 mod send_history;
 mod send_queue;
+mod stall_history;
 #[cfg(test)]
 mod tests;
 mod types;

@@ -10,7 +10,7 @@ use crate::rate_window::RateWindow;
 /// The bucket holds this much sending time, plus the lateness of the current wake-up.
 const BURST_MICROSECONDS: f64 = 4000.0;
 /// Covers the 15.6 ms timer period of Windows and the scheduling delay of a busy machine.
-const MAX_LATENESS_MICROSECONDS: f64 = 26_000.0;
+pub const MAX_LATENESS: Duration = Duration::from_millis(26);
 /// A blocked sender resumes with this much sending time, which batches datagrams per system call.
 const BATCH_MICROSECONDS: f64 = 1000.0;
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
@@ -52,7 +52,7 @@ impl Pacer {
         self.bytes_per_microsecond =
             (bytes_per_second - self.capacity_bytes).max(1.0) * RATE_FACTOR / 1e6;
         let lateness = std::mem::take(&mut self.lateness);
-        let lateness_us = (lateness.as_micros() as f64).min(MAX_LATENESS_MICROSECONDS);
+        let lateness_us = lateness.min(MAX_LATENESS).as_micros() as f64;
         let max_bytes = self.capacity_bytes + lateness_us * self.bytes_per_microsecond;
         self.available_bytes += accrued.min(max_bytes - self.available_bytes).max(0.0);
         self.window.remove_expired(now);

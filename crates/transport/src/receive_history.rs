@@ -23,7 +23,8 @@ pub struct ReceiveHistory {
     /// A ring of bits, indexed by packet number.
     window: [u64; WINDOW_WORDS],
     received_bytes: u32,
-    highest_received_at: MonotonicTime,
+    /// `None` if the packet waited in the socket during a stall.
+    highest_received_at: Option<MonotonicTime>,
     /// Arrival of the first of the consecutive packets that met a queue.
     queued_since: Option<MonotonicTime>,
     feedback_sent_at: MonotonicTime,
@@ -42,7 +43,7 @@ impl ReceiveHistory {
             next_number: 0,
             window: [0; WINDOW_WORDS],
             received_bytes: 0,
-            highest_received_at: now,
+            highest_received_at: Some(now),
             queued_since: None,
             feedback_sent_at: MonotonicTime::MIN,
             has_unreported_packet: false,
@@ -64,7 +65,7 @@ impl ReceiveHistory {
                 self.window[word] &= !mask;
             }
             self.next_number = number + 1;
-            self.highest_received_at = now;
+            self.highest_received_at = Some(now);
             self.has_unreported_packet = true;
         } else if number < self.next_number - WINDOW_PACKETS || self.window[word] & mask != 0 {
             return false;
@@ -72,6 +73,11 @@ impl ReceiveHistory {
         self.window[word] |= mask;
         self.received_bytes = self.received_bytes.wrapping_add(datagram_bytes as u32);
         true
+    }
+
+    /// Makes the feedback for the highest packet carry no delay sample.
+    pub fn discard_arrival_time(&mut self) {
+        self.highest_received_at = None;
     }
 
     pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
@@ -98,7 +104,8 @@ impl ReceiveHistory {
         self.feedback_required = false;
         self.has_unreported_packet = false;
         self.feedback_sent_at = now;
-        let hold_ticks = to_ticks(now) - to_ticks(self.highest_received_at);
+        let hold_ticks =
+            self.highest_received_at.map_or(i64::MAX, |time| to_ticks(now) - to_ticks(time));
         Some(Feedback {
             highest_number: (self.next_number - 1) as u32,
             hold_ticks: u16::try_from(hold_ticks).unwrap_or(u16::MAX),

@@ -10,7 +10,7 @@ use crate::packet::{COUNTER_BITS, expand_truncated};
 use crate::send_queue::{QueuedMessage, SendQueue};
 use crate::{MessageClass, TransportCounters};
 
-const PACKET_RETENTION: Duration = Duration::from_secs(2);
+pub const PACKET_RETENTION: Duration = Duration::from_secs(2);
 /// Capacity of the packet records and of each retransmission cache. The oldest entry is evicted.
 const MAX_ENTRIES: usize = 8192;
 /// Media retransmissions are limited to one byte per this many original bytes.

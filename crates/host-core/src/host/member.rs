@@ -297,7 +297,7 @@ impl Member {
     fn take_measurement(&self, now: MonotonicTime) -> HostMeasurement {
         HostMeasurement {
             uplink_limit_bps: self.uplink_limit_bps,
-            uplink_estimate_bps: self.endpoint.uplink_estimate_bps(),
+            uplink_estimate_bps: self.endpoint.confirmed_uplink_estimate_bps(),
             links: self.iter_links().collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
             clock_lead_us: self.clock.get_lead_us(now),
@@ -328,7 +328,7 @@ impl Member {
             incarnation: Some(self.incarnation),
             manifest_version: self.manifest.version,
             clock_error_us: self.clock.get_error_bound_us(now),
-            uplink_estimate_bps: measurement.uplink_estimate_bps,
+            uplink_estimate_bps: self.endpoint.uplink_estimate_bps(),
             links: links.collect(),
             tracks_over_bitrate: tracks_over_bitrate.map(|track| track.name.clone()).collect(),
             transport: self.endpoint.counters(),

@@ -21,6 +21,17 @@ const CONGESTED_BUDGET_PERCENT: u64 = 90;
 /// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
 const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
+/// Stalls cluster, so the share of one deadline that they take reaches this multiple of their mean.
+const STALL_PEAK_FACTOR: f64 = 2.0;
+
+/// What happens to a copy that does not fit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Restriction {
+    /// The copy fits only between stalls. It is declined, and sent after all others.
+    Deferred,
+    Shed,
+}
+
 /// Why a copy is sent, in the order of admission.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Precedence {
@@ -61,7 +72,7 @@ pub(super) fn admit_outputs(
     uplink_limit_bps: u64,
     leaving: bool,
 ) -> BTreeSet<HostId> {
-    let over_budget = find_copies_over_budget(links, streams, uplink_limit_bps);
+    let restrictions = find_copies_over_budget(links, streams, uplink_limit_bps);
     let mut supplied_hosts = BTreeSet::new();
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
@@ -69,9 +80,11 @@ pub(super) fn admit_outputs(
         for (&route, position) in stream.positions.iter_mut() {
             let is_relayed = position.upstream.is_some();
             position.outputs.retain_mut(|output| {
-                let is_shed =
-                    Some(route) == current_route && over_budget.contains(&(stream.id, output.host));
-                let declined = is_shed || (leaving && is_relayed);
+                let restriction = restrictions.get(&(stream.id, output.host)).copied();
+                let restriction = restriction.filter(|_| Some(route) == current_route);
+                let is_shed = restriction == Some(Restriction::Shed);
+                output.is_deferred = restriction == Some(Restriction::Deferred);
+                let declined = is_shed || output.is_deferred || (leaving && is_relayed);
                 if declined && !output.declined && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
                 }
@@ -99,7 +112,7 @@ fn find_copies_over_budget(
     links: &Links,
     streams: &BTreeMap<StreamId, Stream>,
     uplink_limit_bps: u64,
-) -> BTreeSet<(StreamId, HostId)> {
+) -> BTreeMap<(StreamId, HostId), Restriction> {
     let mut candidates = Vec::new();
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
@@ -120,17 +133,35 @@ fn find_copies_over_budget(
     let percent =
         if estimate_bps < uplink_limit_bps { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
     let mut remaining_bps = estimate_bps / 100 * percent;
-    let mut over_budget = BTreeSet::new();
+    let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
+    let stall_reserve_bps = (remaining_bps as f64 * stall_share) as u64;
+    let mut restrictions = BTreeMap::new();
     for candidate in candidates {
         let is_unplanned = matches!(candidate.precedence, Precedence::OtherLease(_));
         let headroom_bps = if is_unplanned { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
-        if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
+        let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
+            select_stall_restriction(&candidate).filter(|_| remaining_bps < stall_reserve_bps)
         } else {
-            over_budget.insert((candidate.stream, candidate.host));
-        }
+            Some(Restriction::Shed)
+        };
+        restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
     }
-    over_budget
+    restrictions
+}
+
+/// Stalls restrict only video whose receiver has another supplier.
+fn select_stall_restriction(candidate: &Candidate) -> Option<Restriction> {
+    match candidate.precedence {
+        _ if candidate.kind == TrackKind::Audio => None,
+        Precedence::FirstCopy
+        | Precedence::ChildWithoutBackup
+        | Precedence::CorroboratedFailure => None,
+        Precedence::Child => Some(Restriction::Deferred),
+        Precedence::PlannedBackup { .. }
+        | Precedence::OtherLease(_)
+        | Precedence::UnrequestedLease => Some(Restriction::Shed),
+    }
 }
 
 fn rank_output(

@@ -32,6 +32,8 @@ pub(crate) struct Output {
     pub sending: bool,
     /// Whether the receiver has been told to find another supplier.
     pub declined: bool,
+    /// Whether the copy is sent only after all others, because this host stalls.
+    pub is_deferred: bool,
     /// Of the link to `host`, as of the last admission.
     pub one_way_delay: Duration,
     /// The hops from `host` to its farthest descendant.
@@ -41,7 +43,15 @@ pub(crate) struct Output {
 impl Output {
     pub fn new(host: HostId, lease: Option<Lease>, subtree_height: u32) -> Self {
         let one_way_delay = Duration::ZERO;
-        Self { host, lease, sending: true, declined: false, one_way_delay, subtree_height }
+        Self {
+            host,
+            lease,
+            sending: true,
+            declined: false,
+            is_deferred: false,
+            one_way_delay,
+            subtree_height,
+        }
     }
 
     pub fn is_unrequested(&self) -> bool {

@@ -331,7 +331,7 @@ fn forward_fragment(
 ) {
     let (kind, captured_at) = (position.route.kind, frame.captured_at);
     for output in position.outputs.iter().filter(|output| output.sending && output.host != source) {
-        let urgency = if frame.excess {
+        let urgency = if frame.excess || output.is_deferred {
             Urgency::Excess
         } else {
             Urgency::Lead(output.estimate_remaining_delay())

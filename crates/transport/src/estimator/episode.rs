@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{DelayReport, MIN_EPISODE_DURATION};
+use crate::stall_history::StallHistory;
 
 pub struct EpisodeMeasurement {
     pub send_rate_bps: f64,
@@ -11,6 +12,18 @@ pub struct EpisodeMeasurement {
     pub delivery_ratio: f64,
     /// The smallest queueing delay in the newer half of the episode.
     pub queue_delay: Duration,
+}
+
+/// Returns the index of the last report after which a local stall let most of the queue drain.
+/// The uplink may have been idle then, so the rate across that gap is not its capacity.
+pub fn find_last_interruption(
+    episode: &VecDeque<DelayReport>,
+    stalls: &StallHistory,
+) -> Option<usize> {
+    episode.iter().zip(episode.iter().skip(1)).rposition(|(report, next)| {
+        let period = report.get_send_time()..next.get_send_time();
+        stalls.measure_overlap(period) >= report.queue_delay / 2
+    })
 }
 
 /// Compares the means of the older and the newer half of `episode`.

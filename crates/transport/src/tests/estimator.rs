@@ -187,3 +187,73 @@ fn queue_that_empties_at_once_causes_an_early_probe() {
     println!("recovery_ms={recovery_ms}");
     assert!(recovery_ms <= 1000);
 }
+
+/// Stops node 0 for `duration_ms`. Its uplink stops 3 ms earlier, so it holds some packets.
+fn stall_machine(network: &mut Network, duration_ms: i64) {
+    let node = &mut network.nodes[0];
+    node.uplink_idle_at_us = node.uplink_idle_at_us.max(network.now_us) + (duration_ms + 3) * 1000;
+    run_load(network, 3, |_| {});
+    network.nodes[0].paused = true;
+    network.advance_ms(duration_ms);
+    network.nodes[0].paused = false;
+}
+
+#[test]
+fn stalls_of_the_whole_machine_do_not_lower_the_estimate() {
+    for node_count in [2, 4, 8] {
+        let mut network = create_loaded_network(node_count, 0);
+        network.nodes[0].router_queue_us = 1_000_000;
+        for _ in 0..60 {
+            let duration_ms = network.rng.random_range(45..160);
+            stall_machine(&mut network, duration_ms);
+            let gap_ms = network.rng.random_range(2..80);
+            run_load(&mut network, gap_ms, |_| {});
+        }
+        assert_eq!(network.get_counters(0).uplink_estimate_decreases, 0, "node_count={node_count}");
+    }
+}
+
+#[test]
+fn capacity_drop_is_detected_between_local_stalls() {
+    for (stall_ms, gap_ms) in [(30, 70), (90, 180)] {
+        let mut network = create_loaded_network(8, 0);
+        network.nodes[0].capacity_bps = LIMIT_BPS / 4;
+        for _ in 0..600 / (stall_ms + gap_ms) {
+            network.nodes[0].paused = true;
+            network.advance_ms(stall_ms);
+            network.nodes[0].paused = false;
+            run_load(&mut network, gap_ms, |_| {});
+        }
+        let percent = get_estimate(&network) * 100 / (LIMIT_BPS / 4);
+        assert!((60..=100).contains(&percent), "stall_ms={stall_ms} percent={percent}");
+    }
+}
+
+#[test]
+fn only_a_lasting_decrease_is_confirmed() {
+    for (duration_ms, is_confirmed) in [(400, false), (1500, true)] {
+        let mut network = create_loaded_network(8, 0);
+        let (mut min_bps, mut min_confirmed_bps) = (LIMIT_BPS, LIMIT_BPS);
+        for (capacity_bps, duration_ms) in [(LIMIT_BPS / 4, duration_ms), (LIMIT_BPS, 1000)] {
+            network.nodes[0].capacity_bps = capacity_bps;
+            run_load(&mut network, duration_ms, |network| {
+                min_bps = min_bps.min(get_estimate(network));
+                let confirmed_bps = network.nodes[0].endpoint.confirmed_uplink_estimate_bps();
+                min_confirmed_bps = min_confirmed_bps.min(confirmed_bps);
+            });
+        }
+        assert!(min_bps < LIMIT_BPS / 3);
+        assert_eq!(min_confirmed_bps < LIMIT_BPS, is_confirmed, "duration_ms={duration_ms}");
+        assert!(is_confirmed || get_estimate(&network) == LIMIT_BPS);
+    }
+}
+
+#[test]
+fn estimate_recovers_after_small_clock_steps_of_all_peers() {
+    let mut network = create_loaded_network(3, 0);
+    network.nodes[0].capacity_bps = LIMIT_BPS / 3;
+    run_load(&mut network, 1000, |_| {});
+    network.nodes[0].capacity_bps = LIMIT_BPS;
+    network.nodes[1..].iter_mut().for_each(|node| node.clock_offset_us += 25_000);
+    network.wait_until(5000, |network| get_estimate(network) == LIMIT_BPS);
+}

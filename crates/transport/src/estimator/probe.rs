@@ -1,0 +1,91 @@
+//! A short period of sending above the estimate, filled with padding.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::{DelayReport, QUEUE_THRESHOLD};
+use crate::packet::MAX_IP_PACKET_BYTES;
+
+/// A probe only slightly above the estimate lasts until it could have queued this much. That keeps
+/// jitter small against its duration.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(40);
+const MIN_DURATION: Duration = Duration::from_millis(80);
+const MAX_DURATION: Duration = Duration::from_millis(200);
+/// Packets sent this close to the end of a probe measure it.
+const END_TOLERANCE: Duration = Duration::from_millis(8);
+/// At a bottleneck without a queue, a probe fails if it loses more than this share of its bytes.
+const MAX_LOSS_RATIO: f64 = 0.1;
+const MAX_RESTART_COUNT: u8 = 3;
+
+pub struct CapacityProbe {
+    pub rate_bps: u64,
+    pub sending: bool,
+    /// The highest capacity that a report has shown.
+    pub capacity_bps: Option<f64>,
+    started_at: MonotonicTime,
+    duration: Duration,
+    initial_uplink_bytes: u64,
+    lost_bytes: i64,
+    restart_count: u8,
+}
+
+impl CapacityProbe {
+    /// `rate_bps` must exceed `estimate_bps`.
+    pub fn new(now: MonotonicTime, uplink_bytes: u64, rate_bps: u64, estimate_bps: u64) -> Self {
+        let excess_ratio = (rate_bps - estimate_bps) as f64 / estimate_bps as f64;
+        Self {
+            rate_bps,
+            sending: true,
+            capacity_bps: None,
+            started_at: now,
+            duration: TARGET_QUEUE_DELAY.div_f64(excess_ratio).clamp(MIN_DURATION, MAX_DURATION),
+            initial_uplink_bytes: uplink_bytes,
+            lost_bytes: 0,
+            restart_count: 0,
+        }
+    }
+
+    pub fn get_end_time(&self) -> MonotonicTime {
+        self.started_at + self.duration
+    }
+
+    /// Starts an interrupted probe again at `now`. Returns `false` if it may not continue.
+    pub fn try_restart(&mut self, now: MonotonicTime, uplink_bytes: u64) -> bool {
+        let may_restart = self.sending && self.restart_count < MAX_RESTART_COUNT;
+        if may_restart {
+            (self.started_at, self.initial_uplink_bytes, self.lost_bytes) = (now, uplink_bytes, 0);
+            self.restart_count += 1;
+        }
+        may_restart
+    }
+
+    /// Returns the queueing delay that the probe added, if `report` describes its end.
+    pub fn handle_report(&mut self, report: &DelayReport) -> Option<Duration> {
+        let elapsed = report.get_send_time() - self.started_at;
+        if elapsed.is_zero() {
+            return None;
+        }
+        if report.interval.started_at < self.get_end_time() {
+            self.lost_bytes += report.interval.lost_bytes;
+        }
+        // At a low rate, the pacer spaces packets by more than the tolerance.
+        let packet_time =
+            Duration::from_micros(MAX_IP_PACKET_BYTES as u64 * 8_000_000 / self.rate_bps);
+        if elapsed.abs_diff(self.duration) > END_TOLERANCE + 2 * packet_time {
+            return None;
+        }
+        let mut passed_bytes = report.interval.last_packet.uplink_bytes - self.initial_uplink_bytes;
+        if report.delay_increase >= QUEUE_THRESHOLD {
+            passed_bytes = passed_bytes.saturating_sub(self.lost_bytes.max(0) as u64);
+        }
+        let rate_bps = passed_bytes as f64 * 8.0 / (elapsed + report.delay_increase).as_secs_f64();
+        self.capacity_bps = Some(rate_bps.max(self.capacity_bps.unwrap_or(0.0)));
+        Some(report.delay_increase)
+    }
+
+    pub fn has_excessive_loss(&self) -> bool {
+        let sent_bytes = self.rate_bps as f64 / 8.0 * self.duration.as_secs_f64();
+        self.lost_bytes as f64 > MAX_LOSS_RATIO * sent_bytes
+    }
+}
