@@ -11,7 +11,7 @@ use crate::ids::{HostId, TrackId};
 pub struct HostMeasurement {
     /// The configured limit, in IP bits per second.
     pub uplink_limit_bps: u64,
-    /// The usable uplink; below the limit only after the host has detected congestion.
+    /// The usable uplink; below the limit only after congestion has lasted.
     pub uplink_estimate_bps: u64,
     /// IP bits per second sent since the previous report.
     pub send_rate_bps: u64,
@@ -25,6 +25,9 @@ pub struct HostMeasurement {
     /// By how much the host's session clock is certainly ahead of its replica's; negative if behind.
     #[serde(default)]
     pub clock_lead_us: i64,
+    /// Whether the host process recently stalled, so that a short silence is probably no failure.
+    #[serde(default)]
+    pub has_stalled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -234,6 +234,11 @@ impl Endpoint {
         self.context.stalls.compute_lost_share(self.now)
     }
 
+    /// Returns whether this process stalled for 50 ms or more in the last 30 s.
+    pub fn has_stalled(&self) -> bool {
+        self.context.stalls.has_recent_long_stall(self.now)
+    }
+
     /// Returns the time needed to send all queued messages.
     pub fn queue_delay(&self) -> Duration {
         let queued_bits = 8 * self.scheduler.queued_bytes.iter().sum::<usize>() as u64;

@@ -97,6 +97,15 @@ impl HostTracker {
         outages.filter(move |(_, since)| now - **since < MIN_LINK_OUTAGE).map(|(peer, _)| *peer)
     }
 
+    /// Returns when the host reported that it no longer reaches `peer`.
+    pub fn get_outage_start(&self, peer: HostId) -> Option<MonotonicTime> {
+        self.link_outages.get(&peer).copied()
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.measurement.as_ref().is_some_and(|measurement| measurement.has_stalled)
+    }
+
     pub fn is_reporting(&self, now: MonotonicTime) -> bool {
         self.get_fresh_measurement(now).is_some()
     }

@@ -10,7 +10,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers};
-use super::liveness::find_status_changes;
+use super::liveness::{find_grace_period_end, find_status_changes};
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, find_blocking_timeout, find_quality_change,
     has_additional_link, has_finished_connecting, list_retirable_routes,
@@ -191,6 +191,7 @@ impl SessionLeader {
     fn evaluate_hosts(&mut self, now: MonotonicTime, outputs: &mut Outputs) {
         let has_reports = self.hosts.values().any(|host| host.is_reporting(now));
         self.evaluate_at = if has_reports { now + EVALUATION_INTERVAL } else { MonotonicTime::MAX };
+        self.evaluate_at = self.evaluate_at.min(find_grace_period_end(now, &self.hosts));
         self.admit_connected_hosts(now);
         let changes = find_status_changes(now, &self.session, &self.hosts).into_iter();
         let get_status = |is_up| if is_up { MemberStatus::Up } else { MemberStatus::Down };

@@ -72,5 +72,6 @@ fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
         || last.uplink_estimate_bps.abs_diff(current.uplink_estimate_bps)
             > last.uplink_estimate_bps / ESTIMATE_CHANGE_DIVISOR
         || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US
+        || last.has_stalled != current.has_stalled
         || last.tracks_over_bitrate != current.tracks_over_bitrate
 }

@@ -302,6 +302,7 @@ impl Member {
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
             clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),
+            has_stalled: self.endpoint.has_stalled(),
             ..HostMeasurement::default()
         }
     }

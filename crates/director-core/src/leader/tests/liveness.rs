@@ -70,3 +70,15 @@ fn session_recovers_when_some_hosts_restart_after_all_crashed() {
     assert_eq!(cluster.list_hosts(Up), [0, 1]);
     assert_eq!(cluster.count_served_subscriptions(), 1);
 }
+
+#[test]
+fn host_that_has_stalled_goes_down_only_after_a_longer_silence() {
+    let mut cluster = Cluster::new(4);
+    cluster.get_host(1).has_stalled = true;
+    cluster.advance_ms(2000);
+    cluster.crash_host(1);
+    cluster.advance_ms(200);
+    assert_eq!(cluster.list_hosts(Up), [0, 1, 2, 3]);
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_hosts(Down), [1]);
+}

@@ -22,6 +22,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 struct ScriptedHost {
     connection: HostConnection,
     has_director_link: bool,
+    has_stalled: bool,
     /// Hosts reach each other if they are in the same partition.
     partition: Option<u8>,
     /// The answer to each `EditQuery`.
@@ -75,6 +76,7 @@ impl ScriptedHost {
             uplink_limit_bps: 10_000_000,
             uplink_estimate_bps: 10_000_000,
             links: self.links.clone(),
+            has_stalled: self.has_stalled,
             ..HostMeasurement::default()
         });
         self.adopted
@@ -117,6 +119,7 @@ impl Cluster {
         let host = ScriptedHost {
             connection: self.replica.connect_host(&create_join(index, self.now.0 as u64)).unwrap(),
             has_director_link: true,
+            has_stalled: false,
             partition: Some(0),
             observed_verdict: Verdict::Pending,
             links: BTreeMap::new(),
