@@ -120,7 +120,8 @@ impl Draft<'_> {
                 || self.is_only_path(stream, parent, node.host))
             .then_some(Node { backup, ..node })
         };
-        if let Some(parent) = constraints.required_parent {
+        // Only an edge that the node has just left is exempt from the checks of `list_parents`.
+        if let Some(parent) = node.parent.filter(|_| node.parent == constraints.required_parent) {
             return attach_to(parent).filter(|_| constraints.excluded_host != Some(parent));
         }
         let mut parents = self.list_parents(stream, &node, candidate_count, constraints);
@@ -169,7 +170,7 @@ impl Draft<'_> {
     }
 
     /// Returns the cost and host of each feasible parent.
-    pub fn list_parents(
+    fn list_parents(
         &self,
         stream: &Stream,
         node: &Node,
@@ -182,7 +183,8 @@ impl Draft<'_> {
         for (index, candidate) in stream.tree.nodes()[..candidate_count].iter().enumerate() {
             let (host, path) = (candidate.host, stream.tree.paths()[index]);
             let link = self.network.get_link(node.host, host);
-            if !self.can_supply(candidate, node, constraints)
+            if constraints.required_parent.is_some_and(|required| required != host)
+                || !self.can_supply(candidate, node, constraints)
                 || path.worst_delay_ms + link.delay_ms > DELAY_BUDGET_MS
                 || !self.has_parent_capacity(stream, host, node, constraints.guarantee)
             {

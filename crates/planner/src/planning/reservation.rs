@@ -57,13 +57,7 @@ impl Draft<'_> {
             required_backup: reservation.backup.and_then(|backup| network.find_host(backup)),
             ..Constraints::PROTECTED
         };
-        [false, true].map(|is_staged| Node::new_detached(host, true, is_staged)).into_iter().find(
-            |node| {
-                let state = &self.streams[stream];
-                let parents = self.list_parents(state, node, state.tree.nodes().len(), constraints);
-                parents.iter().any(|(_, other)| *other == parent)
-                    && self.attach_leaf(stream, *node, constraints)
-            },
-        )
+        let nodes = [false, true].map(|is_staged| Node::new_detached(host, true, is_staged));
+        nodes.into_iter().find(|node| self.attach_leaf(stream, *node, constraints))
     }
 }
