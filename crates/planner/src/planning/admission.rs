@@ -6,14 +6,12 @@ use std::ops::Range;
 
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 
-use super::draft::{Draft, Rank, Stream, StreamIndex};
+use super::draft::{Draft, Rank, StreamIndex};
 use super::network::HostIndex;
 use super::placement::Guarantee;
+use super::release::Release;
 use super::tree::Node;
 
-/// Above this ratio of full-quality demand to the sum of budgets, subscriptions start at their
-/// lowest rendition and are upgraded with the remaining capacity.
-const MAX_FULL_QUALITY_DEMAND_RATIO: f64 = 0.9;
 /// Failed searches after which one run adds only leaves to a stream. Bounds the time in overload.
 const MAX_FAILED_SEARCHES: u8 = 3;
 
@@ -36,13 +34,16 @@ impl Draft<'_> {
         }
         requests.sort_by_key(|request| {
             // Small trees have the fewest possible parents, so they choose first.
-            let subscriber_count =
-                self.streams[request.renditions.start].track.map(|track| track.subscriptions.len());
+            let subscriber_count = self.streams[request.renditions.start].count_subscriptions();
             (Reverse(request.rank), request.since_version, subscriber_count)
         });
         let is_overloaded = self.is_overloaded;
         let mut failure_counts = vec![0; self.streams.len()];
         for same_rank in requests.chunk_by(|left, right| left.rank == right.rank) {
+            // An order that serves every request need not be fair.
+            if !is_overloaded && self.admit_all(same_rank) {
+                continue;
+            }
             let mut pending = self.admit_fairly(same_rank, is_overloaded, &mut failure_counts);
             // Subscribers that were admitted later may provide the missing link or capacity.
             pending.retain(|request| !self.admit_request(request, false, &mut failure_counts));
@@ -56,14 +57,7 @@ impl Draft<'_> {
                 }
             }
         }
-        failure_counts.fill(0);
-        // The upgrade of a running subscription awaits a keyframe, which delays retirements.
-        let has_staged_node = self.streams.iter().any(Stream::has_staged_node);
-        for request in &requests {
-            if !(has_staged_node && self.is_running(request)) {
-                self.upgrade_rendition(request, &mut failure_counts);
-            }
-        }
+        self.upgrade_renditions(&requests);
         self.add_preempted_entries(&mut unserved);
         unserved
     }
@@ -101,6 +95,16 @@ impl Draft<'_> {
             }
         }
         requests
+    }
+
+    /// Serves all of `requests` in their order, or none.
+    fn admit_all(&mut self, requests: &[Request]) -> bool {
+        let mut failure_counts = vec![0; self.streams.len()];
+        let is_admitted = self.run_transaction(|draft| {
+            requests.iter().all(|request| draft.admit_request(request, false, &mut failure_counts))
+        });
+        self.failed_releases.clear();
+        is_admitted
     }
 
     /// Calls `admit_request` for each of `requests`, which have one rank, and returns those that
@@ -146,16 +150,6 @@ impl Draft<'_> {
         streams.iter().any(|stream| stream.find_committed_node(request.host).is_some())
     }
 
-    pub fn detect_overload(&self) -> bool {
-        let demand_bps: f64 = (self.streams.iter().filter(|stream| stream.id.rendition == 0))
-            .filter_map(|stream| {
-                Some(stream.track?.subscriptions.len() as f64 * stream.usage.copy_bps as f64)
-            })
-            .sum();
-        let budget_bps: f64 = self.network.hosts.iter().map(|host| host.budget_bps as f64).sum();
-        demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO
-    }
-
     /// Returns the stream and node of the request's host, preferring one that delivers.
     fn find_request_node(&self, request: &Request) -> Option<(StreamIndex, Node)> {
         (request.renditions.clone())
@@ -193,7 +187,8 @@ impl Draft<'_> {
         [false, true].into_iter().any(|is_staged| {
             let node = Node::new_detached(host, true, is_staged);
             self.insert_leaf(stream, node, Guarantee::Protected)
-                || (may_search && self.insert_by_moving_edges(stream, node))
+                || (may_search
+                    && self.insert_by_moving_edges(stream, node, Release { is_staged, depth: 0 }))
         })
     }
 
@@ -231,6 +226,15 @@ impl Draft<'_> {
             }
             failure_counts[stream] += 1;
         }
+        if self.remaining_lookaheads > 0 {
+            if self.prepare_insertion(stream, host) {
+                return self
+                    .find_request_node(request)
+                    .map(drop)
+                    .ok_or(DegradationCause::RouteTransition);
+            }
+            self.remaining_lookaheads -= 1;
+        }
         let state = &self.streams[stream];
         let has_parent = suppliers.iter().any(|parent| {
             state.tree.find_index(*parent).is_some()
@@ -243,13 +247,33 @@ impl Draft<'_> {
         })
     }
 
+    fn upgrade_renditions(&mut self, requests: &[Request]) {
+        let mut failure_counts = vec![0; self.streams.len()];
+        // The upgrade of a running subscription awaits a keyframe, which delays retirements.
+        let has_staged_node = self.has_staged_node();
+        // Each uplink keeps room for one lowest rendition. Otherwise a later subscription would
+        // fit only by interrupting a running one.
+        let upgradable =
+            requests.iter().filter(|request| self.is_overloaded && request.renditions.len() > 1);
+        let margins_bps =
+            upgradable.map(|request| self.streams[request.renditions.end - 1].usage.copy_bps);
+        let margin_bps = margins_bps.min().unwrap_or(0);
+        self.network.hosts.iter_mut().for_each(|host| host.budget_bps -= margin_bps);
+        for request in requests {
+            if !(has_staged_node && self.is_running(request)) {
+                self.upgrade_rendition(request, &mut failure_counts);
+            }
+        }
+        self.network.hosts.iter_mut().for_each(|host| host.budget_bps += margin_bps);
+    }
+
     /// Moves a served request to the best rendition that fits without interrupting any subscriber.
     fn upgrade_rendition(&mut self, request: &Request, failure_counts: &mut [u8]) {
         let Some((current, node)) = self.find_request_node(request) else { return };
         if self.is_running(request) && self.is_track_changing(request.renditions.clone(), current) {
             return;
         }
-        let node = node.to_detached();
+        let (node, release) = (node.to_detached(), Release { is_staged: node.is_staged, depth: 0 });
         let better_renditions = request.renditions.start..current;
         for (stream, failure_count) in
             better_renditions.clone().zip(&mut failure_counts[better_renditions])
@@ -258,7 +282,7 @@ impl Draft<'_> {
             let unprotected_count = self.streams[current].tree.count_unprotected_nodes();
             if self.run_transaction(|draft| {
                 (draft.insert_leaf(stream, node, Guarantee::Protected)
-                    || (may_search && draft.insert_by_moving_edges(stream, node)))
+                    || (may_search && draft.insert_by_moving_edges(stream, node, release)))
                     && draft.remove_subscriber(current, node.host, None).len() == 1
                     && draft.streams[current].tree.count_unprotected_nodes() <= unprotected_count
             }) {

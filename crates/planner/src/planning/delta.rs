@@ -31,6 +31,21 @@ impl Draft<'_> {
                 delta.retired.extend(ids.filter(|(_, id)| self.input.retirable.contains(id)));
             }
         }
+        let has_transition = (self.streams.iter()).any(|stream| {
+            stream.is_in_transition || (stream.routes.is_some() && self.needs_new_route(stream))
+        });
+        for entry in &mut degradations {
+            // `prepare_insertion` succeeded. Its next step needs a retirement.
+            if (entry.state, entry.cause)
+                == (DegradationState::Shed, DegradationCause::RouteTransition)
+            {
+                if has_transition {
+                    entry.state = DegradationState::Staged;
+                } else {
+                    entry.cause = DegradationCause::UplinkCapacity;
+                }
+            }
+        }
         degradations.sort_unstable();
         delta.degradations = (degradations != plan.degradations).then_some(degradations);
         (delta != empty).then_some(delta)
@@ -79,25 +94,17 @@ impl Draft<'_> {
 
     fn collect_degradations(&self, stream: &Stream, degradations: &mut Vec<Degradation>) {
         let tree = &stream.tree;
-        // By node index: whether media arrives, from the parent or the backup.
-        let mut is_supplied = Vec::with_capacity(tree.nodes().len());
         for (node, path) in tree.nodes().iter().zip(tree.paths()) {
-            let can_supply = |supplier: HostIndex| {
-                is_supplied[tree.get_index(supplier)]
-                    && !self.network.is_link_broken(node.host, supplier)
-            };
-            let suppliers = [node.parent, node.backup].map(|supplier| supplier.map(can_supply));
-            let has_supplier = node.parent.is_none() || suppliers.contains(&Some(true));
-            is_supplied.push(has_supplier);
+            let is_broken = |supplier| tree.is_supply_broken(&self.network, node.host, supplier);
             let (state, cause) = if !node.is_subscriber {
                 continue;
             } else if node.is_staged {
                 (DegradationState::Staged, DegradationCause::RouteTransition)
-            } else if !has_supplier {
+            } else if path.is_interrupted {
                 (DegradationState::Shed, DegradationCause::NoLink)
             } else if stream.id.rendition > 0 {
                 (DegradationState::Downgraded, DegradationCause::UplinkCapacity)
-            } else if suppliers.contains(&Some(false)) {
+            } else if node.parent.is_some_and(is_broken) || node.backup.is_some_and(is_broken) {
                 (DegradationState::Unprotected, DegradationCause::NoLink)
             } else if path.unprotected_count > 0 {
                 (DegradationState::Unprotected, self.find_unprotected_cause(stream, node.host))

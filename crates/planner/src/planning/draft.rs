@@ -9,6 +9,7 @@ use trackmesh_protocol::plan::StreamRoutes;
 
 use super::ledger::{Ledger, StreamUsage};
 use super::network::{HostIndex, Network};
+use super::release::Release;
 use super::tree::{Node, Tree};
 use crate::PlanInput;
 
@@ -45,6 +46,10 @@ pub struct Stream<'a> {
 }
 
 impl Stream<'_> {
+    pub fn count_subscriptions(&self) -> usize {
+        self.track.map_or(0, |track| track.subscriptions.len())
+    }
+
     pub fn has_staged_node(&self) -> bool {
         self.tree.nodes().iter().any(|node| node.is_staged)
     }
@@ -62,8 +67,14 @@ pub struct Draft<'a> {
     pub ledger: Ledger,
     /// Whether full-quality demand exceeds what the uplinks can be expected to carry.
     pub is_overloaded: bool,
-    /// The host, bitrate and `is_staged` of each failed `release_capacity`; none is tried twice.
-    pub failed_releases: BTreeSet<(HostIndex, i64, bool)>,
+    /// How many more calls of `prepare_insertion` may fail.
+    pub remaining_lookaheads: u8,
+    /// Relay nodes join a tree with fewer subscribers only to provide a link.
+    pub min_relayed_subscriber_count: usize,
+    /// The host, bitrate and mode of each failed `release_capacity`; none is tried twice.
+    pub failed_releases: BTreeSet<(HostIndex, i64, Release)>,
+    /// Set during a search whose result is reverted: placements then check only the settled loads.
+    pub ignores_transitions: bool,
     /// The trees as they were before the open transactions edited them.
     undo_log: Vec<(StreamIndex, Vec<Node>)>,
     /// The length of `undo_log` when the innermost open transaction began.
@@ -78,8 +89,11 @@ impl<'a> Draft<'a> {
             ledger: Ledger::new(network.hosts.len()),
             network,
             is_overloaded: false,
+            remaining_lookaheads: 0,
+            min_relayed_subscriber_count: 0,
             streams: Vec::with_capacity(input.manifest.tracks.len()),
             failed_releases: BTreeSet::new(),
+            ignores_transitions: false,
             undo_log: Vec::new(),
             transaction_start: None,
         }
@@ -100,6 +114,10 @@ impl<'a> Draft<'a> {
     /// Returns the budget that neither load nor reserve takes once all routes have retired.
     pub fn get_headroom_bps(&self, host: HostIndex) -> i64 {
         self.network.hosts[host].budget_bps - self.ledger.settled.get_peak_load_bps(host)
+    }
+
+    pub fn has_staged_node(&self) -> bool {
+        self.streams.iter().any(Stream::has_staged_node)
     }
 
     pub fn list_overloaded_hosts(&self) -> Vec<HostIndex> {
@@ -124,6 +142,16 @@ impl<'a> Draft<'a> {
         }
         self.transaction_start = outer_start;
         is_committed
+    }
+
+    /// Returns the nodes of each tree that the innermost transaction has edited.
+    pub fn copy_edited_trees(&self) -> Vec<(StreamIndex, Vec<Node>)> {
+        let edits = &self.undo_log[self.transaction_start.expect("a transaction must be open")..];
+        let streams = BTreeSet::from_iter(edits.iter().map(|(stream, _)| *stream));
+        streams
+            .into_iter()
+            .map(|stream| (stream, self.streams[stream].tree.nodes().to_vec()))
+            .collect()
     }
 
     fn record_undo(&mut self, stream: StreamIndex) {

@@ -6,10 +6,8 @@ use super::draft::{Draft, StreamIndex};
 use super::network::HostIndex;
 use super::optimization::InsertionOrder;
 use super::placement::{Constraints, Guarantee};
+use super::release::{MAX_RELEASE_ATTEMPTS, Release};
 use super::tree::{DELAY_BUDGET_MS, Node};
-
-/// Possible parents from which one insertion tries to move load.
-const MAX_RELEASE_ATTEMPTS: usize = 12;
 
 impl Draft<'_> {
     /// Adds the detached `node` as a leaf, below relay nodes if necessary. Moves no other edge.
@@ -23,7 +21,12 @@ impl Draft<'_> {
 
     /// Adds the detached `node` with protection, by moving edges of other streams away from a
     /// possible parent or by rebuilding the tree.
-    pub fn insert_by_moving_edges(&mut self, stream: StreamIndex, node: Node) -> bool {
+    pub fn insert_by_moving_edges(
+        &mut self,
+        stream: StreamIndex,
+        node: Node,
+        release: Release,
+    ) -> bool {
         if !self.can_insert(stream, &node) {
             return false;
         }
@@ -32,22 +35,19 @@ impl Draft<'_> {
         for relay in self.list_unused_relays(stream, &node) {
             let mut relay_suppliers = self.list_linked_hosts(stream, relay.host);
             relay_suppliers.retain(|supplier| !suppliers.contains(supplier));
+            suppliers.push(relay.host);
             suppliers.extend(relay_suppliers);
         }
-        // Releases accumulate, because the node may need capacity at a parent and at a backup.
-        self.run_transaction(|draft| {
-            suppliers.iter().take(MAX_RELEASE_ATTEMPTS).any(|supplier| {
-                draft.release_capacity(*supplier, stream, node.is_staged)
-                    && draft.insert_leaf(stream, node, Guarantee::Protected)
-            })
-        }) || (!node.is_staged
-            && self.run_transaction(|draft| {
-                // Two relay nodes suffice as parent and backup.
-                let mut new_nodes = draft.list_unused_relays(stream, &node);
-                new_nodes.truncate(2);
-                new_nodes.push(node);
-                draft.rebuild_tree(stream, &new_nodes, InsertionOrder::MostHeadroom)
-            }))
+        let insert = |draft: &mut Self| draft.insert_leaf(stream, node, Guarantee::Protected);
+        self.retry_with_releases(stream, &suppliers, release, &insert)
+            || (!node.is_staged
+                && self.run_transaction(|draft| {
+                    // Two relay nodes suffice as parent and backup.
+                    let mut new_nodes = draft.list_unused_relays(stream, &node);
+                    new_nodes.truncate(2);
+                    new_nodes.push(node);
+                    draft.rebuild_tree(stream, &new_nodes, InsertionOrder::MostHeadroom)
+                }))
     }
 
     fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
@@ -67,7 +67,8 @@ impl Draft<'_> {
             return true;
         }
         let relays = self.list_unused_relays(stream, &node);
-        let constraints = Constraints { required_parent: None, ..constraints };
+        let constraints =
+            Constraints { required_parent: None, required_backup: None, ..constraints };
         self.run_transaction(|draft| {
             let is_attached = (relays.iter())
                 .any(|relay| draft.attach_relay(stream, *relay, constraints) && attach(draft));
@@ -79,7 +80,13 @@ impl Draft<'_> {
     }
 
     /// Returns the relay nodes outside the tree that could supply `node`, nearest first.
-    fn list_unused_relays(&self, stream: StreamIndex, node: &Node) -> Vec<Node> {
+    pub fn list_unused_relays(&self, stream: StreamIndex, node: &Node) -> Vec<Node> {
+        let state = &self.streams[stream];
+        if state.count_subscriptions() < self.min_relayed_subscriber_count
+            && self.network.get_link(node.host, state.tree.nodes()[0].host).is_usable
+        {
+            return Vec::new();
+        }
         let get_link = |relay: &Node| self.network.get_link(node.host, relay.host);
         let mut relays: Vec<_> = (self.network.relays.iter())
             .map(|relay| Node::new_detached(*relay, false, node.is_staged))
@@ -128,75 +135,5 @@ impl Draft<'_> {
             (tree.get_index(*host) != 0, Reverse(self.get_headroom_bps(*host)))
         });
         hosts
-    }
-
-    /// Moves children and backups in other streams away from `host` until it can send one more copy
-    /// of `stream`: at once, or after retirement if `is_staged`. Changes nothing if that fails.
-    pub fn release_capacity(
-        &mut self,
-        host: HostIndex,
-        stream: StreamIndex,
-        is_staged: bool,
-    ) -> bool {
-        let child = Node::new_detached(host, true, is_staged);
-        let has_capacity = |draft: &Self| {
-            draft.has_parent_capacity(&draft.streams[stream], host, &child, Guarantee::Protected)
-        };
-        if has_capacity(self) {
-            return true;
-        }
-        let copy_bps = self.streams[stream].usage.copy_bps;
-        if self.failed_releases.contains(&(host, copy_bps, is_staged)) {
-            return false;
-        }
-        let is_released = self.run_transaction(|draft| {
-            for (other, child) in draft.list_children(host) {
-                let is_useful = is_staged || draft.streams[other].usage.exceeds_retiring_load(host);
-                if other != stream
-                    && is_useful
-                    && draft.move_child(other, child, host)
-                    && has_capacity(draft)
-                {
-                    return true;
-                }
-            }
-            let limit_bps = draft.network.hosts[host].budget_bps - copy_bps;
-            draft.move_backups(host, limit_bps) && has_capacity(draft)
-        });
-        if !is_released {
-            self.failed_releases.insert((host, copy_bps, is_staged));
-        }
-        is_released
-    }
-
-    fn move_child(&mut self, stream: StreamIndex, child: HostIndex, parent: HostIndex) -> bool {
-        let state = &self.streams[stream];
-        let Some(node) = state.tree.find_node(child).filter(|node| node.parent == Some(parent))
-        else {
-            return false;
-        };
-        let has_alternative = !self.network.relays.is_empty()
-            || state.tree.nodes().iter().any(|other| {
-                ![child, parent].contains(&other.host)
-                    && self.has_parent_capacity(state, other.host, &node, Guarantee::Protected)
-            });
-        has_alternative && self.reattach_using_relays(stream, child, Constraints::excluding(parent))
-    }
-
-    /// Moves backups away from `host`. Returns whether its peak load is then within `limit_bps`.
-    fn move_backups(&mut self, host: HostIndex, limit_bps: i64) -> bool {
-        if self.ledger.settled.get_load_bps(host) > limit_bps {
-            return false;
-        }
-        while let Some((stream, node)) = self.find_excess_backup(host, limit_bps) {
-            let any_parent = Constraints::excluding(host);
-            let same_parent = Constraints { required_parent: node.parent, ..any_parent };
-            if !self.reattach_node(stream, node.host, same_parent)
-                && !self.reattach_node(stream, node.host, any_parent)
-            {
-                return false;
-            }
-        }
-        true
     }
 }

@@ -1,7 +1,15 @@
 //! Incremental accounting of uplink load, without a failure and after each single failure.
 
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::TrackKind;
+
 use super::network::HostIndex;
 use super::tree::Node;
+
+/// The size of the largest frame, as playing time at the mean bitrate. For video, a keyframe of
+/// 8 delta frames every 2 s.
+const VIDEO_BURST_MS: i64 = 240;
+const AUDIO_BURST_MS: i64 = 20;
 
 pub struct LoadTable {
     load_bps: Vec<i64>,
@@ -31,6 +39,10 @@ impl LoadTable {
     /// Returns the load of `host` after the failure that adds most to it.
     pub fn get_peak_load_bps(&self, host: HostIndex) -> i64 {
         self.load_bps[host] + self.reserve_bps[host]
+    }
+
+    pub fn list_peak_loads_bps(&self) -> Vec<i64> {
+        (0..self.load_bps.len()).map(|host| self.get_peak_load_bps(host)).collect()
     }
 
     fn add_extra(&mut self, host: HostIndex, failed_host: HostIndex, change_bps: i64) {
@@ -100,15 +112,37 @@ pub struct StreamUsage {
     senders: Vec<SenderUsage>,
     /// The IP-level bitrate of one copy on the draft.
     pub copy_bps: i64,
+    /// The size of one copy of the largest frame.
+    pub burst_kilobits: i64,
 }
 
 impl StreamUsage {
-    pub fn new(host_count: usize, copy_bps: i64) -> Self {
-        Self { indices: vec![0; host_count], senders: vec![SenderUsage::default()], copy_bps }
+    pub fn new(host_count: usize, kind: TrackKind, copy_bps: i64) -> Self {
+        let burst_ms = match kind {
+            TrackKind::Audio => AUDIO_BURST_MS,
+            TrackKind::Video => VIDEO_BURST_MS,
+        };
+        Self {
+            indices: vec![0; host_count],
+            senders: vec![SenderUsage::default()],
+            copy_bps,
+            burst_kilobits: (copy_bps * burst_ms / 1000).min(MAX_FRAME_BYTES as i64 * 8) / 1000,
+        }
     }
 
     pub fn count_children(&self, host: HostIndex) -> i64 {
         self.get_sender(host).child_count
+    }
+
+    /// Returns the number of children of `parent` in the route whose backup is `host`.
+    pub fn count_backups(&self, host: HostIndex, parent: HostIndex) -> i64 {
+        let entry = self.get_sender(host).as_backup.iter().find(|(other, _)| *other == parent);
+        entry.map_or(0, |(_, loads)| loads.draft_bps / self.copy_bps)
+    }
+
+    /// Returns what `added_count` more children of `host` add to `Ledger::squared_bursts`.
+    pub fn compute_squared_burst_change(&self, host: HostIndex, added_count: i64) -> i64 {
+        added_count * (2 * self.count_children(host) + added_count) * self.burst_kilobits.pow(2)
     }
 
     /// Returns whether removing a child of `host` lowers its load before any route retires.
@@ -139,11 +173,17 @@ pub struct Ledger {
     pub transitional: LoadTable,
     /// Load after all routes have retired: the drafts with their staged nodes.
     pub settled: LoadTable,
+    /// By host: the sum over streams of the squared kilobits of all copies of the largest frame.
+    pub squared_bursts: Vec<i64>,
 }
 
 impl Ledger {
     pub fn new(host_count: usize) -> Self {
-        Self { transitional: LoadTable::new(host_count), settled: LoadTable::new(host_count) }
+        Self {
+            transitional: LoadTable::new(host_count),
+            settled: LoadTable::new(host_count),
+            squared_bursts: vec![0; host_count],
+        }
     }
 
     /// Raises each retiring load of the stream to at least its value on the route with `nodes`.
@@ -192,6 +232,7 @@ impl Ledger {
     fn update_draft(&mut self, usage: &mut StreamUsage, node: &Node, copy_count: i64) {
         let Some(parent) = node.parent else { return };
         let draft_bps = copy_count * usage.copy_bps;
+        self.squared_bursts[parent] += usage.compute_squared_burst_change(parent, copy_count);
         usage.get_sender_mut(parent).child_count += copy_count;
         self.settled.load_bps[parent] += draft_bps;
         if let Some(backup) = node.backup {

@@ -24,7 +24,7 @@ impl<'a> Draft<'a> {
             let stream = draft.create_stream(id);
             draft.add_stream(stream);
         }
-        draft.is_overloaded = draft.detect_overload();
+        draft.assess_demand();
         draft
     }
 
@@ -57,7 +57,7 @@ impl<'a> Draft<'a> {
             committed_nodes,
             is_in_transition,
             tree: Tree::new(network.hosts.len()),
-            usage: StreamUsage::new(network.hosts.len(), copy_bps),
+            usage: StreamUsage::new(network.hosts.len(), kind, copy_bps),
         }
     }
 

@@ -2,16 +2,17 @@
 
 use std::cmp::Reverse;
 
-use super::draft::{Draft, Stream, StreamIndex};
-use super::placement::{Constraints, Guarantee, MOVE_COST_MS, find_cheapest};
+use super::draft::{Draft, StreamIndex};
+use super::placement::{Constraints, GREEDY_LOAD_WEIGHT, Guarantee, find_cheapest};
 use super::tree::Node;
 
-/// A subscriber at this latency costs twice its latency, so that the slowest paths improve first.
-const TAIL_LATENCY_MS: f32 = 150.0;
-const UNPROTECTED_COST_MS: f32 = 1000.0;
-/// A tree that needs no new route is replaced only if that saves this share of its cost. The margin
-/// exceeds measurement noise, which therefore causes no oscillation.
-const MIN_SAVING_SHARE: f32 = 0.15;
+/// The cost of issuing a route only to improve it.
+const ROUTE_COST_MS: f32 = 40.0;
+/// Such a route is rebuilt only if that also saves this share of its cost. The margin exceeds
+/// measurement noise, which therefore causes no oscillation.
+const MIN_SAVING_SHARE: f32 = 0.05;
+/// A tree within this ratio of the cost of direct paths is not worth the time of a rebuild.
+const ACCEPTED_COST_RATIO: f32 = 1.2;
 /// Unchanged trees that one run tries to rebuild: this many of the slowest, and as many in rotation.
 const REVIEWED_TREE_COUNT: usize = 3;
 
@@ -28,25 +29,18 @@ const INSERTION_ORDERS: [InsertionOrder; 3] =
 
 impl Draft<'_> {
     pub fn optimize_trees(&mut self) {
-        let (changed, unchanged): (Vec<_>, Vec<_>) = (0..self.streams.len())
+        let (changed, mut unchanged): (Vec<_>, Vec<_>) = (0..self.streams.len())
             .filter(|stream| {
                 let state = &self.streams[*stream];
-                state.tree.nodes().len() > 2 && !state.is_in_transition && !state.has_staged_node()
+                state.tree.nodes().len() > 2 && !state.has_staged_node()
             })
             .partition(|stream| self.needs_new_route(&self.streams[*stream]));
-        for order in INSERTION_ORDERS {
-            changed.iter().for_each(|stream| self.improve_tree(*stream, order, 0.0));
-        }
-        let is_retirement_only = changed.is_empty()
-            && self
-                .input
-                .plan
-                .iter_previous_routes()
-                .any(|route| self.input.retirable.contains(&route.id));
         // Optional transitions would delay the subscriptions that wait for capacity.
-        if !is_retirement_only && !self.streams.iter().any(Stream::has_staged_node) {
-            self.review_trees(unchanged);
-        }
+        let has_staged_node = self.has_staged_node();
+        unchanged.retain(|stream| !has_staged_node && !self.streams[*stream].is_in_transition);
+        changed.iter().for_each(|stream| self.improve_tree(*stream, InsertionOrder::Dispersed));
+        self.reparent_nodes(&[&changed[..], &unchanged].concat());
+        self.review_trees(unchanged);
     }
 
     fn review_trees(&mut self, mut streams: Vec<StreamIndex>) {
@@ -61,43 +55,26 @@ impl Draft<'_> {
         selected.extend(streams.iter().take(REVIEWED_TREE_COUNT));
         for stream in selected {
             for order in INSERTION_ORDERS {
-                self.improve_tree(stream, order, MIN_SAVING_SHARE);
+                self.improve_tree(stream, order);
             }
         }
     }
 
-    fn improve_tree(&mut self, stream: StreamIndex, order: InsertionOrder, min_saving_share: f32) {
-        let max_cost_ms = self.compute_tree_cost_ms(stream) * (1.0 - min_saving_share);
+    fn improve_tree(&mut self, stream: StreamIndex, order: InsertionOrder) {
+        let (state, cost_ms) = (&self.streams[stream], self.compute_tree_cost_ms(stream));
+        if cost_ms < self.compute_direct_cost_ms(state) * ACCEPTED_COST_RATIO {
+            return;
+        }
+        let saving_share = if self.needs_new_route(state) { 0.0 } else { MIN_SAVING_SHARE };
+        let max_cost_ms = cost_ms * (1.0 - saving_share) - self.get_min_saving_ms(stream);
         self.run_transaction(|draft| {
             draft.rebuild_tree(stream, &[], order)
                 && draft.compute_tree_cost_ms(stream) < max_cost_ms
         });
     }
 
-    fn compute_subscriber_costs_ms(&self, stream: &Stream) -> impl Iterator<Item = f32> {
-        let nodes = stream.tree.nodes().iter().zip(stream.tree.paths());
-        nodes
-            .zip(self.compute_latencies_ms(stream))
-            .filter(|((node, _), _)| node.is_subscriber)
-            .map(|((_, path), latency_ms)| {
-                latency_ms * (1.0 + latency_ms / TAIL_LATENCY_MS)
-                    + f32::from(path.unprotected_count) * UNPROTECTED_COST_MS
-            })
-    }
-
-    fn compute_tree_cost_ms(&self, stream: StreamIndex) -> f32 {
-        let state = &self.streams[stream];
-        let load_costs_ms = state.tree.nodes().iter().map(|node| {
-            let load_bps = state.usage.count_children(node.host) * state.usage.copy_bps;
-            -self.compute_load_cost_ms(node.host, -load_bps)
-        });
-        let moved_count = (state.committed_nodes.iter())
-            .filter(|old| {
-                state.tree.find_node(old.host).is_some_and(|new| new.parent != old.parent)
-            })
-            .count();
-        self.compute_subscriber_costs_ms(state).chain(load_costs_ms).sum::<f32>()
-            + moved_count as f32 * MOVE_COST_MS
+    pub fn get_min_saving_ms(&self, stream: StreamIndex) -> f32 {
+        if self.needs_new_route(&self.streams[stream]) { 1.0 } else { ROUTE_COST_MS }
     }
 
     /// Builds the tree again with all nodes protected, adding `new_nodes`. Must run in a
@@ -134,7 +111,7 @@ impl Draft<'_> {
         let get_distance_ms = |node: &Node, host| self.network.get_link(host, node.host).cost_ms;
         // Early nodes become parents, so hosts with expensive uplinks go last.
         let compute_price_ms =
-            |node: &Node| self.compute_load_cost_ms(node.host, state.usage.copy_bps);
+            |node: &Node| GREEDY_LOAD_WEIGHT * self.compute_load_cost_ms(state, node.host, 1);
         let publisher = state.tree.nodes()[0].host;
         match order {
             InsertionOrder::NearestToPublisher => nodes.sort_by_cached_key(|node| {

@@ -1,27 +1,16 @@
 //! Selects the parent and backup of one node. All costs are in milliseconds.
 
-use trackmesh_protocol::manifest::TrackKind;
-
+use super::cost::{MOVE_COST_MS, compute_price_ms, to_megabits};
 use super::draft::{Draft, Stream, StreamIndex};
 use super::network::HostIndex;
 use super::tree::{DELAY_BUDGET_MS, DELAY_CEILING_MS, Node, Path};
 
-/// The size of the largest frame, as playing time at the mean bitrate. For video, a keyframe of
-/// 8 delta frames every 2 s.
-const VIDEO_BURST_MS: f32 = 240.0;
-const AUDIO_BURST_MS: f32 = 20.0;
-/// Relays forward each packet on arrival, so the bursts along a path overlap.
-const BURST_WEIGHT: f32 = 0.5;
-/// A new child also delays each existing child and its descendants.
-const SIBLING_WEIGHT: f32 = 2.5;
-/// The price of 1 Mbit/s on a full uplink. It falls with the fourth power of utilization.
-const FULL_UPLINK_PRICE_MS: f32 = 60.0;
+/// A placement ignores that the node's later descendants share its latency, so it discounts load.
+pub const GREEDY_LOAD_WEIGHT: f32 = 0.25;
 /// The price of 1 Mbit/s of additional reserve.
-const RESERVE_PRICE_MS: f32 = 60.0;
+const RESERVE_PRICE_MS: f32 = 80.0;
 /// A repair takes a round trip to the backup, which decides the delivery gap after a failure.
 const BACKUP_LINK_WEIGHT: f32 = 4.0;
-/// The cost of changing the parent or backup of a committed node.
-pub const MOVE_COST_MS: f32 = 25.0;
 const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
 
 /// What a placement must provide, from strictest to weakest.
@@ -35,13 +24,17 @@ pub enum Guarantee {
     UsingReserve,
 }
 
+impl Guarantee {
+    pub const ALL: [Self; 3] = [Self::Protected, Self::Unprotected, Self::UsingReserve];
+}
+
 #[derive(Clone, Copy)]
 pub struct Constraints {
     pub guarantee: Guarantee,
     pub required_parent: Option<HostIndex>,
     pub required_backup: Option<HostIndex>,
-    /// A host that becomes neither the parent nor the backup.
-    pub excluded_host: Option<HostIndex>,
+    pub excluded_parent: Option<HostIndex>,
+    pub excluded_backup: Option<HostIndex>,
 }
 
 impl Constraints {
@@ -49,11 +42,13 @@ impl Constraints {
         guarantee: Guarantee::Protected,
         required_parent: None,
         required_backup: None,
-        excluded_host: None,
+        excluded_parent: None,
+        excluded_backup: None,
     };
 
-    pub fn excluding(host: HostIndex) -> Self {
-        Self { excluded_host: Some(host), ..Self::PROTECTED }
+    pub fn excluding(host: impl Into<Option<HostIndex>>) -> Self {
+        let host = host.into();
+        Self { excluded_parent: host, excluded_backup: host, ..Self::PROTECTED }
     }
 }
 
@@ -80,9 +75,8 @@ impl Draft<'_> {
     ) -> bool {
         let state = &self.streams[stream];
         let (mut nodes, dependents) = state.tree.partition_by_dependency(host);
-        let old_paths: Vec<_> = (dependents.iter())
-            .map(|node| state.tree.paths()[state.tree.get_index(node.host)])
-            .collect();
+        let old_paths: Vec<_> =
+            (dependents.iter()).map(|node| state.tree.get_path(node.host)).collect();
         let index = nodes.len();
         nodes.extend(dependents);
         let old_node = nodes[index];
@@ -122,7 +116,7 @@ impl Draft<'_> {
         };
         // Only an edge that the node has just left is exempt from the checks of `list_parents`.
         if let Some(parent) = node.parent.filter(|_| node.parent == constraints.required_parent) {
-            return attach_to(parent).filter(|_| constraints.excluded_host != Some(parent));
+            return attach_to(parent).filter(|_| constraints.excluded_parent != Some(parent));
         }
         let mut parents = self.list_parents(stream, &node, candidate_count, constraints);
         let by_cost = std::iter::from_fn(|| {
@@ -184,17 +178,21 @@ impl Draft<'_> {
             let (host, path) = (candidate.host, stream.tree.paths()[index]);
             let link = self.network.get_link(node.host, host);
             if constraints.required_parent.is_some_and(|required| required != host)
-                || !self.can_supply(candidate, node, constraints)
+                || constraints.excluded_parent == Some(host)
+                || !self.can_supply(stream, candidate, node)
                 || path.worst_delay_ms + link.delay_ms > DELAY_BUDGET_MS
                 || !self.has_parent_capacity(stream, host, node, constraints.guarantee)
+                || self.displaces_repair(stream, host, constraints)
             {
                 continue;
             }
-            let copy_count = 1.0 + SIBLING_WEIGHT * stream.usage.count_children(host) as f32;
+            let [old_wait_ms, wait_ms] =
+                [0, 1].map(|count| self.compute_wait_ms(stream, host, count));
             let cost_ms = latencies_ms[index]
                 + link.cost_ms
-                + copy_count * self.compute_burst_ms(stream, host)
-                + self.compute_load_cost_ms(host, stream.usage.copy_bps)
+                + wait_ms
+                + (wait_ms - old_wait_ms) * stream.usage.count_children(host) as f32
+                + self.compute_load_cost_ms(stream, host, 1) * GREEDY_LOAD_WEIGHT
                 + f32::from(path.unprotected_count) * UNPROTECTED_ANCESTOR_COST_MS
                 + if committed_parent == Some(host) { 0.0 } else { MOVE_COST_MS };
             parents.push((cost_ms, host));
@@ -202,11 +200,20 @@ impl Draft<'_> {
         parents
     }
 
-    fn can_supply(&self, supplier: &Node, node: &Node, constraints: Constraints) -> bool {
+    pub fn can_supply(&self, stream: &Stream, supplier: &Node, node: &Node) -> bool {
         self.network.get_link(node.host, supplier.host).is_usable
             && (node.is_staged || !supplier.is_staged)
             && (supplier.parent.is_none() || !self.network.hosts[supplier.host].is_leaf_only)
-            && constraints.excluded_host != Some(supplier.host)
+            && !stream.tree.get_path(supplier.host).is_interrupted
+    }
+
+    /// Returns whether one more child of `host` would take the reserve for the failure of the
+    /// excluded parent, whose remaining children may already depend on it.
+    fn displaces_repair(&self, stream: &Stream, host: HostIndex, constraints: Constraints) -> bool {
+        constraints.excluded_parent.is_some_and(|excluded| {
+            self.ledger.settled.get_failure_load_bps(host, excluded) + stream.usage.copy_bps
+                > self.network.hosts[host].budget_bps
+        })
     }
 
     pub fn has_parent_capacity(
@@ -226,6 +233,7 @@ impl Draft<'_> {
         };
         settled_bps + usage.copy_bps <= budget_bps
             && (child.is_staged
+                || self.ignores_transitions
                 || ledger.predict_parent_load_bps(usage, host, include_failures) <= budget_bps)
     }
 
@@ -245,8 +253,10 @@ impl Draft<'_> {
             let is_feasible = host != parent
                 && constraints.required_backup.is_none_or(|required| required == host)
                 && load_bps <= budget_bps
-                && self.can_supply(candidate, node, constraints)
+                && constraints.excluded_backup != Some(host)
+                && self.can_supply(stream, candidate, node)
                 && (node.is_staged
+                    || self.ignores_transitions
                     || ledger.predict_backup_load_bps(usage, host, parent) <= budget_bps);
             if !is_feasible {
                 return None;
@@ -258,55 +268,15 @@ impl Draft<'_> {
             // Backfill needs spare capacity, so the load after the failure has a price too.
             let cost_ms = delay_ms
                 + BACKUP_LINK_WEIGHT * self.network.get_link(node.host, host).cost_ms
-                + compute_price_ms(load_bps, budget_bps) * to_megabits(usage.copy_bps) / 2.0
+                + compute_price_ms(load_bps as f32 / budget_bps as f32)
+                    * to_megabits(usage.copy_bps)
+                    / 2.0
+                + self.compute_wait_ms(stream, host, usage.count_backups(host, parent) + 1)
                 + RESERVE_PRICE_MS * to_megabits(added_reserve_bps)
                 + if committed_backup == Some(host) { 0.0 } else { MOVE_COST_MS };
             Some((cost_ms, host))
         }))
     }
-
-    /// Returns the expected delay of the largest frame at each node, with penalties for loss.
-    pub fn compute_latencies_ms(&self, stream: &Stream) -> Vec<f32> {
-        let mut latencies_ms = Vec::with_capacity(stream.tree.nodes().len());
-        for node in stream.tree.nodes() {
-            latencies_ms.push(node.parent.map_or(0.0, |parent| {
-                let copy_count = stream.usage.count_children(parent) as f32;
-                latencies_ms[stream.tree.get_index(parent)]
-                    + self.network.get_link(node.host, parent).cost_ms
-                    + copy_count * self.compute_burst_ms(stream, parent)
-            }));
-        }
-        latencies_ms
-    }
-
-    /// Returns what each child of `host` adds to the delay of the largest frame.
-    fn compute_burst_ms(&self, stream: &Stream, host: HostIndex) -> f32 {
-        let burst_ms = match stream.kind {
-            TrackKind::Audio => AUDIO_BURST_MS,
-            TrackKind::Video => VIDEO_BURST_MS,
-        };
-        let budget_bps = self.network.hosts[host].budget_bps.max(1);
-        BURST_WEIGHT * burst_ms * stream.usage.copy_bps as f32 / budget_bps as f32
-    }
-
-    /// Returns the cost of adding `change_bps` to the load of `host`; negative for a decrease.
-    pub fn compute_load_cost_ms(&self, host: HostIndex, change_bps: i64) -> f32 {
-        let budget_bps = self.network.hosts[host].budget_bps;
-        let integrate_price =
-            |load_bps| compute_price_ms(load_bps, budget_bps) * to_megabits(load_bps) / 5.0;
-        let load_bps = self.ledger.settled.get_load_bps(host);
-        integrate_price(load_bps + change_bps) - integrate_price(load_bps)
-    }
-}
-
-/// Returns the price of 1 Mbit/s on an uplink that carries `load_bps`.
-fn compute_price_ms(load_bps: i64, budget_bps: i64) -> f32 {
-    let utilization = load_bps as f32 / budget_bps.max(1) as f32;
-    FULL_UPLINK_PRICE_MS * (utilization * utilization) * (utilization * utilization)
-}
-
-fn to_megabits(bits: i64) -> f32 {
-    bits as f32 * 1e-6
 }
 
 pub fn find_cheapest(options: impl Iterator<Item = (f32, usize)>) -> Option<usize> {
@@ -314,7 +284,7 @@ pub fn find_cheapest(options: impl Iterator<Item = (f32, usize)>) -> Option<usiz
 }
 
 fn is_acceptable_change(old: &Path, new: &Path) -> bool {
-    if old.delay_ms.is_infinite() {
+    if old.delay_ms.is_infinite() || old.is_interrupted {
         return new.delay_ms.is_infinite() || new.worst_delay_ms <= DELAY_CEILING_MS;
     }
     new.worst_delay_ms <= old.worst_delay_ms.clamp(DELAY_BUDGET_MS, DELAY_CEILING_MS)

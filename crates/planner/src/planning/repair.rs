@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use super::draft::{Draft, StreamIndex};
 use super::network::HostIndex;
 use super::placement::{Constraints, Guarantee};
+use super::release::Release;
 use super::tree::{DELAY_CEILING_MS, Node};
 
 impl Draft<'_> {
@@ -27,10 +28,18 @@ impl Draft<'_> {
         streams.sort_by_key(|stream| {
             (self.streams[*stream].kind, self.streams[*stream].tree.nodes().len())
         });
+        // Repairs that fit beside the staged subscriptions leave their reservations intact.
+        if self.restore_reservations() {
+            streams.iter().for_each(|stream| self.assign_missing_backups(*stream));
+            for &stream in &streams {
+                self.remove_hosts(
+                    stream,
+                    &self.streams[stream].tree.select_hosts(|node| node.is_staged),
+                );
+            }
+        }
         for stream in streams {
-            let guarantees =
-                [Guarantee::Protected, Guarantee::Unprotected, Guarantee::UsingReserve];
-            self.reattach_orphans(stream, &guarantees, None);
+            self.reattach_orphans(stream, &Guarantee::ALL, None);
             self.avoid_broken_links(stream);
         }
     }
@@ -65,7 +74,7 @@ impl Draft<'_> {
             let Some(&last_orphan) = orphans.last() else { break };
             let is_reattached = guarantees.iter().any(|&guarantee| {
                 let constraints =
-                    Constraints { guarantee, excluded_host, ..Constraints::PROTECTED };
+                    Constraints { guarantee, ..Constraints::excluding(excluded_host) };
                 orphans.iter().any(|&host| self.reattach_using_relays(stream, host, constraints))
             });
             if !is_reattached {
@@ -90,22 +99,25 @@ impl Draft<'_> {
         })
     }
 
-    /// Moves only the edges on broken links. An edge without a protected alternative stays.
+    /// Moves only the edges on or below broken links. A node that still receives the stream moves
+    /// only to a protected alternative.
     fn avoid_broken_links(&mut self, stream: StreamIndex) {
-        let is_broken = |draft: &Self, host, supplier: Option<HostIndex>| {
-            supplier.is_some_and(|supplier| draft.network.is_link_broken(host, supplier))
-        };
-        let hosts = self.streams[stream].tree.select_hosts(|node| {
-            is_broken(self, node.host, node.parent) || is_broken(self, node.host, node.backup)
-        });
-        for host in hosts {
-            let parent = self.streams[stream].tree.find_node(host).and_then(|node| node.parent);
-            let constraints = if is_broken(self, host, parent) {
-                Constraints { excluded_host: parent, ..Constraints::PROTECTED }
-            } else {
-                Constraints { required_parent: parent, ..Constraints::PROTECTED }
-            };
-            self.reattach_using_relays(stream, host, constraints);
+        for host in self.streams[stream].tree.select_hosts(|_| true) {
+            let tree = &self.streams[stream].tree;
+            let Some(Node { parent, backup, .. }) = tree.find_node(host) else { continue };
+            let is_broken = |supplier| tree.is_supply_broken(&self.network, host, supplier);
+            if parent.is_some_and(is_broken) {
+                let is_interrupted = tree.get_path(host).is_interrupted;
+                for guarantee in Guarantee::ALL {
+                    let constraints = Constraints { guarantee, ..Constraints::excluding(parent) };
+                    if self.reattach_using_relays(stream, host, constraints) || !is_interrupted {
+                        break;
+                    }
+                }
+            } else if backup.is_some_and(is_broken) {
+                let constraints = Constraints { required_parent: parent, ..Constraints::PROTECTED };
+                self.reattach_using_relays(stream, host, constraints);
+            }
         }
     }
 
@@ -157,16 +169,18 @@ impl Draft<'_> {
         }
     }
 
-    /// Makes `host` an orphan, and clears the backups that other nodes have in its subtree.
+    /// Makes `host` an orphan, and clears the backups that other nodes have in its subtree. Its
+    /// siblings keep theirs, which may be their only working supplier.
     fn detach_subtree(&mut self, stream: StreamIndex, host: HostIndex) {
         let mut nodes = self.streams[stream].tree.nodes().to_vec();
+        let parent = nodes[self.streams[stream].tree.get_index(host)].parent;
         let mut subtree = vec![host];
         for node in &mut nodes {
             if node.host == host {
                 *node = node.to_detached();
             } else if node.parent.is_some_and(|parent| subtree.contains(&parent)) {
                 subtree.push(node.host);
-            } else {
+            } else if node.parent != parent {
                 node.backup.take_if(|backup| subtree.contains(backup));
             }
         }
@@ -246,11 +260,26 @@ impl Draft<'_> {
     fn release_backup_capacity(&mut self, stream: StreamIndex, host: HostIndex) {
         let copy_bps = self.streams[stream].usage.copy_bps;
         for backup in self.list_possible_backups(stream, host) {
-            if self.release_capacity(backup, stream, true) {
+            if self.release_capacity(backup, stream, Release::STAGED) {
                 if !self.reattach_node(stream, host, Constraints::PROTECTED) {
                     self.network.hosts[backup].budget_bps -= copy_bps;
                 }
                 return;
+            }
+        }
+        // A relay node outside the tree also needs capacity at a parent and a backup of its own.
+        for relay in self.list_unused_relays(stream, &Node::new_detached(host, true, true)) {
+            let is_added = self.run_transaction(|draft| {
+                draft.release_capacity(relay.host, stream, Release::STAGED)
+                    && (draft.attach_leaf(stream, relay, Constraints::PROTECTED)
+                        || draft.insert_by_moving_edges(stream, relay, Release::STAGED))
+                    && draft.streams[stream].tree.find_index(relay.host).is_some()
+            });
+            if is_added && let Some(node) = self.streams[stream].tree.find_node(relay.host) {
+                for host in [Some(node.host), node.parent, node.backup].into_iter().flatten() {
+                    self.network.hosts[host].budget_bps -= copy_bps;
+                }
+                return self.prune_relays(stream);
             }
         }
     }
@@ -263,7 +292,7 @@ impl Draft<'_> {
         backups.retain(|backup| {
             Some(*backup) != dependents[0].parent
                 && candidates.iter().any(|node| node.host == *backup)
-                && tree.paths()[tree.get_index(*backup)].unprotected_count == 0
+                && tree.get_path(*backup).unprotected_count == 0
         });
         backups
     }

@@ -4,7 +4,8 @@
 
 use trackmesh_protocol::plan::{Degradation, Reservation};
 
-use super::draft::{Draft, Stream};
+use super::draft::{Draft, Stream, StreamIndex};
+use super::network::HostIndex;
 use super::placement::Constraints;
 use super::tree::Node;
 
@@ -18,28 +19,24 @@ impl Draft<'_> {
         })
     }
 
-    /// Adds each staged subscription on its reserved edges, if those are still feasible. Returns
-    /// whether any of them remains staged.
+    /// Adds each staged subscription as a staged node on its reserved edges, if those are still
+    /// feasible. Returns whether it added any.
     pub fn restore_reservations(&mut self) -> bool {
         let degradations = self.input.plan.degradations.iter();
         let mut pending: Vec<_> =
             degradations.filter(|entry| entry.reservation.is_some()).collect();
-        let mut has_staged_node = false;
+        let reservation_count = pending.len();
         // The parent or backup of an entry may be a later entry.
         loop {
             let pending_count = pending.len();
-            pending.retain(|entry| {
-                let node = self.restore_reservation(entry);
-                has_staged_node |= node.is_some_and(|node| node.is_staged);
-                node.is_none()
-            });
+            pending.retain(|entry| self.restore_reservation(entry).is_none());
             if pending.len() == pending_count {
-                return has_staged_node;
+                return pending_count < reservation_count;
             }
         }
     }
 
-    fn restore_reservation(&mut self, entry: &Degradation) -> Option<Node> {
+    fn restore_reservation(&mut self, entry: &Degradation) -> Option<()> {
         let (reservation, network) = (entry.reservation?, &self.network);
         let track = self.input.manifest.tracks.get(&entry.track)?;
         let renditions = self.find_renditions(entry.track, track);
@@ -48,6 +45,7 @@ impl Draft<'_> {
             (network.find_host(entry.host)?, network.find_host(reservation.parent)?);
         let is_served = |state: &Stream| state.tree.find_index(host).is_some();
         if !track.subscriptions.contains_key(&entry.host)
+            || self.streams[stream].tree.nodes().is_empty()
             || self.streams[renditions].iter().any(is_served)
         {
             return None;
@@ -57,7 +55,51 @@ impl Draft<'_> {
             required_backup: reservation.backup.and_then(|backup| network.find_host(backup)),
             ..Constraints::PROTECTED
         };
-        let nodes = [false, true].map(|is_staged| Node::new_detached(host, true, is_staged));
-        nodes.into_iter().find(|node| self.attach_leaf(stream, *node, constraints))
+        let node = Node::new_detached(host, true, true);
+        let attach = |draft: &mut Self| draft.attach_leaf(stream, node, constraints);
+        let lacks_relay =
+            [Some(parent), constraints.required_backup].iter().flatten().any(|host| {
+                network.hosts[*host].is_relay
+                    && self.streams[stream].tree.find_index(*host).is_none()
+            });
+        if lacks_relay {
+            self.retry_with_relays(stream, node, constraints, &attach)
+        } else {
+            attach(self)
+        }
+        .then_some(())
+    }
+
+    /// Moves each staged subscriber whose edges fit before any retirement into this run's route.
+    pub fn activate_staged_nodes(&mut self) {
+        for stream in 0..self.streams.len() {
+            let tree = &self.streams[stream].tree;
+            for host in tree.select_hosts(|node| node.is_staged && node.is_subscriber) {
+                self.run_transaction(|draft| draft.activate_node(stream, host));
+            }
+        }
+    }
+
+    /// Clears `is_staged` of `host` and its suppliers. Returns false if one of them does not fit.
+    fn activate_node(&mut self, stream: StreamIndex, host: HostIndex) -> bool {
+        let node = self.streams[stream].tree.find_node(host);
+        let Some(node @ Node { parent: Some(parent), backup, is_staged: true, .. }) = node else {
+            return true;
+        };
+        if !backup.into_iter().chain([parent]).all(|supplier| self.activate_node(stream, supplier))
+        {
+            return false;
+        }
+        let (ledger, hosts, usage) =
+            (&self.ledger, &self.network.hosts, &self.streams[stream].usage);
+        let has_capacity = ledger.predict_parent_load_bps(usage, parent, true)
+            <= hosts[parent].budget_bps
+            && backup.is_none_or(|backup| {
+                ledger.predict_backup_load_bps(usage, backup, parent) <= hosts[backup].budget_bps
+            });
+        if has_capacity {
+            self.replace_node(stream, Node { is_staged: false, ..node });
+        }
+        has_capacity
     }
 }

@@ -42,6 +42,8 @@ pub struct Path {
     pub worst_delay_ms: f32,
     /// The number of ancestors whose failure no backup repairs.
     pub unprotected_count: u8,
+    /// Whether broken links keep the stream from both the parent and the backup of the node.
+    pub is_interrupted: bool,
 }
 
 pub struct Tree {
@@ -78,6 +80,11 @@ impl Tree {
         self.find_index(host).expect("host must be in the tree")
     }
 
+    /// Panics if `host` is not in the tree.
+    pub fn get_path(&self, host: HostIndex) -> Path {
+        self.paths[self.get_index(host)]
+    }
+
     pub fn select_hosts(&self, predicate: impl Fn(&Node) -> bool) -> Vec<HostIndex> {
         self.nodes.iter().skip(1).filter(|node| predicate(node)).map(|node| node.host).collect()
     }
@@ -106,13 +113,20 @@ impl Tree {
     fn compute_path(&self, network: &Network, node: &Node) -> Path {
         let Some(parent) = node.parent else {
             let delay_ms = if self.nodes.is_empty() { 0.0 } else { f32::INFINITY };
-            return Path { delay_ms, worst_delay_ms: delay_ms, unprotected_count: 0 };
+            return Path {
+                delay_ms,
+                worst_delay_ms: delay_ms,
+                unprotected_count: 0,
+                is_interrupted: false,
+            };
         };
         let parent_index = self.get_index(parent);
         let link_delay_ms = network.get_link(node.host, parent).delay_ms;
         let mut path = self.paths[parent_index];
         path.delay_ms += link_delay_ms;
         path.worst_delay_ms += link_delay_ms;
+        path.is_interrupted = self.is_supply_broken(network, node.host, parent)
+            && node.backup.is_none_or(|backup| self.is_supply_broken(network, node.host, backup));
         let repaired_delay_ms = (node.backup)
             .and_then(|backup| self.compute_repaired_delay_ms(network, node.host, backup, parent));
         match repaired_delay_ms {
@@ -120,6 +134,16 @@ impl Tree {
             None => path.unprotected_count += u8::from(parent_index != 0),
         }
         path
+    }
+
+    /// Returns whether the stream cannot reach `host` through `supplier`.
+    pub fn is_supply_broken(
+        &self,
+        network: &Network,
+        host: HostIndex,
+        supplier: HostIndex,
+    ) -> bool {
+        network.is_link_broken(host, supplier) || self.get_path(supplier).is_interrupted
     }
 
     /// Returns the delay to `host` through `backup` after `failed_host` has failed, or `None` if
@@ -145,11 +169,17 @@ impl Tree {
     /// Returns the nodes that may supply `host`, and then `host` followed by the nodes that depend
     /// on it through parents or backups. Both lists keep their order.
     pub fn partition_by_dependency(&self, host: HostIndex) -> (Vec<Node>, Vec<Node>) {
+        let is_dependent = self.mark_dependents(host);
+        self.nodes.iter().partition(|node| !is_dependent[node.host])
+    }
+
+    /// Returns, by host, whether it is `host` or depends on it through parents or backups.
+    pub fn mark_dependents(&self, host: HostIndex) -> [bool; 1 << u8::BITS] {
         let mut is_dependent = [false; 1 << u8::BITS];
-        self.nodes.iter().partition(|node| {
+        for node in &self.nodes[self.get_index(host)..] {
             is_dependent[node.host] = node.host == host
                 || [node.parent, node.backup].iter().flatten().any(|other| is_dependent[*other]);
-            !is_dependent[node.host]
-        })
+        }
+        is_dependent
     }
 }

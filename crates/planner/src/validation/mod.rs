@@ -111,7 +111,8 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
                     .iter()
                     .all(|id| input.measurements.contains_key(id)),
                 // An edge on a broken link stays in the route, so that it resumes with the link.
-                Some((DegradationState::Shed, DegradationCause::NoLink)) => true,
+                Some((DegradationState::Shed, DegradationCause::NoLink)) => delivery
+                    .is_none_or(|(route, index)| routes::has_unconfirmed_link(input, route, index)),
                 Some((DegradationState::Staged | DegradationState::Shed, _)) => rendition.is_none(),
             };
             if !is_consistent || deliveries.next().is_some() {

@@ -70,14 +70,24 @@ fn check_links(
     old_route: Option<&Route>,
 ) -> Result<(), PlanViolation> {
     for peer in list_suppliers(route, host) {
-        let is_confirmed =
-            list_reports(input, host, peer).filter(|link| link.reachable).count() == 2;
         let is_old = |old| list_suppliers(old, host).any(|supplier| supplier == peer);
-        if !(may_link(input, host, peer) && (is_confirmed || old_route.is_some_and(is_old))) {
+        if !(may_link(input, host, peer)
+            && (is_confirmed(input, host, peer) || old_route.is_some_and(is_old)))
+        {
             return Err(PlanViolation::UnusableLink { route: route.id, host, peer });
         }
     }
     Ok(())
+}
+
+fn is_confirmed(input: &PlanInput, host: HostId, peer: HostId) -> bool {
+    list_reports(input, host, peer).filter(|link| link.reachable).count() == 2
+}
+
+/// Returns whether the path from the publisher to node `index` has an unconfirmed link.
+pub fn has_unconfirmed_link(input: &PlanInput, route: &Route, index: u8) -> bool {
+    let hosts = trace_path(route, index, None).map(|index| route.get_node(index).host);
+    Vec::from_iter(hosts).windows(2).any(|edge| !is_confirmed(input, edge[0], edge[1]))
 }
 
 pub fn is_host_up(input: &PlanInput, host: HostId) -> bool {

@@ -22,6 +22,35 @@ fn feasible_workloads_are_served_and_protected() {
 }
 
 #[test]
+fn scene_changes_near_capacity_shed_nothing() {
+    for seed in 0..8 {
+        let mut session = Session::new(HEAVY, seed);
+        session.measurements.remove(&HostId(0));
+        for _ in 0..4 {
+            session.settle_plan();
+            session.change_scene(2);
+            session.run_planner();
+            assert_eq!(session.count_degradations(Shed), 0, "seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn two_relay_nodes_serve_a_demand_that_barely_fits_with_one() {
+    let mut session = Session::new(Parameters { relay_count: 2, ..OVERLOAD }, 0);
+    for relay in [40, 41].map(HostId) {
+        let measurement = session.get_measurement_mut(relay);
+        (measurement.uplink_limit_bps, measurement.uplink_estimate_bps) =
+            (500_000_000, 500_000_000);
+    }
+    for _ in 0..4 {
+        session.change_scene(2);
+        session.settle_plan();
+        assert_eq!(session.plan.degradations, []);
+    }
+}
+
+#[test]
 fn overload_sheds_video_fairly_and_restores_it() {
     let mut session = create_settled_session(OVERLOAD);
     assert!(session.compute_payload_share() >= 0.78);

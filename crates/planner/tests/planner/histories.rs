@@ -38,7 +38,7 @@ fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<Host
     let track_id = TrackId(random.random_range(0..4 * session.parameters.performer_count));
     session.manifest.version += 1;
     let measurement = session.measurements.get_mut(&host).map(Arc::make_mut);
-    match (random.random_range(0..16), measurement, session.manifest.tracks.get_mut(&track_id)) {
+    match (random.random_range(0..20), measurement, session.manifest.tracks.get_mut(&track_id)) {
         (0, ..) => session.change_scene(random.random_range(1..4)),
         (1, ..) => drop(session.measurements.remove(&host)),
         (2 | 3, ..) => drop(session.measurements.insert(host, initial[&host].clone())),
@@ -65,6 +65,12 @@ fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<Host
             session.add_subscription(performer, track_id, random.random_range(-2..3));
         }
         (13, ..) => session.manifest.hosts.get_mut(&performer).unwrap().private ^= true,
+        (14..=16, Some(measurement), _) => {
+            if let Some(link) = measurement.links.values_mut().choose(&mut random) {
+                link.reachable = false;
+            }
+        }
+        (17, Some(measurement), _) => measurement.is_tunneled ^= true,
         _ => session.replace_subscriptions(performer, 1),
     }
 }
@@ -98,10 +104,15 @@ proptest! {
         for _ in 0..40 {
             apply_random_event(&mut session, &initial);
             let previous_ids = session.plan.iter_previous_routes().map(|route| route.id);
-let adopted = previous_ids.filter(|_| session.random.random_bool(0.4));
+            let adopted = previous_ids.filter(|_| session.random.random_bool(0.4));
             session.retirable.extend(adopted);
             let expected = plan_session(&session.get_input());
             assert_eq!(session.run_planner(), expected, "the planner must be deterministic");
+            assert!(
+                session.count_degradations(DegradationState::Staged) == 0
+                    || session.plan.iter_previous_routes().next().is_some(),
+                "a staged subscription must have a retirement to wait for"
+            );
         }
         session.settle_plan();
         assert_settled(&session);

@@ -1,11 +1,13 @@
 //! Noisy, lossy, unreachable and forbidden links.
 
 use rand::prelude::*;
-use trackmesh_protocol::ids::{HostId, TrackId};
-use trackmesh_protocol::plan::{DegradationCause, DegradationState};
+use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
+use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::plan::{DegradationCause, DegradationState, PlanDelta};
+use trackmesh_protocol::route::{Route, RouteNode};
 
 use crate::create_settled_session;
-use crate::model::{HOME_NETWORKS, Parameters, REFERENCE, Session};
+use crate::model::{HEAVY, HOME_NETWORKS, Parameters, REFERENCE, Session};
 
 #[test]
 fn measurement_noise_moves_few_edges() {
@@ -41,6 +43,85 @@ fn unreachable_link_changes_only_the_routes_that_use_it() {
     }
     assert_ne!(session.collect_parents()[&(stream, child)], parent);
     assert!(session.count_moved_edges(&parents) <= 10);
+}
+
+#[test]
+fn relay_node_that_replaces_an_unreachable_backup_overloads_no_parent() {
+    let edges = [(1, 0, None), (2, 0, None), (4, 0, None), (3, 1, Some(2))];
+    let mut session = create_session_with_route(1, &edges);
+    add_route(&mut session, TrackId(0), &edges);
+    add_route(&mut session, TrackId(1), &[(1, 0, None), (4, 0, None), (2, 1, Some(4))]);
+    session.get_track_mut(TrackId(1)).subscriptions.remove(&HostId(2));
+    // Until track 1 retires its route, the relay node fits only in the edge from host 1 to host 3.
+    for (host, copy_count) in [(0, 5), (1, 2), (2, 1), (3, 0), (4, 1)] {
+        limit_uplink(&mut session, HostId(host), copy_count);
+    }
+    session.get_measurement_mut(HostId(2)).links.get_mut(&HostId(5)).unwrap().loss_permille = 200;
+    session.get_measurement_mut(HostId(4)).links.remove(&HostId(5));
+    session.get_measurement_mut(HostId(3)).links.remove(&HostId(2));
+    session.run_planner();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+}
+
+#[test]
+fn subscriber_without_a_working_link_moves_even_without_a_backup() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 0, None)]);
+    session.get_measurement_mut(HostId(2)).links.remove(&HostId(0));
+    session.run_planner();
+    assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(1));
+}
+
+#[test]
+fn child_that_stays_on_a_collapsed_uplink_keeps_its_backup() {
+    let mut session =
+        create_session_with_route(0, &[(1, 0, None), (2, 1, Some(0)), (3, 1, Some(2))]);
+    for (host, copy_count) in [(0, 2), (1, 1), (2, 1), (3, 0)] {
+        limit_uplink(&mut session, HostId(host), copy_count);
+    }
+    session.run_planner();
+    let route = &session.plan.streams[&StreamId::primary(TrackId(0))].current;
+    assert_eq!(route.nodes.len(), 4);
+    let children = route.nodes.iter().filter(|node| node.parent == route.find_index(HostId(1)));
+    assert_eq!(Vec::from_iter(children.map(|node| node.backup.is_some())), [true]);
+}
+
+/// A subscriber, its parent and its backup.
+type Edge = (u32, u32, Option<u32>);
+
+/// Returns a session of 5 performers in which track 0 has the route `edges`.
+fn create_session_with_route(relay_count: u32, edges: &[Edge]) -> Session {
+    let parameters =
+        Parameters { performer_count: 5, relay_count, video_count: 0, audio_count: 0, ..HEAVY };
+    let mut session = Session::new(parameters, 0);
+    add_route(&mut session, TrackId(0), edges);
+    session
+}
+
+fn add_route(session: &mut Session, track: TrackId, edges: &[Edge]) {
+    let Track { publisher, name, kind, bitrate_bps, .. } = session.manifest.tracks[&track].clone();
+    let root = RouteNode { host: publisher, parent: None, backup: None, subscriber: false };
+    let mut route = Route {
+        id: session.plan.next_route_id,
+        stream: StreamId::primary(track),
+        manifest_version: session.manifest.version,
+        track_name: name,
+        kind,
+        bitrate_bps,
+        nodes: vec![root],
+    };
+    for &(host, parent, backup) in edges {
+        session.add_subscription(HostId(host), track, 0);
+        let [parent, backup] = [Some(parent), backup].map(|id| route.find_index(HostId(id?)));
+        route.nodes.push(RouteNode { host: HostId(host), parent, backup, subscriber: true });
+    }
+    let (base_version, routes) = (session.plan.version, vec![route.into()]);
+    session.plan.apply_delta(&PlanDelta { base_version, routes, ..PlanDelta::default() });
+}
+
+fn limit_uplink(session: &mut Session, host: HostId, copy_count: u64) {
+    let uplink_bps = session.parameters.video_bps * (6 * copy_count + 1) / 5;
+    let measurement = session.get_measurement_mut(host);
+    (measurement.uplink_limit_bps, measurement.uplink_estimate_bps) = (uplink_bps, uplink_bps);
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn staged_subscription_waits_for_one_retirement() {
         session.change_scene(2);
         session.run_planner();
         let mut staged = session.plan.degradations.clone();
-        staged.retain(|entry| entry.state == Staged);
+        staged.retain(|entry| entry.reservation.is_some());
         assert!(!staged.is_empty());
         // Publishers adopt their routes at different times.
         let ids = Vec::from_iter(session.plan.iter_previous_routes().map(|route| route.id));
@@ -78,6 +78,7 @@ fn staged_subscription_waits_for_one_retirement() {
         staged.retain(|entry| !parents.contains_key(&(StreamId::primary(entry.track), entry.host)));
         assert_eq!(staged, []);
         session.settle_plan();
+        assert_eq!(session.plan.degradations, []);
     }
 }
 

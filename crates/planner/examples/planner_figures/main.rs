@@ -2,7 +2,8 @@
 //!
 //! Usage: `cargo run --release -p trackmesh-planner --example planner_figures [WORKLOAD]...`
 
-#[path = "../tests/planner/model.rs"]
+mod frame_delay;
+#[path = "../../tests/planner/model.rs"]
 mod model;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,6 @@ use std::time::Instant;
 use model::{GLOBAL, HEAVY, HOME_NETWORKS, OVERLOAD, Parameters, REFERENCE, Session};
 use trackmesh_planner::{compute_host_loads, plan_session, validate_delta};
 use trackmesh_protocol::ids::{HostId, StreamId};
-use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::DegradationState::{Downgraded, Shed, Staged, Unprotected};
 use trackmesh_protocol::route::Route;
 
@@ -97,32 +97,25 @@ impl Samples {
             );
         }
         self.add_sample("settled: payload, % of uplinks", session.compute_payload_share() * 100.0);
-        session
-            .plan
-            .streams
-            .values()
-            .for_each(|routes| self.measure_delays(session, &routes.current));
+        for routes in session.plan.streams.values() {
+            self.measure_propagation(session, &routes.current);
+        }
+        for (is_keyframe, delay_ms) in frame_delay::measure_frame_delays(session) {
+            self.add_sample("settled: video delay, ms", delay_ms);
+            if is_keyframe {
+                self.add_sample("settled: keyframe delay, ms", delay_ms);
+            }
+        }
     }
 
-    /// A keyframe takes the propagation delay plus the longest burst on its path.
-    fn measure_delays(&mut self, session: &Session, route: &Route) {
-        let mut paths_ms = vec![(0.0, 0.0)];
+    fn measure_propagation(&mut self, session: &Session, route: &Route) {
+        let mut delays_ms = vec![0.0];
         for node in &route.nodes[1..] {
             let parent = node.parent.unwrap();
-            let sender = &session.measurements[&route.get_node(parent).host];
-            let copy_count =
-                route.nodes.iter().filter(|other| other.parent == node.parent).count() as u64;
-            let uplink_share =
-                (copy_count * route.wire_bitrate_bps()) as f64 / sender.uplink_estimate_bps as f64;
-            let (parent_delay_ms, parent_burst_ms) = paths_ms[usize::from(parent)];
-            let delay_ms =
-                parent_delay_ms + f64::from(sender.links[&node.host].round_trip_us) / 2e3;
-            let burst_ms = f64::max(parent_burst_ms, 240.0 * uplink_share);
-            paths_ms.push((delay_ms, burst_ms));
+            let link = session.measurements[&route.get_node(parent).host].links[&node.host];
+            let delay_ms = delays_ms[usize::from(parent)] + f64::from(link.round_trip_us) / 2e3;
+            delays_ms.push(delay_ms);
             self.add_sample(format!("settled: {:?} propagation, ms", route.kind), delay_ms);
-            if route.kind == TrackKind::Video {
-                self.add_sample("settled: keyframe with burst, ms", delay_ms + burst_ms);
-            }
         }
     }
 }

@@ -1,0 +1,62 @@
+//! Compares a session's demand with the sum of its uplinks.
+
+use super::draft::{Draft, Stream};
+
+/// Above this ratio of full-quality demand to the sum of budgets, subscriptions start at their
+/// lowest rendition and are upgraded with the remaining capacity.
+const MAX_FULL_QUALITY_DEMAND_RATIO: f64 = 0.9;
+/// Relay nodes are rationed above this ratio of demand to the budgets without the largest of them.
+const MAX_UNRATIONED_DEMAND_RATIO: f64 = 0.75;
+/// Each tree spends a copy on each of its relay nodes. Rationed ones therefore join only the largest
+/// trees, up to a demand of this multiple of their capacity.
+const RELAYED_DEMAND_RATIO: f64 = 1.2;
+/// Each failed lookahead takes several milliseconds.
+const MAX_FAILED_LOOKAHEADS: u8 = 3;
+
+impl Draft<'_> {
+    /// Sets `is_overloaded`, `remaining_lookaheads` and `min_relayed_subscriber_count`.
+    pub fn assess_demand(&mut self) {
+        let demand_bps: f64 =
+            self.iter_primary_streams().map(|stream| self.compute_active_demand_bps(stream)).sum();
+        let budget_bps: f64 = self.network.hosts.iter().map(|host| host.budget_bps as f64).sum();
+        self.is_overloaded = demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
+        self.remaining_lookaheads = if self.is_overloaded { 0 } else { MAX_FAILED_LOOKAHEADS };
+        self.min_relayed_subscriber_count = self.ration_relays(budget_bps).unwrap_or(0);
+    }
+
+    fn iter_primary_streams(&self) -> impl Iterator<Item = &Stream<'_>> {
+        self.streams.iter().filter(|stream| stream.id.rendition == 0)
+    }
+
+    /// Counts only the subscriptions whose publisher and subscriber are up.
+    fn compute_active_demand_bps(&self, stream: &Stream) -> f64 {
+        let is_up = |id| self.network.find_host(id).is_some();
+        let Some(track) = stream.track.filter(|track| is_up(track.publisher)) else { return 0.0 };
+        let active_count = track.subscriptions.keys().filter(|id| is_up(**id)).count();
+        active_count as f64 * stream.usage.copy_bps as f64
+    }
+
+    /// Returns the subscriber count of the smallest tree that relay nodes may join, if they are
+    /// rationed. Hosts that have yet to join count too, because a relay node rarely leaves a tree.
+    fn ration_relays(&self, budget_bps: f64) -> Option<usize> {
+        let relays = self.network.relays.iter();
+        let relay_budgets_bps = relays.map(|relay| self.network.hosts[*relay].budget_bps);
+        let largest_bps = relay_budgets_bps.clone().max()?;
+        let mut demands = Vec::from_iter(self.iter_primary_streams().map(|stream| {
+            let subscriber_count = stream.count_subscriptions();
+            (subscriber_count, subscriber_count as f64 * stream.usage.copy_bps as f64)
+        }));
+        let demand_bps: f64 = demands.iter().map(|(_, demand_bps)| demand_bps).sum();
+        if demand_bps <= (budget_bps - largest_bps as f64) * MAX_UNRATIONED_DEMAND_RATIO {
+            return None;
+        }
+        let relayed_bps = (relay_budgets_bps.sum::<i64>() - largest_bps).max(largest_bps);
+        let mut remaining_bps = relayed_bps as f64 * RELAYED_DEMAND_RATIO;
+        demands.sort_by_key(|(subscriber_count, _)| *subscriber_count);
+        let last_relayed = demands.into_iter().rfind(|(_, demand_bps)| {
+            remaining_bps -= demand_bps;
+            remaining_bps <= 0.0
+        });
+        last_relayed.map(|(subscriber_count, _)| subscriber_count)
+    }
+}
