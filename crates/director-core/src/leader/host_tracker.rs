@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
-use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -38,7 +37,7 @@ pub(super) struct HostTracker {
     pub reporting_since: MonotonicTime,
     /// No frame follows a predecessor of the host's routes up to this ID.
     pub retirable_through: Option<RouteId>,
-    /// Adopted routes, each with the time at which frames on their predecessors have expired.
+    /// Adopted routes, each with the time at which frames on their predecessors have arrived.
     adoptions: VecDeque<(RouteId, MonotonicTime)>,
     /// When each peer in `measurement` changed from reachable to unreachable.
     link_outages: BTreeMap<HostId, MonotonicTime>,
@@ -132,17 +131,16 @@ impl HostTracker {
         self.measured_at = now;
     }
 
-    /// Returns the time at which the predecessors become retirable, unless the report is a repeat.
-    pub fn record_adoption(
-        &mut self,
-        now: MonotonicTime,
-        through: RouteId,
-    ) -> Option<MonotonicTime> {
-        let latest = self.adoptions.back().map(|(id, _)| *id).or(self.retirable_through);
-        (Some(through) > latest).then(|| {
-            self.adoptions.push_back((through, now + DELIVERY_DEADLINE));
-            now + DELIVERY_DEADLINE
-        })
+    /// Makes the predecessors of the routes up to `through` retirable at `retirable_at`, or after
+    /// those of earlier reports. Ignores a repeated report.
+    pub fn record_adoption(&mut self, through: RouteId, retirable_at: MonotonicTime) {
+        if Some(through) > self.adoptions.back().map(|(id, _)| *id).or(self.retirable_through) {
+            self.adoptions.push_back((through, retirable_at));
+        }
+    }
+
+    pub fn poll_retirement_timeout(&self) -> MonotonicTime {
+        self.adoptions.front().map_or(MonotonicTime::MAX, |(_, time)| *time)
     }
 
     /// Updates `retirable_through`, and returns the time of its next change.
@@ -150,7 +148,7 @@ impl HostTracker {
         while let Some((through, _)) = self.adoptions.pop_front_if(|(_, time)| *time <= now) {
             self.retirable_through = Some(through);
         }
-        self.adoptions.front().map_or(MonotonicTime::MAX, |(_, time)| *time)
+        self.poll_retirement_timeout()
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
@@ -18,6 +19,8 @@ use crate::Session;
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a new leader waits for a host's report before it estimates the measurement.
 const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(700);
+/// The wait for the first frame on a new route, and the forwarding time of a few hops.
+const DRAIN_MARGIN: Duration = Duration::from_millis(50);
 /// Smaller changes since the latest run do not start another.
 const UPLINK_CHANGE_PERCENT: u64 = 5;
 const ROUND_TRIP_CHANGE_US: u32 = 20_000;
@@ -117,6 +120,31 @@ fn find_planned_peers(plan: &Plan, host: HostId) -> BTreeSet<HostId> {
     }
     peers.remove(&host);
     peers
+}
+
+/// Returns how long after an adoption by `publisher` its last frames on previous routes, and the
+/// announcement that ends them, take to reach every host.
+pub(super) fn estimate_drain_time(
+    plan: &Plan,
+    hosts: &HostTrackers,
+    publisher: HostId,
+) -> Duration {
+    let get_hop_delay = |parent: HostId, child: HostId| {
+        let link = hosts.get(&parent)?.measurement.as_ref()?.links.get(&child)?;
+        link.reachable.then(|| Duration::from_micros(link.round_trip_us.into()) / 2)
+    };
+    let routes = plan.iter_previous_routes().filter(|route| route.publisher() == publisher);
+    let path_delays = routes.flat_map(|route| {
+        let mut delays = Vec::with_capacity(route.nodes.len());
+        for node in &route.nodes {
+            delays.push(node.parent.map_or(DRAIN_MARGIN, |parent| {
+                let hop_delay = get_hop_delay(route.get_node(parent).host, node.host);
+                delays[usize::from(parent)] + hop_delay.unwrap_or(DELIVERY_DEADLINE)
+            }));
+        }
+        delays
+    });
+    path_delays.max().unwrap_or(DRAIN_MARGIN).min(DELIVERY_DEADLINE)
 }
 
 /// Lists the previous routes on which no frame travels any more.

@@ -41,7 +41,8 @@ impl PlanCause {
             Self::ManifestChanged | Self::HostConnected => (PlanPriority::Change, 0),
             // The reports of other hosts about the same event arrive within the delay.
             Self::CapacityReleased => (PlanPriority::Change, 20),
-            Self::RouteRetirable => (PlanPriority::Routine, 20),
+            // The other routes of the same delta become retirable within the delay.
+            Self::RouteRetirable => (PlanPriority::Routine, 200),
             // If the cause is a failed host, its neighbors confirm that within the delay.
             Self::LinkLost => (PlanPriority::Failure, 1000),
             Self::LinkQualityChanged => (PlanPriority::Routine, 2000),

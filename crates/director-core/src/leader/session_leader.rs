@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::plan::DegradationState;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers};
 use super::liveness::{find_grace_period_end, find_status_changes};
 use super::plan_input::{
-    CONNECT_TIMEOUT, collect_measurements, find_blocking_timeout, find_quality_change,
-    has_additional_link, has_finished_connecting, list_retirable_routes,
+    CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
+    find_quality_change, has_additional_link, has_finished_connecting, list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
@@ -77,13 +78,11 @@ impl SessionLeader {
         outputs.extend(self.edits.handle_report(now, &self.session, &report));
         let ForwardedReport { host, incarnation, report, .. } = report;
         let member = self.session.get_joined_member(host, incarnation);
-        let Some((member, tracker)) = member.zip(self.hosts.get_mut(&host)) else { return };
+        let Some(member) = member.filter(|_| self.hosts.contains_key(&host)) else { return };
         match report {
             HostReport::Measurement(measurement) => self.handle_measurement(now, host, measurement),
             HostReport::RoutesAdopted { through } if through < self.session.plan.next_route_id => {
-                if let Some(retirable_at) = tracker.record_adoption(now, through) {
-                    self.retire_at = self.retire_at.min(retirable_at);
-                }
+                self.handle_adoption(now, host, through);
             }
             HostReport::AddressesChanged(addresses) if addresses != member.peer.addresses => {
                 self.propose_changes([(host, MemberChange::Addresses(addresses))], outputs);
@@ -183,6 +182,13 @@ impl SessionLeader {
         }
     }
 
+    fn handle_adoption(&mut self, now: MonotonicTime, id: HostId, through: RouteId) {
+        let drain_time = estimate_drain_time(&self.session.plan, &self.hosts, id);
+        let Some(host) = self.hosts.get_mut(&id) else { return };
+        host.record_adoption(through, now + drain_time);
+        self.retire_at = self.retire_at.min(host.poll_retirement_timeout());
+    }
+
     fn request_evaluation(&mut self, now: MonotonicTime) {
         self.evaluate_at = self.evaluate_at.min(now + EVALUATION_DELAY);
         self.schedule.unblock_at(self.evaluate_at);
@@ -226,7 +232,9 @@ impl SessionLeader {
     /// Released capacity is urgent only if a subscription lacks it, or may lack it after the
     /// run in progress.
     fn select_release_cause(&self, routine_cause: PlanCause) -> PlanCause {
-        if self.session.plan.degradations.is_empty() && !self.schedule.is_in_progress() {
+        let mut degradations = self.session.plan.degradations.iter();
+        let is_served = degradations.all(|entry| entry.state == DegradationState::Inactive);
+        if is_served && !self.schedule.is_in_progress() {
             routine_cause
         } else {
             PlanCause::CapacityReleased

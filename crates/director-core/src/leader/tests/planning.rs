@@ -40,7 +40,7 @@ fn delta_from_an_older_manifest_commits_and_later_changes_share_one_run() {
 }
 
 #[test]
-fn route_retires_one_deadline_after_its_publisher_adopts_the_successor() {
+fn route_retires_soon_after_its_publisher_adopts_the_successor() {
     let has_previous_route = |cluster: &Cluster| {
         cluster
             .replica
@@ -57,7 +57,7 @@ fn route_retires_one_deadline_after_its_publisher_adopts_the_successor() {
         .change_manifest(json!([{"op": "unsubscribe", "host": "h1", "track": "h0/video"}]));
     cluster.advance_ms(10_000);
     cluster.get_host(0).has_director_link = true;
-    cluster.advance_ms(400);
+    cluster.advance_ms(200);
     assert!(has_previous_route(&cluster));
     cluster.advance_ms(300);
     assert!(!has_previous_route(&cluster));
