@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::compute_percentile_ms;
 use crate::Analysis;
-use crate::event::{Event, SessionIndex};
-use crate::interval::INFINITY_US;
+use crate::event::{Event, FaultScope, SessionIndex, Subscription};
+use crate::interval::{DEADLINE_US, INFINITY_US, RECOVERY_US};
 use crate::report::Metrics;
 use crate::run::Run;
 
@@ -30,7 +30,11 @@ pub fn measure_plan_latency(analysis: &Analysis, metrics: &mut Metrics) {
                 && run.measurement.contains(submitted_us)
                 && receipts[0].0 < submitted_us
                 && !result.timing.met_director_fault
-                && !result.change.subscribed.is_empty()
+                && result
+                    .change
+                    .subscribed
+                    .iter()
+                    .any(|added| is_routable(run, *added, submitted_us))
             {
                 let first =
                     receipts.iter().find(|(_, planned_version)| *planned_version >= version);
@@ -40,6 +44,13 @@ pub fn measure_plan_latency(analysis: &Analysis, metrics: &mut Metrics) {
     }
     metrics.plan_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
     metrics.plan_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
+}
+
+/// No route changes for a subscription whose subscriber or publisher has failed.
+fn is_routable(run: &Run, subscription: Subscription, time_us: i64) -> bool {
+    let hosts = [subscription.host, run.get_track_declaration(subscription.track).publisher];
+    let mut faults = hosts.into_iter().flat_map(|host| run.find_faults(FaultScope::Host(host)));
+    !faults.any(|fault| fault.extend(DEADLINE_US, RECOVERY_US).contains(time_us))
 }
 
 pub fn count_elections(run: &Run) -> Option<u64> {

@@ -218,6 +218,10 @@ fn plan_latency_ends_at_the_first_route_from_the_change_and_is_infinite_without_
     run.add_event(5070, Event::RoutesReceived { host: LEAF, manifest_version: 2 });
     run.add_event(5030, Event::RoutesReceived { host: RELAY, manifest_version: 2 });
     assert_eq!(run.build_report().metrics.plan_latency_p99_ms, Some(30.0));
+
+    run.add_fault(FaultScope::Host(LEAF), 7000..9000);
+    run.save_change(8000, 3, build_subscribe(2));
+    assert_eq!(run.build_report().metrics.plan_latency_p99_ms, Some(30.0));
 }
 
 #[test]
