@@ -5,14 +5,18 @@ use std::time::Duration;
 
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::SecretHash;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+use trackmesh_protocol::validation::InvalidValue;
 
-use crate::{Action, CommandError, DirectorState, SessionId};
+use crate::{Action, CommandError, DirectorState, Session, SessionId};
 
 const REQUESTS_PER_SECOND: u32 = 200;
 const BURST_REQUESTS: u32 = 2000;
 /// A change counts as one more request for each such number of operations.
-const OPERATIONS_PER_REQUEST: usize = 100;
+const OPERATIONS_PER_REQUEST: usize = 25;
+/// Bounds the time for which one change blocks the state machine. Admits storing and taking scenes
+/// of the greatest total size.
+const MAX_CHANGE_COST: usize = 250_000;
 const JOINS_PER_SECOND: u32 = 1;
 const BURST_JOINS: u32 = 20;
 
@@ -52,9 +56,32 @@ impl<const RATE: u32, const BURST: u32> RateLimit<RATE, BURST> {
     }
 }
 
+/// The limit on the changes and edits of one session, on the session clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RequestLimit(RateLimit<REQUESTS_PER_SECOND, BURST_REQUESTS>);
+
+impl RequestLimit {
+    /// `cost` is in operations. No single request exhausts the burst.
+    pub fn record_request(&mut self, now: SessionTimestamp, cost: usize) {
+        let request_count = (1 + cost / OPERATIONS_PER_REQUEST).min(BURST_REQUESTS as usize / 2);
+        self.0.consume_units(convert_timestamp(now), request_count);
+    }
+
+    fn is_exceeded(&self, now: SessionTimestamp) -> bool {
+        self.0.get_available_time() > convert_timestamp(now)
+    }
+}
+
+/// The session clock never decreases.
+fn convert_timestamp(timestamp: SessionTimestamp) -> MonotonicTime {
+    MonotonicTime(timestamp.0 as i64)
+}
+
 #[derive(Debug, Default)]
 struct SessionLimits {
-    requests: RateLimit<REQUESTS_PER_SECOND, BURST_REQUESTS>,
+    /// Counts what this replica submits, invalid requests included. `Session::saved_requests`
+    /// counts what all replicas have saved.
+    submitted_requests: RequestLimit,
     /// By invitation, so that a host in a restart loop locks out no other.
     joins: BTreeMap<SecretHash, RateLimit<JOINS_PER_SECOND, BURST_JOINS>>,
 }
@@ -69,30 +96,51 @@ impl RateLimiter {
     /// Admits all actions other than changes, edits and joins. A join must be authenticated.
     pub fn admit_action(
         &mut self,
-        now: MonotonicTime,
+        now: SessionTimestamp,
         state: &DirectorState,
         action: &Action,
     ) -> Result<(), CommandError> {
-        let (name, request_count) = match action {
-            Action::ChangeManifest { request, operations, .. } => {
-                (&request.session, 1 + operations.len() / OPERATIONS_PER_REQUEST)
+        let name = match action {
+            Action::ChangeManifest { request, .. } | Action::SubmitEdit { request, .. } => {
+                &request.session
             }
-            Action::SubmitEdit { request, .. } => (&request.session, 1),
-            Action::Join { session, .. } => (session, 1),
+            Action::Join { session, .. } => session,
             _ => return Ok(()),
         };
         let Some(session) = state.find_session(name) else { return Ok(()) };
         let limits = self.sessions.entry(session.id).or_default();
-        if let Action::Join { credentials, .. } = action {
-            return limits.admit_join(now, credentials.invitation_hash);
+        let cost = match action {
+            Action::Join { credentials, .. } => {
+                return limits.admit_join(convert_timestamp(now), credentials.invitation_hash);
+            }
+            Action::ChangeManifest { operations, .. } => {
+                session.manifest.estimate_change_cost(operations)
+            }
+            _ => 0,
+        };
+        limits.check_request(now, session)?;
+        limits.submitted_requests.record_request(now, cost);
+        if cost > MAX_CHANGE_COST {
+            let reason = format!(
+                "exceeds {MAX_CHANGE_COST}, with each scene counted by its entries; split the change"
+            );
+            return Err(InvalidValue::new("operations.cost", cost, reason).into());
         }
-        if limits.requests.try_consume_units(now, request_count) {
-            return Ok(());
-        }
-        Err(CommandError::RateLimited {
-            session: name.clone(),
-            limit_per_second: REQUESTS_PER_SECOND,
-        })
+        Ok(())
+    }
+
+    /// Fails if `admit_action` would refuse any change or edit of `session`. Consumes nothing.
+    pub fn check_request(
+        &self,
+        now: SessionTimestamp,
+        state: &DirectorState,
+        session: &str,
+    ) -> Result<(), CommandError> {
+        let Some(session) = state.find_session(session) else { return Ok(()) };
+        self.sessions
+            .get(&session.id)
+            .unwrap_or(&SessionLimits::default())
+            .check_request(now, session)
     }
 
     pub fn remove_session(&mut self, session: SessionId) {
@@ -101,6 +149,17 @@ impl RateLimiter {
 }
 
 impl SessionLimits {
+    fn check_request(&self, now: SessionTimestamp, session: &Session) -> Result<(), CommandError> {
+        if self.submitted_requests.is_exceeded(now) || session.saved_requests.is_exceeded(now) {
+            let session = session.name.to_string();
+            return Err(CommandError::RateLimited {
+                session,
+                limit_per_second: REQUESTS_PER_SECOND,
+            });
+        }
+        Ok(())
+    }
+
     fn admit_join(
         &mut self,
         now: MonotonicTime,

@@ -55,10 +55,26 @@ pub struct ApiJson<T>(pub T);
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for ApiJson<T> {
     type Rejection = Problem;
 
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        ApiBody::from_request(request, state).await?.parse_json().map(Self)
+    }
+}
+
+/// A request body that is not yet parsed.
+pub struct ApiBody(pub Vec<u8>);
+
+impl<S: Send + Sync> FromRequest<S> for ApiBody {
+    type Rejection = Problem;
+
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        let body = read_body(request.into_body()).await?;
-        let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
-        Json::from_bytes(text).map(|Json(value)| Self(value)).map_err(|rejection| {
+        read_body(request.into_body()).await.map(Self)
+    }
+}
+
+impl ApiBody {
+    pub fn parse_json<T: DeserializeOwned>(self) -> Result<T, Problem> {
+        let text = self.0.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.0);
+        Json::from_bytes(text).map(|Json(value)| value).map_err(|rejection| {
             Problem::new(rejection.status().as_u16(), "invalid_body", rejection.body_text())
         })
     }

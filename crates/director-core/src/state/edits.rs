@@ -60,6 +60,7 @@ impl Session {
             submitted_at: self.updated_at,
         };
         self.edits.upsert(self.updated_at, record);
+        self.saved_requests.record_request(self.updated_at, 0);
         if is_up {
             self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
         }

@@ -16,6 +16,7 @@ use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
 use super::{BoundedLog, EditStore, Member, Uplink};
 use crate::command::{CommandError, CommandResult, Response};
+use crate::rate_limit::RequestLimit;
 
 /// Changes plus their operations that the history retains.
 const MAX_HISTORY_WEIGHT: usize = 4096;
@@ -66,6 +67,9 @@ pub struct Session {
     pub updates: BoundedLog<LoggedUpdate, MAX_UPDATE_WEIGHT>,
     pub(super) invitations: Arc<BTreeMap<HostId, StoredInvitation>>,
     pub(super) idempotency: IdempotencyTable,
+    /// Not stored: only admission reads it, never a command.
+    #[serde(skip)]
+    pub(crate) saved_requests: RequestLimit,
 }
 
 /// One saved change.
@@ -157,6 +161,8 @@ impl Session {
     ) -> Result<Receipt, CommandError> {
         let manifest = Arc::new(self.derive_manifest(operations, expected_version)?);
         let version = manifest.version;
+        let cost = self.manifest.estimate_change_cost(operations);
+        self.saved_requests.record_request(self.updated_at, cost);
         if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
             let members = Arc::make_mut(&mut self.members);
             for (_, member) in members.extract_if(.., |id, _| !manifest.hosts.contains_key(id)) {

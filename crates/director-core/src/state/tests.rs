@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
@@ -163,10 +161,42 @@ fn rate_limiter_admits_a_burst_and_then_the_sustained_rate() {
     let (replica, mut limiter) = (Replica::new(2), RateLimiter::default());
     let change = create_change(None, None, create_subscribe_operations());
     let admitted_counts = [0, 1].map(|seconds| {
-        let now = MonotonicTime(0) + Duration::from_secs(seconds);
+        let now = SessionTimestamp(replica.timestamp.0 + seconds * SECOND_US);
         (0..5000).filter(|_| limiter.admit_action(now, &replica.state, &change).is_ok()).count()
     });
     assert_eq!(admitted_counts, [2000, 200]);
+}
+
+#[test]
+fn replicas_share_the_rate_limit_of_a_session() {
+    let mut replica = create_replica_with_publisher();
+    replica.timestamp.0 += SECOND_US;
+    let mut limiters: [RateLimiter; 5] = Default::default();
+    let change = create_change(None, None, create_subscribe_operations());
+    let saved = (0..5000).filter(|index| {
+        limiters[index % 5].admit_action(replica.timestamp, &replica.state, &change).is_ok()
+            && replica.apply_action(change.clone()).is_ok()
+    });
+    assert_eq!(saved.count(), 2000);
+}
+
+#[test]
+fn rate_limiter_counts_a_scene_by_its_entries() {
+    let (mut replica, mut limiter) = (Replica::new(49), RateLimiter::default());
+    let hosts: serde_json::Map<_, _> =
+        (0..49).map(|index| (format!("h{index}"), json!({}))).collect();
+    replica.change_manifest(json!([{"op": "set_scene", "name": "all", "scene": {"hosts": hosts}}]));
+    let create_takes = |count| {
+        create_change(None, None, vec![json!({"op": "take_scene", "name": "all"}); count].into())
+    };
+    let change = create_takes(1);
+    let results =
+        (0..5000).map(|_| limiter.admit_action(replica.timestamp, &replica.state, &change));
+    assert_eq!(results.flatten().count(), 2000_usize.div_ceil(3));
+
+    let result =
+        RateLimiter::default().admit_action(replica.timestamp, &replica.state, &create_takes(6000));
+    assert!(result.unwrap_err().to_string().contains("exceeds 250000"));
 }
 
 #[test]
@@ -204,7 +234,7 @@ fn rate_limiter_rejects_only_the_session_or_host_that_floods() {
     });
     let admitted_counts = [change, other_change, join, other_join].map(|action| {
         let results =
-            (0..5000).map(|_| limiter.admit_action(MonotonicTime(0), &replica.state, &action));
+            (0..5000).map(|_| limiter.admit_action(replica.timestamp, &replica.state, &action));
         results.flatten().count()
     });
     assert_eq!(admitted_counts, [2000, 2000, 20, 20]);

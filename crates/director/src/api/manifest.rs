@@ -7,7 +7,7 @@ use trackmesh_director_core::{Action, ChangeRecord, Response};
 use trackmesh_protocol::api::{
     ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
 };
-use trackmesh_protocol::http::{ApiJson, ApiPath, ApiQuery};
+use trackmesh_protocol::http::{ApiBody, ApiPath, ApiQuery};
 use trackmesh_protocol::operation::Operation;
 use utoipa::IntoParams;
 
@@ -56,10 +56,25 @@ pub(super) async fn submit_change(
     CrewAccess(access): CrewAccess,
     ApiQuery(query): ApiQuery<ChangeQuery>,
     key: IdempotencyKey,
-    ApiJson(change): ApiJson<ChangeRequest>,
+    body: ApiBody,
 ) -> Result<Json<ChangeResponse>, Problem> {
+    process_change(&api, access, query, key, body.0.len(), || body.parse_json()).await
+}
+
+/// Parses the change only once it is admitted, so that a refusal takes little CPU time.
+async fn process_change(
+    api: &ApiState,
+    access: SessionAccess,
+    query: ChangeQuery,
+    key: IdempotencyKey,
+    body_bytes: usize,
+    parse_change: impl FnOnce() -> Result<ChangeRequest, Problem>,
+) -> Result<Json<ChangeResponse>, Problem> {
+    let permit = api.driver.admit_change(&access.session, body_bytes).await?;
+    let change = parse_change()?;
     if query.dry_run {
-        return preview_change(&api, &access, change).await.map(Json);
+        drop(permit);
+        return preview_change(api, &access, change).await.map(Json);
     }
     let token_hash = access.caller.stored_hash;
     let action = Action::ChangeManifest {
@@ -80,14 +95,14 @@ pub(super) async fn submit_change(
     params(SessionPath, ("scene" = String, Path), ChangeQuery, IdempotencyKey),
     responses((status = 200, body = ChangeResponse)))]
 pub(super) async fn take_scene(
-    api: State<ApiState>,
-    access: CrewAccess,
+    State(api): State<ApiState>,
+    CrewAccess(access): CrewAccess,
     ApiPath((_, name)): ApiPath<(String, String)>,
-    query: ApiQuery<ChangeQuery>,
+    ApiQuery(query): ApiQuery<ChangeQuery>,
     key: IdempotencyKey,
 ) -> Result<Json<ChangeResponse>, Problem> {
     let change = ChangeRequest::from(vec![Operation::TakeScene { name }]);
-    submit_change(api, access, query, key, ApiJson(change)).await
+    process_change(&api, access, query, key, 0, || Ok(change)).await
 }
 
 /// Lists saved changes with their authors. Only recent changes are retained.

@@ -21,12 +21,30 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Commits `command` at most once. On success the local state has applied it.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Response, ConsensusError> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let request = LeaderRequest::Propose(EncodedCommand(encode_stored(command).into()));
-        let (index, response): (u64, Bytes) = self.execute_on_leader(request, deadline).await?;
+        let (index, response) = self.send_proposal(command, deadline).await?;
         self.wait_until_applied(index, deadline)
             .await
             .map_err(ConsensusError::from_interruption)?;
-        decode_reply(Ok(response))
+        Ok(response)
+    }
+
+    /// As [`Self::propose`], but on a follower only a linearizable read is sure to see `command`.
+    pub async fn commit_on_leader(
+        &self,
+        command: &S::Command,
+    ) -> Result<S::Response, ConsensusError> {
+        Ok(self.send_proposal(command, Instant::now() + REQUEST_TIMEOUT).await?.1)
+    }
+
+    /// Returns the log index and the response.
+    async fn send_proposal(
+        &self,
+        command: &S::Command,
+        deadline: Instant,
+    ) -> Result<(u64, S::Response), ConsensusError> {
+        let request = LeaderRequest::Propose(EncodedCommand(encode_stored(command).into()));
+        let (index, response): (u64, Bytes) = self.execute_on_leader(request, deadline).await?;
+        Ok((index, decode_reply(Ok(response))?))
     }
 
     /// Commits `command` only if this replica is still the leader of `term`.

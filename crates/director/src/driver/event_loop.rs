@@ -100,7 +100,7 @@ impl EventLoop {
         self.driver.observe_clock_floor();
         let session = self.driver.inner.hub.publish_session(id);
         if session.is_none() {
-            self.driver.inner.rate_limiter.lock().remove_session(id);
+            self.driver.inner.admission.lock().remove_session(id);
         }
         if let Some(leader) = &mut self.leader {
             leader.core.handle_session_changed(

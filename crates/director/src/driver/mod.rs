@@ -1,5 +1,6 @@
 //! Runs `trackmesh-director-core` on tokio and Raft.
 
+mod admission;
 mod control_socket;
 mod event_loop;
 mod leader_task;
@@ -14,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, Command, CommandError, CommandResult, DirectorState, ForwardedReport, Measurements,
-    RateLimiter, Response, Session, SessionClock, SessionId, SessionShard, preview_change,
+    Response, Session, SessionClock, SessionId, SessionShard, preview_change,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
@@ -23,6 +24,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
+use self::admission::Admission;
 use self::event_loop::EventLoop;
 use self::replica_messages::DriverMessage;
 use self::session_hub::SessionHub;
@@ -73,7 +75,7 @@ struct Shared {
     platform: &'static dyn Platform,
     started_at: Instant,
     clock: Mutex<SessionClock>,
-    rate_limiter: Mutex<RateLimiter>,
+    admission: Mutex<Admission>,
     preview_workers: Arc<Semaphore>,
     join_permits: Semaphore,
 }
@@ -94,7 +96,7 @@ impl Driver {
             platform,
             started_at: Instant::now(),
             clock: Mutex::new(SessionClock::new(MonotonicTime(0), read_unix_time(platform))),
-            rate_limiter: Mutex::default(),
+            admission: Mutex::default(),
             preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
         };
@@ -119,21 +121,25 @@ impl Driver {
     }
 
     /// Commits `action` unless the stored token with `token_hash` is revoked earlier in the log.
+    /// On success the local state has applied it, unless it is a manifest change.
     pub async fn submit_with_token(
         &self,
         mut action: Action,
         token_hash: Option<SecretHash>,
     ) -> Result<Response, SubmitError> {
-        let Shared { consensus, rate_limiter, .. } = &*self.inner;
-        let now = self.get_monotonic_time();
-        consensus.read_local(|state| rate_limiter.lock().admit_action(now, state, &action))?;
-        let timestamp = self.get_timestamp();
+        self.admit_action(&action).await?;
+        let (consensus, timestamp) = (&self.inner.consensus, self.get_timestamp());
         if let Some((session, publisher)) =
             consensus.read_local(|state| action.find_offset_publisher(state))
         {
             action.set_publisher_clock_lead(publisher, &self.fetch_measurements(session).await?);
         }
-        Ok(consensus.propose(&Command { timestamp, token_hash, action }).await??)
+        let command = Command { timestamp, token_hash, action };
+        let result = match command.action {
+            Action::ChangeManifest { .. } => consensus.commit_on_leader(&command).await,
+            _ => consensus.propose(&command).await,
+        };
+        Ok(result??)
     }
 
     /// Reads this replica's session clock.

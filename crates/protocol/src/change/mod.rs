@@ -1,5 +1,6 @@
 //! Validates a change and applies it to a manifest.
 
+mod cost;
 mod draft;
 mod scene;
 #[cfg(test)]

@@ -139,7 +139,7 @@ impl Draft<'_> {
     }
 }
 
-fn count_entries(scene: &Scene) -> usize {
+pub(super) fn count_entries(scene: &Scene) -> usize {
     let count_host = |host: &SceneHost| 1 + host.subscriptions.len() + host.layout.slots.len();
     1 + scene.hosts.values().map(count_host).sum::<usize>()
 }
