@@ -1,5 +1,6 @@
 //! The client of a director group's HTTP API.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -190,6 +191,7 @@ impl DirectorClient {
     ) -> Result<T> {
         let idempotency_key = (self.idempotency_key.clone())
             .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let affinity = choose_affinity(&method, path);
         let path = [&["v1"], path].concat();
         let decode = &decode;
         let attempt = |base_url| {
@@ -199,6 +201,17 @@ impl DirectorClient {
             let response = configure(request).send();
             async move { decode(check_status(response.await?).await?).await }
         };
-        self.replicas.run_attempts(self.timeout, attempt).await
+        self.replicas.run_attempts(self.timeout, affinity, attempt).await
+    }
+}
+
+/// Divides the reads of sessions among the replicas. All crews list the replicas in the same order,
+/// so the first would otherwise encode and send every manifest and plan.
+fn choose_affinity(method: &Method, path: &[&str]) -> usize {
+    match (method, path) {
+        (&Method::GET, ["sessions", session, ..]) => {
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(session) as usize
+        }
+        _ => 0,
     }
 }

@@ -20,25 +20,27 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct ReplicaSet {
     urls: Vec<Url>,
-    /// The index of the replica that responded last.
-    preferred_index: AtomicUsize,
+    /// By affinity: the index of the replica that responded last.
+    preferred_indices: Vec<AtomicUsize>,
 }
 
 impl ReplicaSet {
     pub fn new(urls: Vec<Url>) -> Self {
-        Self { urls, preferred_index: AtomicUsize::new(0) }
+        Self { preferred_indices: (0..urls.len()).map(AtomicUsize::new).collect(), urls }
     }
 
     /// Returns the first result of `attempt` that is not a transient failure. Each replica has at
-    /// most one attempt in progress.
+    /// most one attempt in progress. Calls with the same `affinity` start at the same replica.
     pub async fn run_attempts<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         timeout: Duration,
+        affinity: usize,
         attempt: impl Fn(&'a Url) -> F,
     ) -> Result<T, ClientError> {
+        let preferred_index = &self.preferred_indices[affinity % self.urls.len()];
         let mut deadline = pin!(sleep(timeout));
         let mut idle_indices: VecDeque<usize> = (0..self.urls.len()).collect();
-        idle_indices.rotate_left(self.preferred_index.load(Ordering::Relaxed));
+        idle_indices.rotate_left(preferred_index.load(Ordering::Relaxed));
         let mut attempts = FuturesUnordered::new();
         let mut next_attempt_at = Instant::now();
         let mut failure_count = 0;
@@ -61,7 +63,7 @@ impl ReplicaSet {
             match result {
                 Err(error) if is_transient(&error) => last_failure = format_causes(&error),
                 result => {
-                    self.preferred_index.store(index, Ordering::Relaxed);
+                    preferred_index.store(index, Ordering::Relaxed);
                     return result;
                 }
             }

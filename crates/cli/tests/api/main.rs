@@ -6,6 +6,7 @@ mod fixture;
 #[cfg(target_os = "linux")]
 mod host_access;
 mod invalid_input;
+mod load;
 mod media;
 mod replicas;
 mod stored_data;

@@ -20,6 +20,8 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
+use tower_http::compression::predicate::{DefaultPredicate, Predicate, SizeAbove};
+use tower_http::compression::{CompressionLayer, CompressionLevel};
 use trackmesh_director_core::DirectorState;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{add_openapi_route, add_problem_responses};
@@ -32,6 +34,9 @@ use utoipa_axum::routes;
 
 use crate::consensus::Consensus;
 use crate::driver::Driver;
+
+/// Exceeds every response that contains a secret.
+const MIN_COMPRESSED_BYTES: u64 = 8192;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -90,6 +95,10 @@ pub fn create_router(
         .routes(routes!(replica::get_readiness))
         .routes(routes!(metrics::get_metrics))
         .route_layer(from_fn_with_state(state.metrics.clone(), metrics::record_request))
+        .route_layer(
+            (CompressionLayer::new().quality(CompressionLevel::Fastest))
+                .compress_when(DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES))),
+        )
         .split_for_parts();
     problem::describe_problem_responses(&mut description);
     let control_router = state.driver.create_control_router();
