@@ -16,6 +16,9 @@ pub struct Criteria {
     pub subscription_grace_ms: u32,
     /// Whether subscriptions expect no frame while the plan reports them as shed.
     pub exclude_shed: bool,
+    /// Limits `exclude_shed` to video, and to plans whose other subscriptions take at least this
+    /// share of the uplinks.
+    pub min_demand_ratio_after_shedding: Option<f64>,
     /// A delivery this long after the 400 ms deadline is a late replay, which breaks P2. The
     /// default allows for a harness on a loaded machine.
     pub late_delivery_tolerance_ms: u32,
@@ -33,6 +36,7 @@ impl Default for Criteria {
         Self {
             subscription_grace_ms: 1000,
             exclude_shed: false,
+            min_demand_ratio_after_shedding: None,
             late_delivery_tolerance_ms: 100,
             clock_offset_error_ms: 0,
             recovery: None,

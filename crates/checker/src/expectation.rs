@@ -7,6 +7,7 @@ use crate::criteria::{Criteria, Recovery};
 use crate::event::{FaultScope, PlanObservation, SessionIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, RECOVERY_US, SECOND_US};
 use crate::run::Run;
+use crate::shedding::find_needless_shedding;
 
 /// Shedding may take effect this long before a client sees it reported.
 const SHED_REPORT_US: i64 = SECOND_US;
@@ -50,8 +51,12 @@ pub fn compute_expectations(
     let mut all_staged_periods = collect_periods(run, |plan| &plan.staged);
     let recovery = criteria.recovery.filter(|recovery| recovery.exclude_fault_period);
     let fault_period = recovery.map(|recovery| recovery.compute_fault_period(run));
+    let all_lifetimes = changes.compute_lifetimes(UnresolvedEffects::All);
+    let mut all_needless_periods = (criteria.min_demand_ratio_after_shedding)
+        .map(|ratio| find_needless_shedding(run, &all_lifetimes, ratio))
+        .unwrap_or_default();
     let mut expectations = Vec::new();
-    for (subscription, lifetimes) in changes.compute_lifetimes(UnresolvedEffects::All) {
+    for (subscription, lifetimes) in all_lifetimes {
         let subscriber = subscription.host;
         let publisher = run.get_track_declaration(subscription.track).publisher;
         if !(run.hosts[&subscriber].carries_media && run.hosts[&publisher].carries_media) {
@@ -70,8 +75,9 @@ pub fn compute_expectations(
         .collect();
         if criteria.exclude_shed {
             let grace_us = criteria.subscription_grace_us();
-            exclusions
-                .extend(shed_periods.iter().map(|shed| shed.extend(SHED_REPORT_US, grace_us)));
+            let needless_periods = all_needless_periods.remove(&subscription).unwrap_or_default();
+            let justified = shed_periods.iter().flat_map(|shed| shed.subtract(&needless_periods));
+            exclusions.extend(justified.map(|shed| shed.extend(SHED_REPORT_US, grace_us)));
         }
         let staged_periods = all_staged_periods.remove(&subscription).unwrap_or_default();
         let mut expectation = Expectation {

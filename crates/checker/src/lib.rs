@@ -20,6 +20,7 @@ mod propagation;
 mod recording;
 mod report;
 mod run;
+mod shedding;
 mod text_report;
 
 pub use criteria::{Criteria, CriteriaError, Recovery, Threshold};

@@ -4,25 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::compute_ratio;
 use crate::Analysis;
-use crate::event::{FaultScope, MediaKind, TrackDeclaration};
+use crate::event::{FaultScope, MediaKind};
 use crate::expectation::Expectation;
 use crate::interval::{Interval, to_milliseconds, to_seconds};
 use crate::report::Metrics;
 use crate::run::Run;
+use crate::shedding::compute_demand_bps;
 
-const VIDEO_HEADER_PERCENT: u64 = 6;
-const AUDIO_HEADER_BPS: u64 = 24_000;
 /// Demand of at least this share of its maximum counts as peak demand.
 const PEAK_DEMAND_SHARE: f64 = 0.95;
-
-/// Returns the bitrate of one copy of the track, with nominal packet headers.
-fn compute_demand_bps(track: &TrackDeclaration) -> i64 {
-    let header_bps = match track.kind {
-        MediaKind::Audio => AUDIO_HEADER_BPS,
-        MediaKind::Video => track.bitrate_bps / 100 * VIDEO_HEADER_PERCENT,
-    };
-    (track.bitrate_bps + header_bps) as i64
-}
 
 /// Divides the measurement into intervals of constant demand, in bits per second.
 fn compute_demand_steps(analysis: &Analysis) -> Vec<(Interval, f64)> {

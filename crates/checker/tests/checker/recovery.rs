@@ -73,6 +73,25 @@ fn recovery_rejects_lasting_shedding_and_unanswered_requests() {
     }
 }
 
+/// One video subscription takes about 4.4% of the fixture's uplinks.
+#[test]
+fn only_video_that_is_shed_from_loaded_uplinks_is_excluded() {
+    for (subscription, min_ratio, is_excluded) in
+        [(LEAF_VIDEO, 0.04, true), (LEAF_VIDEO, 0.06, false), (LEAF_AUDIO, 0.04, false)]
+    {
+        let mut run = build_recovering_run();
+        run.criteria.min_demand_ratio_after_shedding = Some(min_ratio);
+        run.add_plan(9000, PlanObservation { shed: vec![subscription], ..Default::default() });
+        run.add_plan(10_000, PlanObservation::default());
+        run.remove_deliveries(subscription, 9000..10_000);
+        if is_excluded {
+            run.assert_passes();
+        } else {
+            run.assert_violates(Rule::Recovery, "froze for 1000 ms");
+        }
+    }
+}
+
 #[test]
 fn recovery_requires_a_period_without_faults() {
     let mut run = build_recovering_run();

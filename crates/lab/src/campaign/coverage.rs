@@ -33,6 +33,9 @@ pub(super) fn list_coverage(recording: &Recording, report: &Report) -> BTreeSet<
     if report.metrics.victim_dependent_subscriptions > Some(0) {
         labels.insert("plan: the first failed host was a relay");
     }
+    for (limit_ms, label) in [(250.0, "freeze: over 250 ms"), (1000.0, "freeze: over 1 s")] {
+        labels.extend((report.metrics.max_freeze_ms > limit_ms).then_some(label));
+    }
     labels.into_iter().map(str::to_owned).chain(fault_labels).collect()
 }
 

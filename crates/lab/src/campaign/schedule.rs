@@ -18,6 +18,8 @@ const AUDIO_SUBSCRIPTION_COUNT: u64 = 2;
 const HOST_DEMAND_BPS: u64 = VIDEO_SUBSCRIPTION_COUNT * VIDEO_BITRATE_BPS * 106 / 100
     + AUDIO_SUBSCRIPTION_COUNT * (AUDIO_BITRATE_BPS + 24_000);
 const REFERENCE_DEMAND_RATIO: f64 = 0.67;
+/// One video copy takes up to 40% of an overloaded uplink, so rounding and reserves cost much.
+const MIN_DEMAND_RATIO_AFTER_SHEDDING: f64 = 0.5;
 const UPLINK_QUEUE_MS: u64 = 100;
 /// Every fault has ended by this time.
 const FAULT_PERIOD_MS: u64 = 8000;
@@ -68,8 +70,7 @@ impl ScheduleGenerator {
         }
         let demand_ratio = self.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
         let session = self.draw_session(demand_ratio);
-        // Only the relay nodes can supply a private host, so its demand may not fit at any ratio.
-        let has_private_host = session["generator"]["private_host_count"] != 0;
+        let allow_shedding = demand_ratio > REFERENCE_DEMAND_RATIO;
         json!({
             "warm_up": "1s",
             "duration": format_duration(self.last_fault_end_ms + RECOVERY_MS + OBSERVATION_MS),
@@ -77,12 +78,13 @@ impl ScheduleGenerator {
             "sessions": [session],
             "faults": self.faults,
             "criteria": {
-                "exclude_shed": true,
+                "exclude_shed": allow_shedding,
+                "min_demand_ratio_after_shedding": MIN_DEMAND_RATIO_AFTER_SHEDDING,
                 "clock_offset_error_ms": self.compute_clock_offset_error_ms(),
                 "recovery": {
                     "time_ms": RECOVERY_MS,
                     "exclude_fault_period": !has_single_failure,
-                    "allow_shedding": demand_ratio > REFERENCE_DEMAND_RATIO || has_private_host,
+                    "allow_shedding": allow_shedding,
                 },
             },
         })
