@@ -54,6 +54,8 @@ enum Precedence {
 /// A copy that competes for the uplink. The field order is the order of admission.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
+    /// Such a lease displaces no planned copy, whose receiver may have no other supplier.
+    is_unplanned: bool,
     kind: TrackKind,
     precedence: Precedence,
     granted_at: Option<MonotonicTime>,
@@ -117,14 +119,21 @@ fn find_copies_over_budget(
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
         let outputs = position.outputs.iter().filter(|output| !links.is_absent(output.host));
-        candidates.extend(outputs.enumerate().map(|(output_index, output)| Candidate {
-            kind: position.route.kind,
-            precedence: rank_output(links, position, output_index, output),
-            granted_at: output.lease.map(|lease| lease.granted_at),
-            output_index,
-            stream: stream.id,
-            host: output.host,
-            bitrate_bps: position.route.wire_bitrate_bps(),
+        candidates.extend(outputs.enumerate().map(|(output_index, output)| {
+            let precedence = rank_output(links, position, output_index, output);
+            Candidate {
+                is_unplanned: matches!(
+                    precedence,
+                    Precedence::OtherLease(_) | Precedence::UnrequestedLease
+                ),
+                kind: position.route.kind,
+                precedence,
+                granted_at: output.lease.map(|lease| lease.granted_at),
+                output_index,
+                stream: stream.id,
+                host: output.host,
+                bitrate_bps: position.route.wire_bitrate_bps(),
+            }
         }));
     }
     candidates.sort_unstable();
@@ -137,8 +146,9 @@ fn find_copies_over_budget(
     let stall_reserve_bps = (remaining_bps as f64 * stall_share) as u64;
     let mut restrictions = BTreeMap::new();
     for candidate in candidates {
-        let is_unplanned = matches!(candidate.precedence, Precedence::OtherLease(_));
-        let headroom_bps = if is_unplanned { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
+        let needs_headroom = matches!(candidate.precedence, Precedence::OtherLease(_))
+            && candidate.kind == TrackKind::Video;
+        let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
         let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
             select_stall_restriction(&candidate).filter(|_| remaining_bps < stall_reserve_bps)

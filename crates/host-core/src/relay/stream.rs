@@ -193,7 +193,7 @@ impl Stream {
         let mut position = route_id.and_then(|route_id| self.positions.get_mut(&route_id));
         let mut is_repair = message.retransmitted;
         if let Some(upstream) = position.as_mut().and_then(|position| position.upstream.as_mut()) {
-            upstream.record_fragment(now, message.peer, message.origin_time);
+            upstream.record_fragment(now, message.peer, header.frame, message.origin_time);
             is_repair |= upstream.backup == Some(message.peer);
         }
         let forwardable =

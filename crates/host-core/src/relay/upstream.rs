@@ -51,19 +51,24 @@ pub(crate) struct MissingFrame {
 struct Activity {
     since: MonotonicTime,
     latest: MonotonicTime,
+    latest_frame: Option<u64>,
 }
 
 impl Activity {
-    const NONE: Self = Self { since: MonotonicTime::MIN, latest: MonotonicTime::MIN };
+    const NONE: Self =
+        Self { since: MonotonicTime::MIN, latest: MonotonicTime::MIN, latest_frame: None };
 
     fn is_current(&self, now: MonotonicTime) -> bool {
         now - self.latest < SOURCE_IDLE_TIME
     }
 
-    fn record_fragment(&mut self, now: MonotonicTime) {
-        if !self.is_current(now) {
+    fn record_fragment(&mut self, now: MonotonicTime, frame: u64) {
+        // A stream with few frames is idle between them.
+        let is_next_frame = self.latest_frame.is_some_and(|latest| frame == latest + 1);
+        if !self.is_current(now) && !is_next_frame {
             self.since = now;
         }
+        self.latest_frame = self.latest_frame.max(Some(frame));
         self.latest = now;
     }
 }
@@ -129,16 +134,17 @@ impl Upstream {
         &mut self,
         now: MonotonicTime,
         from: HostId,
+        frame: u64,
         captured_at: MonotonicTime,
     ) {
         if now - captured_at > MAX_TIMELY_AGE {
             return;
         }
         if from == self.parent {
-            self.parent_activity.record_fragment(now);
+            self.parent_activity.record_fragment(now, frame);
             self.parent_declined = self.parent_declined && self.is_excluded(from);
         } else if let Some(lease) = self.lease.as_mut().filter(|lease| lease.supplier == from) {
-            lease.activity.record_fragment(now);
+            lease.activity.record_fragment(now, frame);
         }
     }
 

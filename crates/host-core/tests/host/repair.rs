@@ -1,6 +1,10 @@
 use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::ids::StreamId;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::route::Route;
 
 use crate::network::Network;
 
@@ -170,4 +174,63 @@ fn a_backup_uses_its_whole_reserve_for_a_parent_that_only_lags() {
     network.advance_time(500);
     let sequences = network.get_sequences(3);
     assert!(sequences.ends_with(&Vec::from_iter(45..120)), "sequences={sequences:?}");
+}
+
+#[test]
+fn the_lease_of_a_stream_with_five_frames_a_second_ends() {
+    let mut network = start_tree();
+    network.isolate_hosts(&[2]);
+    network.publish_frames(6);
+    network.advance_time(500);
+    network.isolate_hosts(&[]);
+    let mut duplicate_counts = Vec::new();
+    for _ in 0..20 {
+        network.publish_frames(1);
+        network.advance_time(167);
+        duplicate_counts.push(network.get_counters(3).duplicate_fragments);
+    }
+    assert!(duplicate_counts[0] < duplicate_counts[10], "duplicate_counts={duplicate_counts:?}");
+    assert_eq!(duplicate_counts[10], duplicate_counts[19]);
+    network.assert_all_delivered(&[1, 3, 4, 5]);
+}
+
+/// Each uplink carries two video copies and nothing else. Host 1 relays video to hosts 3 and 4.
+#[test]
+fn an_unplanned_audio_lease_displaces_no_planned_video() {
+    let mut network = Network::with_uplink(5, 3_330_000);
+    let track = "h0/microphone";
+    let (kind, bitrate_bps) = (TrackKind::Audio, 64_000);
+    let operation =
+        Operation::AddTrack { track: track.into(), kind, bitrate_bps, renditions: Vec::new() };
+    let manifest = network.manifest.apply_operations(std::slice::from_ref(&operation)).unwrap();
+    network.send_update(
+        0,
+        SessionUpdate::ManifestChanged { version: 2, operations: [operation].into() },
+    );
+    let audio_route = Route {
+        stream: StreamId::primary(manifest.find_track(track).unwrap()),
+        track_name: track.into(),
+        kind,
+        bitrate_bps,
+        ..Route::clone(&network.build_route(0, &[(1, 0, None), (2, 0, None), (3, 0, None)]))
+    };
+    network.send_update(
+        0,
+        SessionUpdate::RoutesChanged { routes: vec![audio_route.into()], removed: Vec::new() },
+    );
+    network.set_route(&[(1, 0, None), (3, 1, None), (4, 1, None)]);
+    for frame in 0..90 {
+        if frame == 30 {
+            network.drop_rule = Box::new(|source, destination, _| (source, destination) == (0, 2));
+        }
+        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+        network.hosts[0]
+            .core
+            .publish_frame(network.now, "microphone", None, metadata, &[0; 100])
+            .unwrap();
+        network.publish_frames(1);
+    }
+    network.assert_all_delivered(&[4]);
+    assert_eq!(network.get_counters(4).repair_requests, 0);
+    assert_eq!(network.get_sequences(2), Vec::from_iter(0..90));
 }
