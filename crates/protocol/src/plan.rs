@@ -51,6 +51,19 @@ pub struct Reservation {
     pub rendition: u8,
     pub parent: HostId,
     pub backup: Option<HostId>,
+    /// The relay nodes that enter the route with the subscriber, in route order.
+    #[serde(default)]
+    pub relays: [Option<ReservedNode>; 2],
+    /// The version of the plan from which the subscription was first staged with edges.
+    #[serde(default)]
+    pub since_version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReservedNode {
+    pub host: HostId,
+    pub parent: HostId,
+    pub backup: Option<HostId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

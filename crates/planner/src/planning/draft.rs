@@ -71,7 +71,7 @@ pub struct Draft<'a> {
     pub remaining_lookaheads: u8,
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
     pub min_relayed_subscriber_count: usize,
-    /// The host, bitrate and mode of each failed `release_capacity`; none is tried twice.
+    /// The host, target load and mode of each failed `release_capacity`; none is tried twice.
     pub failed_releases: BTreeSet<(HostIndex, i64, Release)>,
     /// Set during a search whose result is reverted: placements then check only the settled loads.
     pub ignores_transitions: bool,

@@ -39,6 +39,7 @@ impl Draft<'_> {
             suppliers.extend(relay_suppliers);
         }
         let insert = |draft: &mut Self| draft.insert_leaf(stream, node, Guarantee::Protected);
+        let release_copy = |draft: &mut Self, host| draft.release_capacity(host, stream, release);
         self.retry_with_releases(stream, &suppliers, release, &insert)
             || (!node.is_staged
                 && self.run_transaction(|draft| {
@@ -48,6 +49,7 @@ impl Draft<'_> {
                     new_nodes.push(node);
                     draft.rebuild_tree(stream, &new_nodes, InsertionOrder::MostHeadroom)
                 }))
+            || self.release_relay_path(stream, node.host, &release_copy, &insert)
     }
 
     fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {
@@ -69,6 +71,21 @@ impl Draft<'_> {
         let relays = self.list_unused_relays(stream, &node);
         let constraints =
             Constraints { required_parent: None, required_backup: None, ..constraints };
+        let publisher = self.streams[stream].tree.nodes()[0].host;
+        // The first relay node takes the best parent, which the second may need more.
+        let needs_both = relays.len() > 1 && !self.network.get_link(node.host, publisher).is_usable;
+        self.attach_with_relays(stream, &relays, constraints, attach)
+            || needs_both
+                && self.attach_with_relays(stream, &[relays[1], relays[0]], constraints, attach)
+    }
+
+    fn attach_with_relays(
+        &mut self,
+        stream: StreamIndex,
+        relays: &[Node],
+        constraints: Constraints,
+        attach: &dyn Fn(&mut Self) -> bool,
+    ) -> bool {
         self.run_transaction(|draft| {
             let is_attached = (relays.iter())
                 .any(|relay| draft.attach_relay(stream, *relay, constraints) && attach(draft));

@@ -45,6 +45,14 @@ impl LoadTable {
         (0..self.load_bps.len()).map(|host| self.get_peak_load_bps(host)).collect()
     }
 
+    fn add_copy(&mut self, node: &Node, copy_bps: i64) {
+        let Some(parent) = node.parent else { return };
+        self.load_bps[parent] += copy_bps;
+        if let Some(backup) = node.backup {
+            self.add_extra(backup, parent, copy_bps);
+        }
+    }
+
     fn add_extra(&mut self, host: HostIndex, failed_host: HostIndex, change_bps: i64) {
         let host_count = self.load_bps.len();
         let row = &mut self.extra_bps[host * host_count..][..host_count];
@@ -173,6 +181,7 @@ pub struct Ledger {
     pub transitional: LoadTable,
     /// Load after all routes have retired: the drafts with their staged nodes.
     pub settled: LoadTable,
+    held_copies: Vec<(Node, i64)>,
     /// By host: the sum over streams of the squared kilobits of all copies of the largest frame.
     pub squared_bursts: Vec<i64>,
 }
@@ -182,6 +191,7 @@ impl Ledger {
         Self {
             transitional: LoadTable::new(host_count),
             settled: LoadTable::new(host_count),
+            held_copies: Vec::new(),
             squared_bursts: vec![0; host_count],
         }
     }
@@ -221,6 +231,18 @@ impl Ledger {
         }
     }
 
+    /// Counts the staged `node` in the transitional loads, until `release_held_capacity`.
+    pub fn hold_transitional_capacity(&mut self, node: &Node, copy_bps: i64) {
+        self.transitional.add_copy(node, copy_bps);
+        self.held_copies.push((*node, copy_bps));
+    }
+
+    pub fn release_held_capacity(&mut self) {
+        for (node, copy_bps) in self.held_copies.drain(..) {
+            self.transitional.add_copy(&node, -copy_bps);
+        }
+    }
+
     pub fn add_node(&mut self, usage: &mut StreamUsage, node: &Node) {
         self.update_draft(usage, node, 1);
     }
@@ -234,10 +256,7 @@ impl Ledger {
         let draft_bps = copy_count * usage.copy_bps;
         self.squared_bursts[parent] += usage.compute_squared_burst_change(parent, copy_count);
         usage.get_sender_mut(parent).child_count += copy_count;
-        self.settled.load_bps[parent] += draft_bps;
-        if let Some(backup) = node.backup {
-            self.settled.add_extra(backup, parent, draft_bps);
-        }
+        self.settled.add_copy(node, draft_bps);
         if !node.is_staged {
             let change = RouteLoads { retiring_bps: 0, draft_bps };
             self.update_parent_load(usage, parent, change);

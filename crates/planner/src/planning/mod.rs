@@ -13,12 +13,14 @@ mod network;
 mod optimization;
 mod placement;
 mod preemption;
+mod relay_path;
 mod release;
 mod repair;
 mod reparenting;
 mod reservation;
 mod tree;
 
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::{DegradationCause, PlanDelta};
 
 use crate::PlanInput;
@@ -29,10 +31,11 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     let mut draft = Draft::load_plan(input);
     draft.repair_trees();
     draft.relieve_overloaded_hosts();
+    // Staged audio may wait for the reserve that it took from video.
+    draft.restore_reservations(Some(TrackKind::Audio));
     draft.restore_protection();
-    draft.restore_reservations();
-    draft.activate_staged_nodes();
-    let has_waiting_reservation = draft.has_staged_node();
+    draft.restore_reservations(None);
+    let has_waiting_reservation = draft.activate_staged_nodes();
     let unserved = draft.admit_subscriptions();
     let has_prepared_insertion =
         unserved.iter().any(|entry| entry.cause == DegradationCause::RouteTransition);
@@ -40,6 +43,7 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     if !has_waiting_reservation && !has_prepared_insertion {
         draft.optimize_trees();
     }
+    draft.ledger.release_held_capacity();
     draft.activate_staged_nodes();
     draft.build_delta(unserved)
 }

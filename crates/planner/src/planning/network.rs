@@ -38,6 +38,8 @@ pub struct HostCapacity {
     pub is_relay: bool,
     /// Whether the host supplies only the streams that it publishes.
     pub is_leaf_only: bool,
+    /// Whether the uplink estimate is below the limit.
+    pub is_congested: bool,
     /// Load is added only up to this bitrate.
     pub budget_bps: i64,
     /// Load is removed only above this bitrate.
@@ -57,6 +59,7 @@ impl HostCapacity {
             id,
             is_relay: role == HostRole::Relay,
             is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
+            is_congested,
             budget_bps: (uplink_bps * permille / 1000)
                 .min(uplink_bps - MIN_HEADROOM_BPS.min(uplink_bps / 8)),
             ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,

@@ -3,9 +3,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use trackmesh_protocol::manifest::TrackKind;
+
 use super::draft::{Draft, Rank, StreamIndex};
 use super::network::HostIndex;
 use super::placement::Guarantee;
+use super::release::Release;
 use super::tree::Node;
 
 /// Possible parents among whose pairs one insertion searches.
@@ -34,8 +37,79 @@ impl Draft<'_> {
         let mut attempts = interruptions.flat_map(|may_interrupt| {
             parents.iter().map(move |&parent| Preemption { parent, rank, may_interrupt })
         });
-        attempts.any(|preemption| self.preempt_until_inserted(stream, host, preemption))
+        (!self.is_overloaded
+            && parents.iter().any(|parent| self.insert_on_reserve(stream, host, *parent)))
+            || attempts.any(|preemption| self.preempt_until_inserted(stream, host, preemption))
             || self.insert_by_double_preemption(stream, host, rank, parents)
+            || self.insert_by_relay_path_preemption(stream, host, rank)
+            || self.run_transaction(|draft| {
+                let preemption = Preemption { parent: parents[0], rank, may_interrupt: false };
+                draft.shed_for_copy(stream, preemption)
+                    && draft.insert_subscriber(stream, host, false)
+            })
+    }
+
+    /// Adds audio on what `parent` reserves for video, which keeps running without that backup.
+    fn insert_on_reserve(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        parent: HostIndex,
+    ) -> bool {
+        let state = &self.streams[stream];
+        let limit_bps = self.network.hosts[parent].budget_bps - state.usage.copy_bps;
+        state.kind == TrackKind::Audio
+            && self.run_transaction(|draft| {
+                while let Some((other, node)) = draft.find_excess_backup(parent, limit_bps) {
+                    if draft.streams[other].kind == TrackKind::Audio {
+                        return false;
+                    }
+                    draft.replace_node(other, Node { backup: None, ..node });
+                }
+                draft.insert_subscriber(stream, host, false)
+            })
+    }
+
+    fn insert_by_relay_path_preemption(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        rank: Rank,
+    ) -> bool {
+        let release = |draft: &mut Self, parent| {
+            draft.release_capacity(parent, stream, Release::STAGED)
+                || draft.shed_for_copy(stream, Preemption { parent, rank, may_interrupt: false })
+        };
+        let attach = |draft: &mut Self| draft.insert_subscriber(stream, host, false);
+        self.release_relay_path(stream, host, &release, &attach)
+    }
+
+    /// Removes nodes of a lower rank that `preemption.parent` supplies or backs up, until it has
+    /// room for one copy of `stream`. A relay node has the highest rank of its stream.
+    fn shed_for_copy(&mut self, stream: StreamIndex, preemption: Preemption) -> bool {
+        let mut victims = Vec::new();
+        for (other, state) in self.streams.iter().enumerate() {
+            let nodes = || state.tree.nodes().iter();
+            for node in nodes().filter(|node| node.depends_on(preemption.parent)) {
+                let rank = (self.find_rank(other, node.host))
+                    .or_else(|| nodes().filter_map(|node| self.find_rank(other, node.host)).max());
+                if rank < Some(preemption.rank) && other != stream {
+                    victims.push((rank, state.usage.count_children(node.host), other, node.host));
+                }
+            }
+        }
+        victims.sort_unstable();
+        // Otherwise the repair of a victim's tree could take the released capacity.
+        let copy_bps = self.streams[stream].usage.copy_bps;
+        self.change_budgets(&[preemption.parent], -copy_bps);
+        let has_room = self.run_transaction(|draft| {
+            victims.into_iter().any(|(_, _, other, host)| {
+                draft.run_transaction(|draft| draft.preempt_child(other, host, preemption))
+                    && draft.get_headroom_bps(preemption.parent) >= 0
+            })
+        });
+        self.change_budgets(&[preemption.parent], copy_bps);
+        has_room
     }
 
     fn preempt_until_inserted(

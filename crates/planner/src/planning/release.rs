@@ -52,8 +52,8 @@ impl Draft<'_> {
         if has_capacity(self) {
             return true;
         }
-        let copy_bps = self.streams[stream].usage.copy_bps;
-        if self.failed_releases.contains(&(host, copy_bps, release)) {
+        let limit_bps = self.network.hosts[host].budget_bps - self.streams[stream].usage.copy_bps;
+        if self.failed_releases.contains(&(host, limit_bps, release)) {
             return false;
         }
         let mut children = self.list_children(host);
@@ -66,7 +66,6 @@ impl Draft<'_> {
             })
         };
         let other_parent = Constraints { excluded_parent: Some(host), ..Constraints::PROTECTED };
-        let limit_bps = self.network.hosts[host].budget_bps - copy_bps;
         let is_released = self.run_transaction(|draft| {
             move_children(draft, Constraints::excluding(host))
                 || (draft.move_backups(host, limit_bps, release) && has_capacity(draft))
@@ -74,7 +73,7 @@ impl Draft<'_> {
                 || move_children(draft, other_parent)
         });
         if !is_released {
-            self.failed_releases.insert((host, copy_bps, release));
+            self.failed_releases.insert((host, limit_bps, release));
         }
         is_released
     }

@@ -29,7 +29,7 @@ impl Draft<'_> {
             (self.streams[*stream].kind, self.streams[*stream].tree.nodes().len())
         });
         // Repairs that fit beside the staged subscriptions leave their reservations intact.
-        if self.restore_reservations() {
+        if self.restore_reservations(None) {
             streams.iter().for_each(|stream| self.assign_missing_backups(*stream));
             for &stream in &streams {
                 self.remove_hosts(

@@ -2,7 +2,10 @@
 //!
 //! A new search would pack the uplinks differently, and stage some subscriptions a second time.
 
-use trackmesh_protocol::plan::{Degradation, Reservation};
+use std::collections::BTreeSet;
+
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::plan::{Degradation, Reservation, ReservedNode};
 
 use super::draft::{Draft, Stream, StreamIndex};
 use super::network::HostIndex;
@@ -12,72 +15,126 @@ use super::tree::Node;
 impl Draft<'_> {
     /// Returns `None` unless `node` is staged.
     pub fn create_reservation(&self, stream: &Stream, node: &Node) -> Option<Reservation> {
-        Some(Reservation {
-            rendition: stream.id.rendition,
-            parent: self.network.hosts[node.parent.filter(|_| node.is_staged)?].id,
-            backup: node.backup.map(|backup| self.network.hosts[backup].id),
-        })
+        let ReservedNode { parent, backup, .. } = self.describe_staged_node(node)?;
+        let earlier_nodes = &stream.tree.nodes()[..stream.tree.get_index(node.host)];
+        let mut relays = (earlier_nodes.iter().filter(|node| !node.is_subscriber))
+            .filter_map(|relay| self.describe_staged_node(relay));
+        let relays = [relays.next(), relays.next()];
+        let since_version = self.find_reservation_version(stream, node.host);
+        Some(Reservation { rendition: stream.id.rendition, parent, backup, relays, since_version })
     }
 
-    /// Adds each staged subscription as a staged node on its reserved edges, if those are still
-    /// feasible. Returns whether it added any.
-    pub fn restore_reservations(&mut self) -> bool {
+    fn find_reservation_version(&self, stream: &Stream, host: HostIndex) -> u64 {
+        let (plan, key) = (self.input.plan, (stream.id.track, self.network.hosts[host].id));
+        let index = plan.degradations.binary_search_by_key(&key, |entry| (entry.track, entry.host));
+        let reservation = index.ok().and_then(|index| plan.degradations[index].reservation);
+        reservation.map_or(plan.version, |reservation| reservation.since_version)
+    }
+
+    fn describe_staged_node(&self, node: &Node) -> Option<ReservedNode> {
+        let get_id = |host: HostIndex| self.network.hosts[host].id;
+        let parent = get_id(node.parent.filter(|_| node.is_staged)?);
+        Some(ReservedNode { host: get_id(node.host), parent, backup: node.backup.map(get_id) })
+    }
+
+    /// Adds each staged subscription of `kind`, or of any kind, as a staged node on its reserved
+    /// edges, if those are still feasible. Returns whether it added any.
+    pub fn restore_reservations(&mut self, kind: Option<TrackKind>) -> bool {
         let degradations = self.input.plan.degradations.iter();
-        let mut pending: Vec<_> =
-            degradations.filter(|entry| entry.reservation.is_some()).collect();
+        let mut pending = Vec::from_iter(degradations.filter(|entry| {
+            self.find_reserved_nodes(entry).is_some_and(|(stream, _)| {
+                kind.is_none_or(|kind| kind == self.streams[stream].kind)
+            })
+        }));
         let reservation_count = pending.len();
         // The parent or backup of an entry may be a later entry.
         loop {
             let pending_count = pending.len();
-            pending.retain(|entry| self.restore_reservation(entry).is_none());
+            pending.retain(|entry| !self.restore_reservation(entry));
             if pending.len() == pending_count {
                 return pending_count < reservation_count;
             }
         }
     }
 
-    fn restore_reservation(&mut self, entry: &Degradation) -> Option<()> {
-        let (reservation, network) = (entry.reservation?, &self.network);
-        let track = self.input.manifest.tracks.get(&entry.track)?;
-        let renditions = self.find_renditions(entry.track, track);
-        let stream = renditions.clone().nth(reservation.rendition.into())?;
-        let (host, parent) =
-            (network.find_host(entry.host)?, network.find_host(reservation.parent)?);
-        let is_served = |state: &Stream| state.tree.find_index(host).is_some();
-        if !track.subscriptions.contains_key(&entry.host)
-            || self.streams[stream].tree.nodes().is_empty()
-            || self.streams[renditions].iter().any(is_served)
-        {
-            return None;
-        }
-        let constraints = Constraints {
-            required_parent: Some(parent),
-            required_backup: reservation.backup.and_then(|backup| network.find_host(backup)),
-            ..Constraints::PROTECTED
-        };
-        let node = Node::new_detached(host, true, true);
-        let attach = |draft: &mut Self| draft.attach_leaf(stream, node, constraints);
-        let lacks_relay =
-            [Some(parent), constraints.required_backup].iter().flatten().any(|host| {
-                network.hosts[*host].is_relay
-                    && self.streams[stream].tree.find_index(*host).is_none()
-            });
-        if lacks_relay {
-            self.retry_with_relays(stream, node, constraints, &attach)
-        } else {
-            attach(self)
-        }
-        .then_some(())
+    /// Returns the relay nodes and then the subscriber, if the subscription still exists.
+    fn find_reserved_nodes(
+        &self,
+        entry: &Degradation,
+    ) -> Option<(StreamIndex, impl Iterator<Item = ReservedNode> + use<>)> {
+        let Reservation { rendition, parent, backup, relays, .. } = entry.reservation?;
+        let track = (self.input.manifest.tracks.get(&entry.track))
+            .filter(|track| track.subscriptions.contains_key(&entry.host))?;
+        let stream = self.find_renditions(entry.track, track).nth(rendition.into())?;
+        let subscriber = ReservedNode { host: entry.host, parent, backup };
+        Some((stream, relays.into_iter().flatten().chain([subscriber])))
     }
 
-    /// Moves each staged subscriber whose edges fit before any retirement into this run's route.
-    pub fn activate_staged_nodes(&mut self) {
-        for stream in 0..self.streams.len() {
-            let tree = &self.streams[stream].tree;
-            for host in tree.select_hosts(|node| node.is_staged && node.is_subscriber) {
-                self.run_transaction(|draft| draft.activate_node(stream, host));
+    fn restore_reservation(&mut self, entry: &Degradation) -> bool {
+        let Some((stream, mut nodes)) = self.find_reserved_nodes(entry) else { return false };
+        let Some(host) = self.network.find_host(entry.host) else { return false };
+        let renditions =
+            self.find_renditions(entry.track, &self.input.manifest.tracks[&entry.track]);
+        self.streams[renditions].iter().all(|state| state.tree.find_index(host).is_none())
+            && self.run_transaction(|draft| {
+                let is_restored =
+                    nodes.all(|node| draft.restore_node(stream, node, node.host == entry.host));
+                draft.prune_relays(stream);
+                is_restored
+            })
+    }
+
+    /// Adds `reserved` as a staged node, unless it is in the tree. Returns whether it then is.
+    fn restore_node(
+        &mut self,
+        stream: StreamIndex,
+        reserved: ReservedNode,
+        is_subscriber: bool,
+    ) -> bool {
+        let (state, find_host) = (&self.streams[stream], |id| self.network.find_host(id));
+        let Some(host) = find_host(reserved.host) else { return false };
+        if state.tree.find_index(host).is_some() {
+            return true;
+        }
+        let constraints = Constraints {
+            required_parent: find_host(reserved.parent),
+            required_backup: reserved.backup.and_then(find_host),
+            ..Constraints::PROTECTED
+        };
+        let node = Node::new_detached(host, is_subscriber, true);
+        constraints.required_parent.is_some_and(|parent| state.tree.find_index(parent).is_some())
+            && self.attach_leaf(stream, node, constraints)
+    }
+
+    /// Serves each staged subscription whose edges fit now, the oldest first, and returns whether
+    /// any remains. Those that remain hold their share of the next retirement against newer ones.
+    pub fn activate_staged_nodes(&mut self) -> bool {
+        let mut staged = Vec::new();
+        for (stream, state) in self.streams.iter().enumerate() {
+            let nodes =
+                state.tree.nodes().iter().filter(|node| node.is_staged && node.is_subscriber);
+            staged.extend(
+                nodes.map(|node| {
+                    (self.find_reservation_version(state, node.host), stream, node.host)
+                }),
+            );
+        }
+        staged.sort_unstable();
+        let mut held_nodes = BTreeSet::new();
+        for (_, stream, host) in staged {
+            if self.run_transaction(|draft| draft.activate_node(stream, host)) {
+                continue;
+            }
+            let Stream { tree, usage, .. } = &self.streams[stream];
+            for node in tree.nodes()[..=tree.get_index(host)].iter().filter(|node| node.is_staged) {
+                if (node.host == host || !node.is_subscriber)
+                    && held_nodes.insert((stream, node.host))
+                {
+                    self.ledger.hold_transitional_capacity(node, usage.copy_bps);
+                }
             }
         }
+        !held_nodes.is_empty()
     }
 
     /// Clears `is_staged` of `host` and its suppliers. Returns false if one of them does not fit.

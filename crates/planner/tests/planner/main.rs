@@ -4,6 +4,7 @@ mod admission;
 mod histories;
 mod links;
 mod model;
+mod relay_nodes;
 mod transitions;
 mod validation;
 

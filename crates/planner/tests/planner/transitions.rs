@@ -109,3 +109,24 @@ fn collapsed_uplink_is_relieved_at_once() {
     session.settle_plan();
     assert_eq!(session.plan.degradations, []);
 }
+
+/// The publisher has room for two copies, and no other host can relay.
+#[test]
+fn a_retirement_serves_the_oldest_staged_subscription() {
+    let parameters = Parameters { performer_count: 5, video_count: 0, audio_count: 0, ..REFERENCE };
+    let mut session = Session::new(parameters, 0);
+    (0..3).for_each(|track| session.get_track_mut(TrackId(track)).bitrate_bps = 10_000_000);
+    (1..5).for_each(|host| session.get_measurement_mut(HostId(host)).uplink_estimate_bps = 500_000);
+    [1, 2].into_iter().for_each(|host| session.add_subscription(HostId(host), TrackId(2), 0));
+    session.settle_plan();
+    for (old_host, new_host, track) in [(1, 3, 1), (2, 4, 0)] {
+        session.get_track_mut(TrackId(2)).subscriptions.remove(&HostId(old_host));
+        session.add_subscription(HostId(new_host), TrackId(track), 0);
+        session.run_planner();
+    }
+    assert_eq!(session.count_degradations(Staged), 2);
+    session.retirable = session.plan.iter_previous_routes().take(1).map(|route| route.id).collect();
+    session.run_planner();
+    let staged_hosts = session.plan.degradations.iter().map(|entry| entry.host);
+    assert_eq!(Vec::from_iter(staged_hosts), [HostId(4)]);
+}

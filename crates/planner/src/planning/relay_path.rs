@@ -1,0 +1,52 @@
+//! Makes room for a host that needs relay nodes because it has no link to the publisher.
+//!
+//! Its parent and backup may both be new to the tree, which takes four copies on up to four
+//! uplinks at once.
+
+use super::draft::{Draft, StreamIndex};
+use super::network::HostIndex;
+use super::release::MAX_RELEASE_ATTEMPTS;
+
+impl Draft<'_> {
+    /// Calls `release`, which frees one copy at a host, for each possible supplier until `attach`
+    /// succeeds. Changes nothing if it never does.
+    pub fn release_relay_path(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        release: &dyn Fn(&mut Self, HostIndex) -> bool,
+        attach: &dyn Fn(&mut Self) -> bool,
+    ) -> bool {
+        let copy_bps = self.streams[stream].usage.copy_bps;
+        let mut released = Vec::new();
+        self.run_transaction(|draft| {
+            draft.list_relay_path_suppliers(stream, host).into_iter().any(|supplier| {
+                // Otherwise each release would move its load into the room of an earlier one.
+                draft.change_budgets(&released, -copy_bps);
+                let is_released = release(draft, supplier);
+                draft.change_budgets(&released, copy_bps);
+                released.extend(is_released.then_some(supplier));
+                is_released && attach(draft)
+            })
+        })
+    }
+
+    /// Lists the relay nodes and the publisher twice, since each may send two of the copies, and
+    /// then the other hosts of the tree.
+    fn list_relay_path_suppliers(&self, stream: StreamIndex, host: HostIndex) -> Vec<HostIndex> {
+        let tree = &self.streams[stream].tree;
+        let is_linked = |other: &HostIndex| self.network.get_link(host, *other).is_usable;
+        let publisher = tree.nodes()[0].host;
+        let mut suppliers = Vec::from_iter(self.network.relays.iter().copied().filter(is_linked));
+        if suppliers.is_empty() || is_linked(&publisher) {
+            return Vec::new();
+        }
+        suppliers.push(publisher);
+        let others = tree.select_hosts(|node| node.host != host && !suppliers.contains(&node.host));
+        suppliers.repeat(2).into_iter().chain(others).take(MAX_RELEASE_ATTEMPTS).collect()
+    }
+
+    pub fn change_budgets(&mut self, hosts: &[HostIndex], change_bps: i64) {
+        hosts.iter().for_each(|host| self.network.hosts[*host].budget_bps += change_bps);
+    }
+}
