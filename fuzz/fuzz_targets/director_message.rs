@@ -83,7 +83,9 @@ fn run_steps(steps: Vec<Step>) {
                     network.hosts[0].core.handle_director_message(network.now, message);
                 }
             }
-            Step::Reconnect => network.hosts[0].core.handle_director_connected(network.now),
+            Step::Reconnect => {
+                network.hosts[0].core.handle_director_connected(network.now, Default::default())
+            }
             Step::Publish { keyframe } => _ = network.publish_frame(None, keyframe, &[0; 100]),
             Step::Advance { milliseconds } => network.advance_time(milliseconds.into()),
         }

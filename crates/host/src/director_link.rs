@@ -31,13 +31,14 @@ const READ_BUFFER_BYTES: usize = 8 << 10;
 type Connection = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
 pub enum LinkEvent {
-    Connected,
+    /// With the time that the attempt took.
+    Connected(Duration),
     Message(DirectorMessage),
     Disconnected,
 }
 
 enum TaskEvent {
-    Connected(mpsc::Sender<HostMessage>),
+    Connected(mpsc::Sender<HostMessage>, Duration),
     Message(DirectorMessage),
     Disconnected,
 }
@@ -78,9 +79,9 @@ impl DirectorLink {
     pub async fn receive_event(&mut self) -> LinkEvent {
         loop {
             match self.events.recv().await {
-                Some(TaskEvent::Connected(outgoing)) => {
+                Some(TaskEvent::Connected(outgoing, connect_duration)) => {
                     self.outgoing = Some(outgoing);
-                    return LinkEvent::Connected;
+                    return LinkEvent::Connected(connect_duration);
                 }
                 Some(TaskEvent::Message(_)) if self.outgoing.is_none() => {}
                 Some(TaskEvent::Message(message)) => return LinkEvent::Message(message),
@@ -121,11 +122,11 @@ async fn maintain_connection(
     let mut attempts = FuturesUnordered::new();
     loop {
         if let Some(index) = policy.poll_attempt(clock.now()) {
-            let url = &urls[index];
+            let (url, started_at) = (&urls[index], clock.now());
             let attempt = open_connection(url.as_str(), connector.clone());
-            attempts.push(attempt.map(move |outcome| (url, outcome)));
+            attempts.push(attempt.map(move |outcome| (url, clock.now() - started_at, outcome)));
         }
-        let (url, outcome) = tokio::select! {
+        let (url, connect_duration, outcome) = tokio::select! {
             Some(completed) = attempts.next() => completed,
             () = sleep_until(clock.to_instant(policy.poll_timeout())) => continue,
         };
@@ -133,7 +134,7 @@ async fn maintain_connection(
             Ok(connection) => {
                 attempts.clear();
                 policy.handle_connected(clock.now());
-                let result = exchange_messages(connection, &events).await;
+                let result = exchange_messages(connection, connect_duration, &events).await;
                 if events.send(TaskEvent::Disconnected).await.is_err() {
                     return;
                 }
@@ -159,10 +160,11 @@ async fn open_connection(url: &str, connector: Connector) -> anyhow::Result<Conn
 /// Returns `Ok` if the driver ended the connection.
 async fn exchange_messages(
     mut connection: Connection,
+    connect_duration: Duration,
     events: &mpsc::Sender<TaskEvent>,
 ) -> anyhow::Result<()> {
     let (sender, mut outgoing) = mpsc::channel(OUTGOING_QUEUE_LENGTH);
-    events.send(TaskEvent::Connected(sender)).await?;
+    events.send(TaskEvent::Connected(sender, connect_duration)).await?;
     loop {
         tokio::select! {
             message = outgoing.recv() => {

@@ -169,7 +169,9 @@ impl Driver {
         }
         let core = &mut self.state.core;
         match input {
-            Input::Director(LinkEvent::Connected) => core.handle_director_connected(now),
+            Input::Director(LinkEvent::Connected(duration)) => {
+                core.handle_director_connected(now, duration)
+            }
             Input::Director(LinkEvent::Message(message)) => {
                 core.handle_director_message(now, message)
             }

@@ -7,7 +7,6 @@ use trackmesh_protocol::control::{Hello, HostMessage, HostReport};
 use trackmesh_protocol::time::MonotonicTime;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// Doubles after each timeout, so that a slow path eventually connects.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -24,6 +23,9 @@ pub(crate) struct DirectorConnection {
     outgoing: VecDeque<HostMessage>,
     last_received_at: MonotonicTime,
     silence_timeout: Duration,
+    /// Doubles with each timeout before a first round trip, so that a slow path eventually connects.
+    initial_silence_timeout: Duration,
+    has_round_trip: bool,
     next_ping_at: MonotonicTime,
 }
 
@@ -34,6 +36,8 @@ impl DirectorConnection {
             outgoing: VecDeque::new(),
             last_received_at: now,
             silence_timeout: MIN_SILENCE_TIMEOUT,
+            initial_silence_timeout: MIN_SILENCE_TIMEOUT,
+            has_round_trip: false,
             next_ping_at: now,
         }
     }
@@ -42,11 +46,17 @@ impl DirectorConnection {
         self.state == State::Established
     }
 
-    pub fn handle_connected(&mut self, now: MonotonicTime, hello: Hello) {
+    pub fn handle_connected(
+        &mut self,
+        now: MonotonicTime,
+        connect_duration: Duration,
+        hello: Hello,
+    ) {
         self.state = State::AwaitingWelcome;
         // On a path that delayed the connection, the welcome may take as long again.
-        let outage = MAX_SILENCE_TIMEOUT.min(now - self.last_received_at);
-        self.silence_timeout = self.silence_timeout.max(outage);
+        let path_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + connect_duration);
+        self.silence_timeout = self.initial_silence_timeout.max(path_timeout);
+        self.has_round_trip = false;
         self.last_received_at = now;
         self.outgoing = VecDeque::from([HostMessage::Hello(Box::new(hello))]);
     }
@@ -67,6 +77,8 @@ impl DirectorConnection {
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {
         self.silence_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + round_trip);
+        self.initial_silence_timeout = MIN_SILENCE_TIMEOUT;
+        self.has_round_trip = true;
     }
 
     pub fn send_ping(&mut self, now: MonotonicTime) {
@@ -101,7 +113,9 @@ impl DirectorConnection {
     pub fn handle_timeout(&mut self, now: MonotonicTime) -> bool {
         if self.state != State::Disconnected && now - self.last_received_at >= self.silence_timeout
         {
-            self.silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
+            if !self.has_round_trip {
+                self.initial_silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
+            }
             self.handle_disconnected();
             return true;
         }

@@ -62,7 +62,8 @@ impl HostCore {
         }
     }
 
-    pub fn handle_director_connected(&mut self, now: MonotonicTime) {
+    /// `connect_duration` is the time that the successful attempt took.
+    pub fn handle_director_connected(&mut self, now: MonotonicTime, connect_duration: Duration) {
         let config = &self.config;
         let intent = match self.get_joined_member() {
             Some((member, revision)) => {
@@ -80,7 +81,7 @@ impl HostCore {
             key_proof: config.private_key.derive_key_proof(&config.invitation),
             intent,
         };
-        self.outputs.director.handle_connected(now, hello);
+        self.outputs.director.handle_connected(now, connect_duration, hello);
     }
 
     pub fn handle_director_disconnected(&mut self) {

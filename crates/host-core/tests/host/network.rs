@@ -127,7 +127,7 @@ impl Network {
             timestamp: self.get_timestamp(),
         };
         let mut core = HostCore::new(config, self.now);
-        core.handle_director_connected(self.now);
+        core.handle_director_connected(self.now, Duration::ZERO);
         core.handle_director_message(self.now, welcome);
         core.handle_director_message(self.now, DirectorMessage::Snapshot(Box::new(snapshot)));
         TestHost { core, frames: Vec::new(), events: Vec::new(), reports: Vec::new() }

@@ -54,3 +54,23 @@ fn the_session_clock_steps_forward_only_if_it_is_far_behind() {
     assert_eq!(measure_clock_advance(1_000_000), [0, 1_050_000, 31_000_000]);
     assert_eq!(measure_clock_advance(3_600_000_000), [3_600_000_000, 3_601_000_000, 3_630_000_000]);
 }
+
+/// Returns how long the host waits for a welcome after a pause of 10 s and a new connection.
+fn measure_welcome_timeout_ms(connect_duration: Duration) -> u64 {
+    let mut network = Network::new(1);
+    network.now += Duration::from_secs(10);
+    network.advance_time(1);
+    network.hosts[0].events.clear();
+    network.hosts[0].core.handle_director_connected(network.now, connect_duration);
+    let timeout_ms = (1..20_000).find(|_| {
+        network.advance_time(1);
+        network.hosts[0].events.iter().any(|event| matches!(event, HostEvent::DirectorUnresponsive))
+    });
+    timeout_ms.unwrap()
+}
+
+#[test]
+fn a_slow_connection_extends_the_welcome_timeout_and_an_earlier_outage_does_not() {
+    assert_eq!(measure_welcome_timeout_ms(Duration::ZERO), 2000);
+    assert_eq!(measure_welcome_timeout_ms(Duration::from_secs(5)), 7000);
+}

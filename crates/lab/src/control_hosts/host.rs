@@ -145,7 +145,7 @@ impl<'a> Driver<'a> {
     fn handle_link_event(&mut self, event: LinkEvent) -> Result<()> {
         let now = MonotonicTime(self.environment.recorder.clock.now_us());
         match event {
-            LinkEvent::Connected => self.core.handle_director_connected(now),
+            LinkEvent::Connected(duration) => self.core.handle_director_connected(now, duration),
             LinkEvent::Disconnected => self.core.handle_director_disconnected(),
             LinkEvent::Message(mut message) => {
                 self.intercept_message(now.0, &mut message)?;

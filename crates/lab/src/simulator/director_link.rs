@@ -24,6 +24,7 @@ pub(super) struct ConnectionId {
     pub host: HostIndex,
     pub replica: usize,
     attempt: u32,
+    started_at: MonotonicTime,
 }
 
 pub(super) enum LinkInput {
@@ -126,14 +127,15 @@ impl DirectorLink {
         }
     }
 
-    /// Queues `input` if it is stream data. Returns the input that the host receives now, if any.
+    /// Queues `input` if a replica sent it. Returns the input that the host receives now, if any.
     pub fn delay_input(
         &mut self,
         world: &mut World,
         input: Box<LinkInput>,
     ) -> Option<Box<LinkInput>> {
         match *input {
-            LinkInput::Connection(id, _) if Some(id) == self.connection => {
+            LinkInput::Connection(_, ConnectionInput::ConnectTimeout) => Some(input),
+            LinkInput::Connection(..) => {
                 self.delayed_inputs.push_back((world.now_us, input));
                 schedule_input(world, self.host, self.delay_us, LinkInput::DelayTimeout);
                 None
@@ -141,7 +143,7 @@ impl DirectorLink {
             LinkInput::DelayTimeout => (self.delayed_inputs)
                 .pop_front_if(|(arrival_us, _)| *arrival_us + self.delay_us <= world.now_us)
                 .map(|(_, input)| input),
-            _ => Some(input),
+            LinkInput::RetryTimeout => Some(input),
         }
     }
 
@@ -166,7 +168,10 @@ impl DirectorLink {
             LinkInput::Connection(id, input) if self.pending_attempts.contains(&id) => {
                 self.finish_attempt(world, id, matches!(input, ConnectionInput::Accepted));
                 if self.connection.is_some() {
-                    core.handle_director_connected(now);
+                    core.handle_director_connected(
+                        now,
+                        MonotonicTime(world.now_us) - id.started_at,
+                    );
                 }
             }
             LinkInput::Connection(id, input) if Some(id) == self.connection => match input {
@@ -182,9 +187,10 @@ impl DirectorLink {
     }
 
     fn start_due_attempt(&mut self, world: &mut World) {
-        let Some(replica) = self.policy.poll_attempt(MonotonicTime(world.now_us)) else { return };
+        let started_at = MonotonicTime(world.now_us);
+        let Some(replica) = self.policy.poll_attempt(started_at) else { return };
         self.attempt_count += 1;
-        let id = ConnectionId { host: self.host, replica, attempt: self.attempt_count };
+        let id = ConnectionId { host: self.host, replica, attempt: self.attempt_count, started_at };
         self.pending_attempts.push(id);
         id.send_to_replica(world, ReplicaInput::Open);
         let input = LinkInput::Connection(id, ConnectionInput::ConnectTimeout);
