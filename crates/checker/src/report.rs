@@ -80,6 +80,8 @@ pub struct Metrics {
     pub session_count: u64,
     pub host_count: u64,
     pub media_host_count: u64,
+    /// The host faults that started during the measurement.
+    pub host_fault_count: u64,
     pub duration_s: f64,
     pub clock_error_ms: f64,
     pub demand_ratio: Option<f64>,

@@ -28,6 +28,7 @@ pub fn measure_host_failures(analysis: &Analysis, metrics: &mut Metrics) {
         })
         .collect();
 
+    metrics.host_fault_count = failures.len() as u64;
     let unaffected_freezes = analysis.outcomes.iter().flat_map(|outcome| {
         outcome.freezes.iter().filter(|freeze| {
             !failures.iter().any(|failure| {

@@ -144,7 +144,7 @@ fn a_relay_failure_separates_dependents_from_other_subscriptions() {
     run.remove_deliveries(LEAF_AUDIO, 4000..4060);
     let metrics = run.assert_passes();
     assert_eq!((metrics.max_freeze_ms, metrics.max_unaffected_freeze_ms), (400.0, 60.0));
-    assert_eq!(metrics.victim_dependent_subscriptions, Some(1));
+    assert_eq!((metrics.host_fault_count, metrics.victim_dependent_subscriptions), (1, Some(1)));
     assert_eq!(metrics.protection_restore_ms, Some(800.0));
     assert_eq!(run.build_report().faults[0].missed_frames, 13);
 }
