@@ -232,3 +232,28 @@ async fn an_invalid_reader_message_gets_an_error() {
     reader.send(Message::text(r#"{"type": "keyframe_request"}"#)).await.unwrap();
     assert_eq!(read_error_code(&mut reader).await, "invalid_message");
 }
+
+#[tokio::test]
+async fn mpegts_output_continues_after_the_last_frame() {
+    let session = TestSession::start(|_| {}).await;
+    let mut output = session.alice.fetch_path("/v1/output/alice").await;
+    let publisher =
+        Publisher::open(session.alice.host.handle(), "camera".into(), None).await.unwrap();
+    let mut frame_count = 0;
+    let publish_frames = async {
+        loop {
+            frame_count += 1;
+            let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+            // A host that was paused withholds frames, and the next one is then tried.
+            publisher.publish_frame(metadata, build_payload().into()).await.ok();
+            tokio::time::sleep(20 * POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        _ = publish_frames => {}
+        chunk = run_with_timeout(output.chunk()) => assert!(chunk.unwrap().is_some()),
+    }
+    for _ in 0..=frame_count {
+        assert!(run_with_timeout(output.chunk()).await.unwrap().is_some());
+    }
+}
