@@ -19,7 +19,7 @@ use crate::media_status::MediaRegistry;
 pub enum HostError {
     #[error("the host has stopped")]
     Stopped,
-    #[error("the host has not joined its session yet")]
+    #[error("the host has not joined its session yet, or is verifying its clock after a pause")]
     NotJoined,
     #[error("a newer connection publishes track={track:?}")]
     PublisherReplaced { track: String },

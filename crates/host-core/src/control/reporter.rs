@@ -7,7 +7,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the measurement is compared with the last report.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// Link changes within this time share one report, and a shorter suspicion causes none.
 const LINK_CHANGE_DELAY: Duration = Duration::from_millis(40);
 /// A change of the uplink estimate by more than 1/10 is reported at once.

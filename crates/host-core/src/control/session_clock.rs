@@ -1,8 +1,11 @@
 //! The host's session clock, which slews toward the director's and never decreases.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use super::reporter::REVIEW_INTERVAL;
 
 /// The clock runs at most 1/20 fast or slow.
 const SLEW_DIVISOR: i64 = 20;
@@ -12,6 +15,18 @@ const MAX_SLEWED_LAG_US: i64 = 5_000_000;
 const SAMPLE_COUNT: usize = 16;
 /// A slower exchange is dominated by one-way queueing, so its midpoint means nothing.
 const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
+/// A longer time between two timeouts is a pause of the process or a jump of the monotonic clock.
+const MAX_TIMEOUT_GAP: Duration = Duration::from_secs(5);
+/// Without an exchange within this time, such a gap is taken to be a pause.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A gap after which no client has read the clock, which may therefore still be set back.
+#[derive(Clone, Copy)]
+struct UnverifiedGap {
+    /// Bounds the readings from before the gap.
+    last_timestamp: SessionTimestamp,
+    ended_at: MonotonicTime,
+}
 
 /// The range in which one exchange places the director's clock minus the monotonic clock.
 #[derive(Clone, Copy)]
@@ -25,6 +40,8 @@ pub(crate) struct SessionClock {
     start_offset_us: i64,
     target_offset_us: i64,
     samples: VecDeque<OffsetBounds>,
+    last_timeout_at: MonotonicTime,
+    gap: Option<UnverifiedGap>,
 }
 
 impl SessionClock {
@@ -35,11 +52,38 @@ impl SessionClock {
             start_offset_us: offset_us,
             target_offset_us: offset_us,
             samples: VecDeque::new(),
+            last_timeout_at: now,
+            gap: None,
         }
     }
 
+    /// Stands still during an unverified gap.
     pub fn get_timestamp(&self, now: MonotonicTime) -> SessionTimestamp {
-        SessionTimestamp(now.0.saturating_add(self.get_offset(now)).max(0).cast_unsigned())
+        self.find_gap(now).map_or_else(|| self.convert_time(now), |gap| gap.last_timestamp)
+    }
+
+    /// Returns `None` during an unverified gap. A timestamp from a clock that has jumped by an hour
+    /// would commit this host to that lead, which takes 20 hours to slew away.
+    pub fn get_verified_timestamp(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
+        self.find_gap(now).is_none().then(|| self.convert_time(now))
+    }
+
+    /// Call it at least once per `REVIEW_INTERVAL`.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.gap = self.find_gap(now);
+        self.last_timeout_at = now;
+    }
+
+    fn find_gap(&self, now: MonotonicTime) -> Option<UnverifiedGap> {
+        if now - self.last_timeout_at <= MAX_TIMEOUT_GAP {
+            return self.gap.filter(|gap| now < gap.ended_at + VERIFICATION_TIMEOUT);
+        }
+        let last_timestamp = self.convert_time(self.last_timeout_at + REVIEW_INTERVAL);
+        Some(UnverifiedGap { last_timestamp, ended_at: now })
+    }
+
+    fn convert_time(&self, time: MonotonicTime) -> SessionTimestamp {
+        SessionTimestamp(time.0.saturating_add(self.get_offset(time)).max(0).cast_unsigned())
     }
 
     /// Returns a bound on the difference from the director's clock, once one is measured.
@@ -80,6 +124,11 @@ impl SessionClock {
         self.start_offset_us = self.get_offset(now);
         if sample.lower_us.saturating_sub(self.start_offset_us) > MAX_SLEWED_LAG_US {
             self.start_offset_us = sample.lower_us;
+        }
+        self.handle_timeout(now);
+        if let Some(gap) = self.gap.take_if(|gap| gap.ended_at <= sent_at) {
+            let max_offset_us = sample.upper_us.max(compute_offset(gap.last_timestamp, now));
+            self.start_offset_us = self.start_offset_us.min(max_offset_us);
         }
         self.slew_started_at = now;
         self.target_offset_us =

@@ -213,6 +213,7 @@ impl Member {
     }
 
     pub fn handle_timeout(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        self.clock.handle_timeout(now);
         self.endpoint.handle_timeout(now);
         self.process_transport_events(outputs, now);
         let (mut links, relay, _) = self.split_media_path(outputs, now);

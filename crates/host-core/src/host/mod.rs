@@ -204,7 +204,8 @@ impl HostCore {
             .as_mut()
             .filter(|member| member.revision.is_some())
             .ok_or(PublishError::NotJoined)?;
-        let session_time = member.clock.get_timestamp(now);
+        let session_time =
+            member.clock.get_verified_timestamp(now).ok_or(PublishError::NotJoined)?;
         let frame = SubmittedFrame { track, rendition, metadata, payload, session_time };
         member.publish_frame(&mut self.outputs, now, &frame)
     }
@@ -234,9 +235,9 @@ impl HostCore {
         }
     }
 
-    /// Returns `None` until the host has joined.
+    /// Returns `None` until the host has joined, and for up to 1 s after a pause of over 5 s.
     pub fn get_session_timestamp(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
-        self.member.as_ref().map(|member| member.clock.get_timestamp(now))
+        self.member.as_ref()?.clock.get_verified_timestamp(now)
     }
 
     pub fn get_status(&self, now: MonotonicTime) -> HostStatus {

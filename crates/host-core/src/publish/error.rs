@@ -6,7 +6,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PublishError {
-    #[error("the host has not joined its session yet")]
+    #[error("the host has not joined its session yet, or is verifying its clock after a pause")]
     NotJoined,
     #[error("track={track:?} is not a track of this host in the manifest")]
     UnknownTrack { track: String },

@@ -38,9 +38,12 @@ fn measure_clock_advance(step_us: i64) -> [u64; 3] {
     let core = &mut network.hosts[0].core;
     let timestamp = SessionTimestamp(start.0.saturating_add_signed(step_us));
     core.handle_director_message(now, DirectorMessage::Pong { sent_at: now, timestamp });
-    [0, 1, 30].map(|seconds| {
-        core.get_session_timestamp(now + Duration::from_secs(seconds)).unwrap().0 - start.0
-    })
+    let advances_us: [_; 31] = std::array::from_fn(|seconds| {
+        let time = now + Duration::from_secs(seconds as u64);
+        core.handle_timeout(time);
+        core.get_session_timestamp(time).unwrap().0 - start.0
+    });
+    [0, 1, 30].map(|seconds| advances_us[seconds])
 }
 
 #[test]
@@ -73,4 +76,29 @@ fn measure_welcome_timeout_ms(connect_duration: Duration) -> u64 {
 fn a_slow_connection_extends_the_welcome_timeout_and_an_earlier_outage_does_not() {
     assert_eq!(measure_welcome_timeout_ms(Duration::ZERO), 2000);
     assert_eq!(measure_welcome_timeout_ms(Duration::from_secs(5)), 7000);
+}
+
+#[test]
+fn the_session_clock_is_withheld_after_a_gap_and_omits_a_jump_of_the_monotonic_clock() {
+    const HOUR_US: u64 = 3_600_000_000;
+    // A jump, a pause, and a pause without a director.
+    for (director_advance_us, expected_us) in [
+        (Some(400_000), 1_400_000),
+        (Some(HOUR_US), HOUR_US + 1_000_000),
+        (None, HOUR_US + 1_000_000),
+    ] {
+        let mut network = Network::new(1);
+        let (now, start) = (network.now + Duration::from_micros(HOUR_US), network.get_timestamp());
+        let core = &mut network.hosts[0].core;
+        assert_eq!(core.get_session_timestamp(now), None);
+        core.handle_timeout(now);
+        assert_eq!(core.get_session_timestamp(now), None);
+        if let Some(advance_us) = director_advance_us {
+            let timestamp = SessionTimestamp(start.0 + advance_us);
+            core.handle_director_message(now, DirectorMessage::Pong { sent_at: now, timestamp });
+            assert_eq!(core.get_session_timestamp(now), Some(timestamp));
+        }
+        let timestamp = core.get_session_timestamp(now + Duration::from_secs(1)).unwrap();
+        assert_eq!(timestamp.0 - start.0, expected_us);
+    }
 }

@@ -47,9 +47,10 @@ async fn send_updates(
     let mut sent_composition = None;
     loop {
         let message = tokio::select! {
-            _ = clock_timer.tick() => {
-                CompositorMessage::Clock { timestamp_us: host.get_session_timestamp().await? }
-            }
+            _ = clock_timer.tick() => match host.get_session_timestamp().await {
+                Err(HostError::NotJoined) => continue,
+                timestamp_us => CompositorMessage::Clock { timestamp_us: timestamp_us? },
+            },
             manifest = manifests.next() => {
                 let composition = Composition::new(&*manifest.ok_or(HostError::Stopped)?, host_name);
                 if sent_composition.as_ref() == Some(&composition) {
