@@ -23,7 +23,7 @@ pub(super) struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub fn new(base: &'a Manifest) -> Self {
         Self {
-            manifest: Manifest { version: base.version + 1, ..base.clone() },
+            manifest: Manifest { version: base.version.saturating_add(1), ..base.clone() },
             host_ids: base.hosts.iter().map(|(id, host)| (&*host.name, *id)).collect(),
             track_ids: base.tracks.iter().map(|(id, track)| (&*track.name, *id)).collect(),
         }
@@ -104,6 +104,7 @@ impl<'a> Draft<'a> {
             let reason = format!("exceeds the limit of {MAX_HOSTS_PER_SESSION} hosts per session");
             return Err(InvalidValue::new("host", name, reason));
         }
+        validate_range("host_id", id.0, 0..=u32::MAX - 1)?;
         self.manifest.next_host_id.0 += 1;
         let host = Host { name: name.to_owned(), role, private, layout: Layout::default() };
         self.manifest.hosts.insert(id, host);
@@ -152,6 +153,7 @@ impl<'a> Draft<'a> {
                 "exceeds the limit of {MAX_TRACKS_PER_HOST} tracks per host"
             )));
         }
+        validate_range("track_id", id.0, 0..=u32::MAX - 1)?;
         self.manifest.next_track_id.0 += 1;
         let track = Track {
             name: name.to_owned(),
