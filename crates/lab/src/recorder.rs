@@ -36,15 +36,18 @@ impl HarnessClock {
     }
 }
 
+const RECORDS_PER_CHUNK: usize = 4096;
+
 #[derive(Clone)]
 pub struct Recorder {
     pub clock: HarnessClock,
-    recording: Arc<Mutex<Recording>>,
+    /// Growing a single vector would stall all clients while it is copied.
+    chunks: Arc<Mutex<Vec<Recording>>>,
 }
 
 impl Recorder {
     pub fn new(clock: HarnessClock) -> Self {
-        Self { clock, recording: Arc::default() }
+        Self { clock, chunks: Arc::default() }
     }
 
     pub fn record_event(&self, event: Event) {
@@ -52,7 +55,11 @@ impl Recorder {
     }
 
     pub fn record_event_at(&self, time_us: i64, event: Event) {
-        self.recording.lock().push(time_us, event);
+        let mut chunks = self.chunks.lock();
+        let mut chunk =
+            chunks.pop_if(|chunk| chunk.records.len() < RECORDS_PER_CHUNK).unwrap_or_default();
+        chunk.push(time_us, event);
+        chunks.push(chunk);
     }
 
     /// Records a condition that invalidates the run.
@@ -62,6 +69,7 @@ impl Recorder {
 
     /// Removes and returns the records since the previous call.
     pub fn take_recording(&self) -> Recording {
-        std::mem::take(&mut self.recording.lock())
+        let chunks = std::mem::take(&mut *self.chunks.lock());
+        Recording { records: chunks.into_iter().flat_map(|chunk| chunk.records).collect() }
     }
 }

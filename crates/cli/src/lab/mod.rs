@@ -39,6 +39,14 @@ pub enum LabCommand {
     /// For `lab run`: run a node with the clock and disk faults that standard input describes
     #[command(subcommand, hide = true)]
     RunNode(node::NodeCommand),
+    /// For `lab run`: execute a command that ends with the parent process
+    #[cfg(target_os = "linux")]
+    #[command(hide = true)]
+    Exec {
+        parent_pid: u32,
+        #[arg(last = true, required = true)]
+        argv: Vec<String>,
+    },
     #[command(flatten)]
     Distributed(distributed::DistributedCommand),
 }
@@ -48,6 +56,10 @@ impl LabCommand {
         match self {
             Self::Run(arguments) => run::run_scenario(arguments),
             Self::RunNode(command) => node::run_node(command),
+            #[cfg(target_os = "linux")]
+            Self::Exec { parent_pid, argv } => {
+                Err(trackmesh_lab::cluster::execute_as_child(&argv, parent_pid).into())
+            }
             Self::Campaign(arguments) => campaign::run_campaign(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
             Self::Compact(arguments) => recording::compact_recording(arguments),

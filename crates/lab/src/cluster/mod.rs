@@ -18,6 +18,8 @@ pub use host::{HostNode, HostSettings};
 pub use idle::{IdleCluster, IdleClusterOptions};
 pub use node::Node;
 pub use operating_system::Signal;
+#[cfg(target_os = "linux")]
+pub use operating_system::execute_as_child;
 pub use port::{ReservedPort, reserve_port};
 
 /// The binary that the nodes run, and the directory for their data, secrets and logs.
@@ -72,6 +74,7 @@ impl Launcher {
         argv.extend(command.iter().map(ToString::to_string));
         argv.extend(options.iter().flat_map(|(name, value)| [format!("--{name}"), value.clone()]));
         let mut node = Node::new(name, argv, &self.directory);
+        node.uses_exec_command = cfg!(target_os = "linux");
         node.machine = self.emulates_machines.then(Default::default);
         node
     }

@@ -26,13 +26,23 @@ pub struct Node {
     pub log_path: PathBuf,
     /// `None` unless `argv` runs `trackmesh lab run-node`.
     pub(super) machine: Option<MachineCondition>,
+    /// Whether `argv[0]` is `trackmesh`, whose `lab exec` then binds the process to its parent.
+    /// That avoids a fork, which stalls the network emulator while the page tables are copied.
+    pub(super) uses_exec_command: bool,
     child: Option<Child>,
 }
 
 impl Node {
     pub fn new(name: &str, argv: Vec<String>, log_directory: &Path) -> Self {
         let log_path = log_directory.join(format!("{name}.log"));
-        Self { name: name.to_owned(), argv, log_path, machine: None, child: None }
+        Self {
+            name: name.to_owned(),
+            argv,
+            log_path,
+            machine: None,
+            uses_exec_command: false,
+            child: None,
+        }
     }
 
     /// Starts the process, after killing the previous one. The process ends with the calling
@@ -42,6 +52,12 @@ impl Node {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open log_path={:?}", self.log_path))?;
         let mut command = Command::new(&self.argv[0]);
+        let parent_pid = std::process::id();
+        if self.uses_exec_command {
+            command.args(["lab", "exec", &parent_pid.to_string(), "--", &self.argv[0]]);
+        } else {
+            operating_system::bind_to_parent_lifetime(&mut command, parent_pid);
+        }
         let stdin = if self.machine.is_some() { Stdio::piped() } else { Stdio::null() };
         command.args(&self.argv[1..]).stdin(stdin).stdout(log.try_clone()?).stderr(log);
         // The user's settings for another cluster must not reach this node.
@@ -50,7 +66,7 @@ impl Node {
                 command.env_remove(name);
             }
         }
-        let child = operating_system::bind_to_parent_lifetime(&mut command).spawn();
+        let child = operating_system::isolate_process_group(&mut command).spawn();
         self.child = Some(child.with_context(|| format!("cannot start argv={:?}", self.argv))?);
         self.send_machine_condition()
     }

@@ -55,29 +55,42 @@ pub fn stop_current_process() -> ! {
     std::process::abort()
 }
 
-/// Puts the child in its own process group, so that Ctrl-C reaches only the launcher. On Linux the
-/// kernel also kills the child, stopped or not, when the thread that spawns it ends.
-pub fn bind_to_parent_lifetime(command: &mut Command) -> &mut Command {
+/// Puts the child in its own process group, so that Ctrl-C reaches only the launcher.
+pub fn isolate_process_group(command: &mut Command) -> &mut Command {
     #[cfg(unix)]
     std::os::unix::process::CommandExt::process_group(command, 0);
-    #[cfg(target_os = "linux")]
-    {
-        let parent_pid = nix::unistd::getpid();
-        let set_death_signal = move || {
-            nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?;
-            // The parent may have exited between fork and prctl.
-            if nix::unistd::getppid() != parent_pid {
-                return Err(nix::Error::ESRCH.into());
-            }
-            Ok(())
-        };
-        #[allow(unsafe_code)]
-        // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
-        unsafe {
-            std::os::unix::process::CommandExt::pre_exec(command, set_death_signal);
-        }
-    }
     command
+}
+
+/// Makes the kernel kill the process, stopped or not, when the thread of `parent_pid` that spawned
+/// it ends. Spawning such a `command` forks the calling process.
+#[cfg(target_os = "linux")]
+pub fn bind_to_parent_lifetime(command: &mut Command, parent_pid: u32) {
+    let set_death_signal = move || {
+        nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?;
+        // The parent may have exited before prctl.
+        if std::os::unix::process::parent_id() != parent_pid {
+            return Err(nix::Error::ESRCH.into());
+        }
+        Ok(())
+    };
+    #[allow(unsafe_code)]
+    // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(command, set_death_signal);
+    }
+}
+
+/// A process ends with its parent only on Linux.
+#[cfg(not(target_os = "linux"))]
+pub fn bind_to_parent_lifetime(_command: &mut Command, _parent_pid: u32) {}
+
+/// Replaces this process with `argv`, which ends with `parent_pid`. Returns only on failure.
+#[cfg(target_os = "linux")]
+pub fn execute_as_child(argv: &[String], parent_pid: u32) -> io::Error {
+    let mut command = Command::new(&argv[0]);
+    bind_to_parent_lifetime(command.args(&argv[1..]), parent_pid);
+    std::os::unix::process::CommandExt::exec(&mut command)
 }
 
 /// Returns `None` if the process has exited.

@@ -8,6 +8,8 @@ use crate::emulator::EmulatorReport;
 
 /// Above this lateness, the results show the test machine's load as well as the product.
 const OVERLOAD_LATENESS_MS: f64 = 5.0;
+/// One stall of the harness of this length can make a frame reader record a late delivery.
+const STALL_LATENESS_MS: f64 = 100.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct HarnessReport {
@@ -31,7 +33,9 @@ impl fmt::Display for HarnessReport {
             emulator.lateness_p99_ms,
             emulator.lateness_max_ms,
         )?;
-        if emulator.lateness_p99_ms > OVERLOAD_LATENESS_MS {
+        if emulator.lateness_p99_ms > OVERLOAD_LATENESS_MS
+            || emulator.lateness_max_ms.max(self.capture_lateness_max_ms) > STALL_LATENESS_MS
+        {
             formatter
                 .write_str("\nThis machine was overloaded, which adds delay. Try fewer --hosts.")?;
         }
