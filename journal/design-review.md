@@ -50,7 +50,7 @@ match. These did not, or could not fail. The first five have a test that failed 
 | A rejected change expected no frame, so a director that rejected all changes passed | It fails the run |
 | P2 ignored the keyframe flag, and the keyframe class used the product's own flag | The flag must be the published one |
 | Shedding an unprotected subscription counted as restoring protection | Shed subscriptions count as unprotected |
-| A rejected edit request failed a simulation, but not a process run | It fails both |
+| A rejected edit request, or a plan that the validator rejected, failed a simulation but not a process run | They fail both. On many machines, a rejected plan still shows only in the log |
 | On many machines, a fault for which no supervisor selected itself was skipped silently | The metric `host_fault_count`, with gates in both example scenarios |
 
 With the stricter checker, campaign seeds 1 to 80 passed.
@@ -121,5 +121,4 @@ Lab and checker:
 - The hosts themselves classify a duplicate as a repair, and a loop would show only as duplicates.
 - The simulator's log is a model that cannot lose an entry, so its P1 and P7 say nothing about consensus or storage.
   Its frame reader repeats the daemon's expiry and gap logic.
-- A plan that the validator rejects fails a simulation, but not a process run.
 - With 150 sessions, each plan is polled every 1.5 s, too rarely for the 1 s protection goal of `fleet-surges`.

@@ -20,3 +20,6 @@ pub use leader::*;
 pub use preview::preview_change;
 pub use rate_limit::{RateLimit, RateLimiter};
 pub use state::*;
+
+/// What a driver reports if [`Leader::handle_plan_outcome`] fails. The lab searches logs for it.
+pub const PLAN_REJECTION_MESSAGE: &str = "the validator rejected a plan delta";

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use tokio::task::{JoinError, JoinSet};
 use trackmesh_director_core::{
-    Action, Command, Leader, LeaderOutput, PlanJob, PlanOutcome, SessionShard,
+    Action, Command, Leader, LeaderOutput, PLAN_REJECTION_MESSAGE, PlanJob, PlanOutcome,
+    SessionShard,
 };
 
 use super::replica_messages::broadcast_notices;
@@ -78,7 +79,7 @@ impl LeaderTask {
         if let Err(violation) =
             self.core.handle_plan_outcome(self.driver.get_monotonic_time(), outcome)
         {
-            tracing::error!(%session_id, %violation, "the validator rejected a plan delta");
+            tracing::error!(%session_id, %violation, "{PLAN_REJECTION_MESSAGE}");
         }
     }
 

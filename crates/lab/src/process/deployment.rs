@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
+use trackmesh_director_core::PLAN_REJECTION_MESSAGE;
 
 use super::control_shards::ControlShards;
 use super::faults::{needs_emulated_hosts, needs_emulated_replicas};
@@ -124,6 +126,18 @@ impl Deployment {
         urls.rotate_left(host % workload.replica_count);
         self.director_links.push(link);
         Ok(urls)
+    }
+
+    /// Fails the run for each replica whose log reports a plan that the validator rejected.
+    pub fn record_plan_rejections(&self, recorder: &Recorder) -> anyhow::Result<()> {
+        for node in self.directors.replicas.iter().map(|replica| &replica.node) {
+            let log = std::fs::read_to_string(&node.log_path)
+                .with_context(|| format!("cannot read log_path={:?}", node.log_path))?;
+            if let Some(line) = log.lines().find(|line| line.contains(PLAN_REJECTION_MESSAGE)) {
+                recorder.record_error(format!("node={}: {line}", node.name));
+            }
+        }
+        Ok(())
     }
 
     pub async fn wait_for_plans(&self, workload: &Workload) -> anyhow::Result<()> {

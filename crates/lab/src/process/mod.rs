@@ -109,6 +109,7 @@ async fn play_workload(
     }
     clients.shutdown().await;
 
+    deployment.record_plan_rejections(&recorder)?;
     let emulator = deployment.udp_proxy.stop_forwarding()?;
     deployment.hosts.iter_mut().for_each(|host| host.node.kill_process());
     deployment.control_shards.import_recordings(&recorder).await?;

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use trackmesh_checker::Event;
 use trackmesh_director_core::{
     Action, Command, CommandResult, DirectorState, ForwardedReport, Leader, LeaderOutput,
-    PlanOutcome,
+    PLAN_REJECTION_MESSAGE, PlanOutcome,
 };
 use trackmesh_protocol::control::Hello;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -141,7 +141,7 @@ impl DirectorGroup {
             }
             (GroupInput::PlanFinished { term, outcome }, Some(leader)) if term == self.term => {
                 if let Err(violation) = leader.handle_plan_outcome(now, outcome) {
-                    let message = format!("the validator rejected a plan delta: {violation}");
+                    let message = format!("{PLAN_REJECTION_MESSAGE}: {violation}");
                     world.record_event(Event::HarnessError { message });
                 }
             }
