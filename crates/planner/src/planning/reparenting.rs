@@ -66,14 +66,15 @@ impl Draft<'_> {
                 weights[tree.get_index(parent)].0 += weights[index].1;
             }
         }
-        let parents = Vec::from_iter(nodes.iter().enumerate().filter_map(|(index, node)| {
-            self.has_parent_capacity(state, node.host, &nodes[0], Guarantee::Protected).then(|| {
-                let [old_wait_ms, wait_ms] =
-                    [0, 1].map(|count| self.compute_wait_ms(state, node.host, count));
-                let cost_ms = (wait_ms - old_wait_ms) * weights[index].0
-                    + self.compute_load_cost_ms(state, node.host, 1);
-                (node, latencies_ms[index] + wait_ms, cost_ms)
-            })
+        let candidates = nodes.iter().enumerate().filter(|(_, node)| {
+            self.has_parent_capacity(state, node.host, &nodes[0], Guarantee::Protected)
+        });
+        let parents = Vec::from_iter(candidates.map(|(index, node)| {
+            let [old_wait_ms, wait_ms] =
+                [0, 1].map(|count| self.compute_wait_ms(state, node.host, count));
+            let cost_ms = (wait_ms - old_wait_ms) * weights[index].0
+                + self.compute_load_cost_ms(state, node.host, 1);
+            (node, latencies_ms[index] + wait_ms, cost_ms)
         }));
         let min_saving_ms = self.get_min_saving_ms(stream);
         for (index, node) in nodes.iter().enumerate() {
