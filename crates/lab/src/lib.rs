@@ -15,4 +15,5 @@ mod random;
 pub mod recorder;
 pub mod scenario;
 pub mod simulator;
+pub mod stripes;
 pub mod workload;

@@ -24,6 +24,14 @@ impl<'a> Draft<'a> {
             let stream = draft.create_stream(id);
             draft.add_stream(stream);
         }
+        let mut start = 0;
+        for stripes in draft.streams.chunk_by_mut(|_, next| next.track_name.contains("-stripe-")) {
+            let indices = start..start + stripes.len();
+            for (stream, index) in stripes.iter_mut().zip(indices.clone()) {
+                stream.other_stripes = indices.clone().filter(|other| *other != index).collect();
+            }
+            start = indices.end;
+        }
         draft.assess_demand();
         draft
     }
@@ -56,6 +64,7 @@ impl<'a> Draft<'a> {
             bitrate_bps,
             committed_nodes,
             is_in_transition,
+            other_stripes: Vec::new(),
             tree: Tree::new(network.hosts.len()),
             usage: StreamUsage::new(network.hosts.len(), kind, copy_bps),
         }
