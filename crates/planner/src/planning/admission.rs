@@ -38,13 +38,29 @@ impl Draft<'_> {
             (Reverse(request.rank), request.since_version, subscriber_count)
         });
         let is_overloaded = self.is_overloaded;
-        let mut failure_counts = vec![0; self.streams.len()];
+        // In overload, the runs for the retirements of one change leave the search to the last of them.
+        let defers_search = is_overloaded
+            && self.input.plan.manifest_version == self.input.manifest.version
+            && self.has_staged_node()
+            && !requests.iter().any(|request| self.is_running(request));
+        let mut failure_counts =
+            vec![u8::from(defers_search) * MAX_FAILED_SEARCHES; self.streams.len()];
         for same_rank in requests.chunk_by(|left, right| left.rank == right.rank) {
             // An order that serves every request need not be fair.
             if !is_overloaded && self.admit_all(same_rank) {
                 continue;
             }
-            let mut pending = self.admit_fairly(same_rank, is_overloaded, &mut failure_counts);
+            let mut pending = Vec::from_iter(same_rank);
+            if self.has_excess_reserve() {
+                self.forbids_new_reserve = true;
+                pending = self.admit_fairly(&pending, &mut failure_counts);
+                self.forbids_new_reserve = false;
+                self.failed_releases.clear();
+                failure_counts
+                    .iter_mut()
+                    .for_each(|count| *count = count.saturating_sub(u8::from(!defers_search)));
+            }
+            pending = self.admit_fairly(&pending, &mut failure_counts);
             // Subscribers that were admitted later may provide the missing link or capacity.
             pending.retain(|request| !self.admit_request(request, false, &mut failure_counts));
             for request in pending {
@@ -111,11 +127,11 @@ impl Draft<'_> {
     /// fail. Interrupted subscriptions go first, and then always the host with the fewest tracks.
     fn admit_fairly<'r>(
         &mut self,
-        requests: &'r [Request],
-        lowest_only: bool,
+        requests: &[&'r Request],
         failure_counts: &mut [u8],
     ) -> Vec<&'r Request> {
-        let kind = self.streams[requests[0].renditions.start].kind;
+        let Some(first) = requests.first() else { return Vec::new() };
+        let kind = self.streams[first.renditions.start].kind;
         let mut track_counts = vec![0u32; self.network.hosts.len()];
         for stream in self.streams.iter().filter(|stream| stream.kind == kind) {
             stream
@@ -130,11 +146,11 @@ impl Draft<'_> {
             }));
         let mut failed = Vec::new();
         while let Some(Reverse((is_new, queued_count, index))) = queue.pop() {
-            let request = &requests[index];
+            let request = requests[index];
             let track_count = &mut track_counts[request.host];
             if queued_count < *track_count {
                 queue.push(Reverse((is_new, *track_count, index)));
-            } else if self.admit_request(request, lowest_only, failure_counts) {
+            } else if self.admit_request(request, self.is_overloaded, failure_counts) {
                 *track_count += 1;
             } else {
                 failed.push(request);

@@ -10,6 +10,9 @@ const MAX_UNRATIONED_DEMAND_RATIO: f64 = 0.75;
 /// Each tree spends a copy on each of its relay nodes. Rationed ones therefore join only the largest
 /// trees, up to a demand of this multiple of their capacity.
 const RELAYED_DEMAND_RATIO: f64 = 1.2;
+/// The sum of reserves in overload, as a multiple of the largest budget. Below this, the orphans of a
+/// scene change find no room and are interrupted.
+const MAX_RESERVE_RATIO: f64 = 1.4;
 /// Each failed lookahead takes several milliseconds.
 const MAX_FAILED_LOOKAHEADS: u8 = 3;
 
@@ -22,6 +25,16 @@ impl Draft<'_> {
         self.is_overloaded = demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
         self.remaining_lookaheads = if self.is_overloaded { 0 } else { MAX_FAILED_LOOKAHEADS };
         self.min_relayed_subscriber_count = self.ration_relays(budget_bps).unwrap_or(0);
+    }
+
+    /// Returns whether reserves displace more subscriptions than the failure of one host requires.
+    pub fn has_excess_reserve(&self) -> bool {
+        let (hosts, loads) = (&self.network.hosts, &self.ledger.settled);
+        let reserves_bps =
+            (0..hosts.len()).map(|host| loads.get_peak_load_bps(host) - loads.get_load_bps(host));
+        let largest_bps = hosts.iter().map(|host| host.budget_bps).max().unwrap_or(0);
+        self.is_overloaded
+            && reserves_bps.sum::<i64>() as f64 > largest_bps as f64 * MAX_RESERVE_RATIO
     }
 
     fn iter_primary_streams(&self) -> impl Iterator<Item = &Stream<'_>> {

@@ -77,6 +77,8 @@ pub struct Draft<'a> {
     pub failed_releases: BTreeSet<(HostIndex, i64, Release)>,
     /// Set during a search whose result is reverted: placements then check only the settled loads.
     pub ignores_transitions: bool,
+    /// Set in overload while a placement must use an existing reserve.
+    pub forbids_new_reserve: bool,
     /// The trees as they were before the open transactions edited them.
     undo_log: Vec<(StreamIndex, Vec<Node>)>,
     /// The length of `undo_log` when the innermost open transaction began.
@@ -96,6 +98,7 @@ impl<'a> Draft<'a> {
             streams: Vec::with_capacity(input.manifest.tracks.len()),
             failed_releases: BTreeSet::new(),
             ignores_transitions: false,
+            forbids_new_reserve: false,
             undo_log: Vec::new(),
             transaction_start: None,
         }

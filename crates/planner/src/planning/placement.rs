@@ -128,7 +128,7 @@ impl Draft<'_> {
         // In overload each reserve displaces a subscription, so a slower parent without one is better.
         placements
             .find(|node| !(self.is_overloaded && self.needs_new_reserve(stream, node)))
-            .or(Some(cheapest))
+            .or((!self.forbids_new_reserve).then_some(cheapest))
     }
 
     /// Returns whether the reserve of the backup of `node` would grow by more than half a copy.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use super::draft::{Draft, StreamIndex};
 use super::network::HostIndex;
 use super::placement::{Constraints, Guarantee};
-use super::release::Release;
+use super::release::{MAX_RELEASE_ATTEMPTS, Release};
 use super::tree::{DELAY_CEILING_MS, Node};
 
 impl Draft<'_> {
@@ -72,18 +72,52 @@ impl Draft<'_> {
             // An orphan with headroom can become the parent of the next one.
             orphans.sort_by_key(|host| Reverse(self.get_headroom_bps(*host)));
             let Some(&last_orphan) = orphans.last() else { break };
-            let is_reattached = guarantees.iter().any(|&guarantee| {
-                let constraints =
-                    Constraints { guarantee, ..Constraints::excluding(excluded_host) };
-                orphans.iter().any(|&host| self.reattach_using_relays(stream, host, constraints))
-            });
-            if !is_reattached {
-                self.remove_hosts(stream, &[last_orphan]);
-                removed_hosts.push(last_orphan);
+            let reattach_any = |draft: &mut Self, orphans: &[HostIndex]| {
+                guarantees.iter().any(|&guarantee| {
+                    let constraints =
+                        Constraints { guarantee, ..Constraints::excluding(excluded_host) };
+                    orphans
+                        .iter()
+                        .any(|&host| draft.reattach_using_relays(stream, host, constraints))
+                })
+            };
+            if reattach_any(self, &orphans) {
+                continue;
             }
+            // An orphan that takes the edge of a leaf interrupts one subscription, not its subtree.
+            orphans.retain(|host| self.streams[stream].usage.count_children(*host) > 0);
+            let replaced_leaf =
+                self.list_replaceable_leaves(stream, &orphans).into_iter().find(|leaf| {
+                    self.run_transaction(|draft| {
+                        draft.remove_hosts(stream, &[*leaf]);
+                        reattach_any(draft, &orphans)
+                    })
+                });
+            if replaced_leaf.is_none() {
+                self.remove_hosts(stream, &[last_orphan]);
+            }
+            removed_hosts.push(replaced_leaf.unwrap_or(last_orphan));
         }
         self.prune_relays(stream);
         removed_hosts
+    }
+
+    /// Returns attached subscribers without children that outrank none of `orphans`.
+    fn list_replaceable_leaves(
+        &self,
+        stream: StreamIndex,
+        orphans: &[HostIndex],
+    ) -> Vec<HostIndex> {
+        let state = &self.streams[stream];
+        let rank = orphans.iter().filter_map(|host| self.find_rank(stream, *host)).min();
+        let mut leaves = state.tree.select_hosts(|node| {
+            node.is_subscriber
+                && state.usage.count_children(node.host) == 0
+                && state.tree.get_path(node.host).delay_ms.is_finite()
+                && self.find_rank(stream, node.host) <= rank
+        });
+        leaves.truncate(MAX_RELEASE_ATTEMPTS);
+        leaves
     }
 
     pub fn reattach_using_relays(

@@ -85,6 +85,19 @@ fn child_that_stays_on_a_collapsed_uplink_keeps_its_backup() {
     assert_eq!(Vec::from_iter(children.map(|node| node.backup.is_some())), [true]);
 }
 
+#[test]
+fn orphan_without_a_free_parent_interrupts_one_subscription() {
+    let edges = [(1, 0, None), (2, 0, None), (3, 2, Some(1)), (4, 3, Some(1))];
+    let mut session = create_session_with_route(0, &edges);
+    session.measurements.remove(&HostId(2));
+    for (host, copy_count) in [(0, 1), (1, 0), (3, 1), (4, 0)] {
+        limit_uplink(&mut session, HostId(host), copy_count);
+    }
+    session.run_planner();
+    let receivers = session.collect_parents().into_keys().map(|(_, host)| host);
+    assert_eq!(Vec::from_iter(receivers), [3, 4].map(HostId));
+}
+
 /// A subscriber, its parent and its backup.
 type Edge = (u32, u32, Option<u32>);
 
