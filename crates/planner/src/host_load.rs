@@ -1,6 +1,6 @@
 //! The uplink load that a committed plan puts on each host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::ids::HostId;
@@ -23,6 +23,7 @@ struct StreamCopy {
     failed_host: Option<HostId>,
     /// 0 for the current route, then the previous ones.
     route_index: usize,
+    receiver: HostId,
     bitrate_bps: u64,
 }
 
@@ -33,7 +34,9 @@ pub(crate) type FailureLoads = BTreeMap<(HostId, Option<HostId>), u64>;
 /// Returns the load of each host that is a parent or a backup in `plan`.
 pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
     let mut loads = BTreeMap::<HostId, HostLoad>::new();
-    for ((sender, failed_host), load_bps) in compute_failure_loads(plan, &|_| true) {
+    for ((sender, failed_host), load_bps) in
+        compute_failure_loads(plan, &|_| true, &BTreeSet::new())
+    {
         let load = loads.entry(sender).or_default();
         match failed_host {
             Some(_) => load.reserve_bps = load.reserve_bps.max(load_bps),
@@ -44,7 +47,12 @@ pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
 }
 
 /// Returns the loads of `plan` after local repair around the hosts for which `is_up` is false.
-pub(crate) fn compute_failure_loads(plan: &Plan, is_up: &dyn Fn(HostId) -> bool) -> FailureLoads {
+/// `weak_publishers` repair one orphan of each of their children with that child's copy.
+pub(crate) fn compute_failure_loads(
+    plan: &Plan,
+    is_up: &dyn Fn(HostId) -> bool,
+    weak_publishers: &BTreeSet<HostId>,
+) -> FailureLoads {
     let mut loads = FailureLoads::new();
     let mut copies = Vec::new();
     let (mut normal_bps, mut case_bps) = (Vec::new(), Vec::new());
@@ -53,6 +61,9 @@ pub(crate) fn compute_failure_loads(plan: &Plan, is_up: &dyn Fn(HostId) -> bool)
         copies.clear();
         for (route_index, route) in std::iter::once(current).chain(previous).enumerate() {
             collect_copies(route, route_index, is_up, &mut copies);
+        }
+        if weak_publishers.contains(&current.publisher()) {
+            remove_handovers(current.publisher(), &mut copies);
         }
         copies.sort_unstable();
         for sender_copies in copies.chunk_by(|left, right| left.sender == right.sender) {
@@ -73,6 +84,18 @@ pub(crate) fn compute_failure_loads(plan: &Plan, is_up: &dyn Fn(HostId) -> bool)
     loads
 }
 
+fn remove_handovers(publisher: HostId, copies: &mut Vec<StreamCopy>) {
+    let planned = copies.iter().filter(|copy| (copy.sender, copy.failed_host) == (publisher, None));
+    for repair in
+        Vec::from_iter(planned.map(|copy| (publisher, Some(copy.receiver), copy.route_index)))
+    {
+        let mut keys = copies.iter().map(|copy| (copy.sender, copy.failed_host, copy.route_index));
+        if let Some(index) = keys.position(|key| key == repair) {
+            copies.swap_remove(index);
+        }
+    }
+}
+
 fn collect_copies(
     route: &Route,
     route_index: usize,
@@ -88,7 +111,13 @@ fn collect_copies(
             node.parent.iter().chain(&node.backup).map(|index| route.get_node(*index).host);
         let mut failed_host = None;
         for sender in suppliers.filter(|host| is_up(*host)) {
-            copies.push(StreamCopy { sender, failed_host, route_index, bitrate_bps });
+            copies.push(StreamCopy {
+                sender,
+                failed_host,
+                route_index,
+                receiver: node.host,
+                bitrate_bps,
+            });
             failed_host = Some(sender);
         }
     }

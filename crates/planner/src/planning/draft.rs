@@ -172,6 +172,7 @@ impl<'a> Draft<'a> {
         let Stream { tree, usage, .. } = &mut self.streams[stream];
         self.ledger.add_node(usage, &node);
         tree.push_node(&self.network, node);
+        self.ledger.update_handovers(usage, tree.nodes());
     }
 
     /// Replaces the tree. Each of `nodes` must follow its parent and backup.
@@ -189,6 +190,7 @@ impl<'a> Draft<'a> {
             self.ledger.remove_node(usage, node);
         }
         tree.set_nodes(&self.network, nodes);
+        self.ledger.update_handovers(usage, nodes);
     }
 
     /// Replaces each node with the result of `update`, or removes it if that is `None`.

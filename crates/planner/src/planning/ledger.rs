@@ -3,6 +3,7 @@
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::manifest::TrackKind;
 
+use super::handover::{Handovers, list_handovers};
 use super::network::HostIndex;
 use super::tree::Node;
 
@@ -122,6 +123,8 @@ pub struct StreamUsage {
     pub copy_bps: i64,
     /// The size of one copy of the largest frame.
     pub burst_kilobits: i64,
+    /// Present if the publisher is weak.
+    pub handovers: Option<Handovers>,
 }
 
 impl StreamUsage {
@@ -134,6 +137,7 @@ impl StreamUsage {
             indices: vec![0; host_count],
             senders: vec![SenderUsage::default()],
             copy_bps,
+            handovers: None,
             burst_kilobits: (copy_bps * burst_ms / 1000).min(MAX_FRAME_BYTES as i64 * 8) / 1000,
         }
     }
@@ -218,9 +222,12 @@ impl Ledger {
         let mut repairs =
             Vec::from_iter(nodes.iter().filter_map(|node| node.backup.zip(node.parent)));
         repairs.sort_unstable();
+        let handovers = usage.handovers.as_ref().map(|_| list_handovers(nodes)).unwrap_or_default();
         for copies in repairs.chunk_by(PartialEq::eq) {
             let (host, failed_host) = copies[0];
-            let load_bps = compute_load_bps(host) + copies.len() as i64 * copy_bps;
+            let is_handover = host == nodes[0].host && handovers.contains_key(&failed_host);
+            let copy_count = copies.len() as i64 - i64::from(is_handover);
+            let load_bps = compute_load_bps(host) + copy_count * copy_bps;
             let old_bps = usage.get_sender(host).get_failure_loads(failed_host).retiring_bps;
             self.update_backup_load(
                 usage,
@@ -249,6 +256,24 @@ impl Ledger {
 
     pub fn remove_node(&mut self, usage: &mut StreamUsage, node: &Node) {
         self.update_draft(usage, node, -1);
+    }
+
+    /// Subtracts the copies that `nodes` hand over from the publisher's reserve.
+    pub fn update_handovers(&mut self, usage: &mut StreamUsage, nodes: &[Node]) {
+        let Some(old_handovers) = usage.handovers.take() else { return };
+        let new_handovers = list_handovers(nodes);
+        for (handovers, draft_bps) in
+            [(&old_handovers, usage.copy_bps), (&new_handovers, -usage.copy_bps)]
+        {
+            for (&child, is_staged) in handovers {
+                self.settled.add_extra(nodes[0].host, child, draft_bps);
+                if !is_staged {
+                    let change = RouteLoads { retiring_bps: 0, draft_bps };
+                    self.update_backup_load(usage, nodes[0].host, child, change);
+                }
+            }
+        }
+        usage.handovers = Some(new_handovers);
     }
 
     fn update_draft(&mut self, usage: &mut StreamUsage, node: &Node, copy_count: i64) {

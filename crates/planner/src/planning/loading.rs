@@ -1,10 +1,11 @@
 //! Converts the committed plan into a draft.
 
 use trackmesh_protocol::ids::StreamId;
-use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 
 use super::draft::{Draft, Stream};
+use super::handover::{Handovers, find_weak_publishers};
 use super::ledger::StreamUsage;
 use super::network::{Network, clamp_bitrate};
 use super::tree::{Node, Tree};
@@ -20,9 +21,10 @@ impl<'a> Draft<'a> {
         ids.sort();
         ids.dedup();
         let mut draft = Self::new(input);
+        let weak_publishers = find_weak_publishers(input.manifest, &draft.network);
         for id in ids {
             let stream = draft.create_stream(id);
-            draft.add_stream(stream);
+            draft.add_stream(stream, &weak_publishers);
         }
         let mut start = 0;
         for stripes in draft.streams.chunk_by_mut(|_, next| next.track_name.contains("-stripe-")) {
@@ -70,10 +72,13 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn add_stream(&mut self, mut stream: Stream<'a>) {
+    fn add_stream(&mut self, mut stream: Stream<'a>, weak_publishers: &[bool]) {
         let publisher = stream.track.and_then(|track| self.network.find_host(track.publisher));
         let mut nodes =
             Vec::from_iter(publisher.map(|host| Node::new_detached(host, false, false)));
+        stream.usage.handovers = publisher
+            .filter(|host| stream.kind == TrackKind::Video && weak_publishers[*host])
+            .map(|_| Handovers::new());
         if let Some(routes) = stream.routes {
             let previous = routes.previous.iter();
             let unretired = previous.filter(|route| !self.input.retirable.contains(&route.id));

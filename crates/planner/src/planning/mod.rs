@@ -5,6 +5,7 @@ mod cost;
 mod delta;
 mod demand;
 mod draft;
+mod handover;
 mod insertion;
 mod ledger;
 mod loading;

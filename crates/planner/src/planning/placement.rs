@@ -11,6 +11,8 @@ pub const GREEDY_LOAD_WEIGHT: f32 = 0.25;
 const RESERVE_PRICE_MS: f32 = 80.0;
 /// A repair takes a round trip to the backup, which decides the delivery gap after a failure.
 const BACKUP_LINK_WEIGHT: f32 = 4.0;
+/// A handover loses frames, so any backup with a reserve is better.
+const HANDOVER_COST_MS: f32 = 2000.0;
 const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
 
 /// What a placement must provide, from strictest to weakest.
@@ -254,13 +256,16 @@ impl Draft<'_> {
         find_cheapest(tree.nodes()[..candidate_count].iter().filter_map(|candidate| {
             let host = candidate.host;
             let budget_bps = self.network.hosts[host].budget_bps;
-            let load_bps = ledger.settled.get_failure_load_bps(host, parent) + usage.copy_bps;
+            let is_handover = stream.has_unused_handover(&Node { backup: Some(host), ..*node });
+            let load_bps = ledger.settled.get_failure_load_bps(host, parent)
+                + if is_handover { 0 } else { usage.copy_bps };
             let is_feasible = host != parent
                 && constraints.required_backup.is_none_or(|required| required == host)
                 && load_bps <= budget_bps
                 && constraints.excluded_backup != Some(host)
                 && self.can_supply(stream, candidate, node)
                 && (node.is_staged
+                    || is_handover
                     || self.ignores_transitions
                     || ledger.predict_backup_load_bps(usage, host, parent) <= budget_bps);
             if !is_feasible {
@@ -277,6 +282,7 @@ impl Draft<'_> {
                     * to_megabits(usage.copy_bps)
                     / 2.0
                 + self.compute_wait_ms(stream, host, usage.count_backups(host, parent) + 1)
+                + f32::from(is_handover) * HANDOVER_COST_MS
                 + RESERVE_PRICE_MS * to_megabits(added_reserve_bps)
                 + if committed_backup == Some(host) { 0.0 } else { MOVE_COST_MS };
             Some((cost_ms, host))

@@ -152,7 +152,9 @@ impl Draft<'_> {
         let has_capacity = ledger.predict_parent_load_bps(usage, parent, true)
             <= hosts[parent].budget_bps
             && backup.is_none_or(|backup| {
-                ledger.predict_backup_load_bps(usage, backup, parent) <= hosts[backup].budget_bps
+                self.streams[stream].has_staged_handover(&node)
+                    || ledger.predict_backup_load_bps(usage, backup, parent)
+                        <= hosts[backup].budget_bps
             });
         if has_capacity {
             self.replace_node(stream, Node { is_staged: false, ..node });

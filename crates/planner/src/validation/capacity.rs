@@ -1,7 +1,11 @@
 //! Checks each uplink, without a failure and after each single host failure.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
+use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::PlanViolation;
 use super::routes::{find_parent, is_host_up};
@@ -10,6 +14,8 @@ use crate::host_load::{FailureLoads, compute_failure_loads};
 
 /// The share of the uplink estimate up to which hosts admit repairs.
 const LIMIT_PERCENT: u64 = 97;
+/// The share of a congested uplink that a plan may use.
+const MIN_BUDGET_PERCENT: u64 = 85;
 
 pub fn check_capacity(
     input: &PlanInput,
@@ -28,8 +34,10 @@ fn compare_loads(
     new_plan: &Plan,
     get_failure_allowance_bps: &dyn Fn(HostId) -> u64,
 ) -> Result<(), PlanViolation> {
-    let new_loads = compute_loads(input, new_plan);
-    let old_loads = std::cell::LazyCell::new(|| compute_loads(input, old_plan));
+    let is_up = |host| is_host_up(input, host);
+    let new_loads = compute_failure_loads(new_plan, &is_up, &list_weak_publishers(input));
+    let old_loads =
+        std::cell::LazyCell::new(|| compute_failure_loads(old_plan, &is_up, &BTreeSet::new()));
     for &(host, failed_host) in new_loads.keys() {
         let load_bps = get_total_bps(&new_loads, host, failed_host);
         let limit_bps = scale_uplink_bps(input, host, LIMIT_PERCENT);
@@ -69,8 +77,23 @@ fn retire_routes(plan: &Plan) -> Plan {
     plan
 }
 
-fn compute_loads(input: &PlanInput, plan: &Plan) -> FailureLoads {
-    compute_failure_loads(plan, &|host| is_host_up(input, host))
+/// Returns the hosts that may be unable to send the lowest rendition of each subscribed track, a
+/// second copy of their audio and a second copy of one video track.
+fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
+    let tracks = input.manifest.tracks.values().filter(|track| !track.subscriptions.is_empty());
+    let copies = tracks.map(|track| {
+        let bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
+        (track, estimate_wire_bitrate_bps(track.kind, bitrates.fold(track.bitrate_bps, u64::min)))
+    });
+    let mut free_bps = BTreeMap::new();
+    for (track, copy_bps) in copies.clone() {
+        let budget_bps = scale_uplink_bps(input, track.publisher, MIN_BUDGET_PERCENT);
+        let copy_count = if track.kind == TrackKind::Audio { 2 } else { 1 };
+        let free_bps = free_bps.entry(track.publisher).or_insert(budget_bps);
+        *free_bps = free_bps.saturating_sub(copy_bps.saturating_mul(copy_count));
+    }
+    let weak = copies.filter(|(track, copy_bps)| free_bps[&track.publisher] <= *copy_bps);
+    weak.map(|(track, _)| track.publisher).collect()
 }
 
 fn get_total_bps(loads: &FailureLoads, host: HostId, failed_host: Option<HostId>) -> u64 {

@@ -11,6 +11,7 @@ use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::DegradationState;
+use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use crate::model::{Parameters, Session};
 
@@ -79,7 +80,13 @@ fn assert_settled(session: &Session) {
     assert_eq!(session.count_degradations(DegradationState::Staged), 0);
     for (host, load) in compute_host_loads(&session.plan) {
         let limit_bps = session.measurements[&host].uplink_estimate_bps * 97 / 100;
-        assert!(load.planned_bps + load.reserve_bps <= limit_bps, "host={host} {load:?}");
+        let tracks = session.manifest.tracks.values().filter(|track| track.publisher == host);
+        let own_bps: u64 =
+            tracks.map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps)).sum();
+        // A publisher that cannot send each track twice repairs with the failed child's copies.
+        let handover_bps = if own_bps * 5 / 2 > limit_bps { own_bps } else { 0 };
+        let reserve_bps = load.reserve_bps.saturating_sub(handover_bps);
+        assert!(load.planned_bps + reserve_bps <= limit_bps, "host={host} {load:?}");
     }
     for (stream, routes) in &session.plan.streams {
         assert_eq!(routes.previous, []);

@@ -98,6 +98,15 @@ fn orphan_without_a_free_parent_interrupts_one_subscription() {
     assert_eq!(Vec::from_iter(receivers), [3, 4].map(HostId));
 }
 
+#[test]
+fn publisher_with_room_for_one_copy_serves_all_subscribers() {
+    let mut session = create_session_with_route(0, &[]);
+    limit_uplink(&mut session, HostId(0), 1);
+    (1..5).for_each(|host| session.add_subscription(HostId(host), TrackId(0), 0));
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
+
 /// A subscriber, its parent and its backup.
 type Edge = (u32, u32, Option<u32>);
 

@@ -155,12 +155,14 @@ fn rejects_overload_with_or_without_a_failure() {
 #[test]
 fn rejects_use_of_capacity_that_an_unretired_route_holds() {
     let mut session = create_session();
+    let subscriptions = std::mem::take(&mut session.get_track_mut(STREAM.track).subscriptions);
     session.add_subscription(HostId(1), TrackId(1), 1);
     session.add_subscription(HostId(2), TrackId(1), 1);
     session.settle_plan();
     assert!(!session.plan.streams.contains_key(&STREAM));
     session.get_track_mut(TrackId(1)).subscriptions.clear();
     session.run_planner();
+    session.get_track_mut(STREAM.track).subscriptions = subscriptions;
     assert_rejected!(session, create_delta(&session, TREE), PlanViolation::CapacityExceeded { .. });
 }
 

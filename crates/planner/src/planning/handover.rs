@@ -1,0 +1,66 @@
+//! Backups on a publisher whose uplink has no room for a reserve.
+//!
+//! A publisher stops sending to a child after one delivery deadline of silence, and can then hand
+//! that copy over to one of the child's orphans. That repair is slower than one from a reserve, but
+//! without it each track of such a publisher could have only one subscriber.
+
+use std::collections::BTreeMap;
+
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::route::estimate_wire_bitrate_bps;
+
+use super::draft::Stream;
+use super::network::{HostIndex, Network, clamp_bitrate};
+use super::tree::Node;
+
+/// The publisher's children whose copies are handed over, each with whether only staged nodes
+/// rely on that.
+pub type Handovers = BTreeMap<HostIndex, bool>;
+
+/// Returns, by host, whether its budget has no room for a reserve beside its own tracks.
+pub fn find_weak_publishers(manifest: &Manifest, network: &Network) -> Vec<bool> {
+    let mut loads_bps = vec![(0, 0); network.hosts.len()];
+    for track in manifest.tracks.values().filter(|track| !track.subscriptions.is_empty()) {
+        let Some(publisher) = network.find_host(track.publisher) else { continue };
+        let lowest_bps = track.renditions.last().map_or(track.bitrate_bps, |last| last.bitrate_bps);
+        let copy_bps = clamp_bitrate(estimate_wire_bitrate_bps(track.kind, lowest_bps));
+        let (load_bps, reserve_bps) = &mut loads_bps[publisher];
+        *load_bps += copy_bps;
+        match track.kind {
+            TrackKind::Audio => *load_bps += copy_bps,
+            TrackKind::Video => *reserve_bps = copy_bps.max(*reserve_bps),
+        }
+    }
+    let hosts = network.hosts.iter().zip(loads_bps);
+    hosts.map(|(host, (load_bps, reserve_bps))| load_bps + reserve_bps > host.budget_bps).collect()
+}
+
+pub fn list_handovers(nodes: &[Node]) -> Handovers {
+    let mut handovers = Handovers::new();
+    for child in nodes.iter().filter(|node| node.parent == Some(nodes[0].host)) {
+        let orphans = nodes
+            .iter()
+            .filter(|node| (node.parent, node.backup) == (Some(child.host), child.parent));
+        handovers.extend(orphans.map(|node| (child.host, node.is_staged)).min());
+    }
+    handovers
+}
+
+impl Stream<'_> {
+    /// Returns whether the backup of `node` would need no reserve for it.
+    pub fn has_unused_handover(&self, node: &Node) -> bool {
+        let publisher = Some(self.tree.nodes()[0].host);
+        self.usage.handovers.as_ref().zip(node.parent).is_some_and(|(handovers, parent)| {
+            node.backup == publisher
+                && self.tree.find_node(parent).is_some_and(|parent| parent.parent == publisher)
+                && !handovers.contains_key(&parent)
+        })
+    }
+
+    /// Returns whether the staged `node` would be the first in the route to rely on a handover.
+    pub fn has_staged_handover(&self, node: &Node) -> bool {
+        self.usage.handovers.as_ref().zip(node.parent).is_some_and(|(handovers, parent)| {
+            node.backup == Some(self.tree.nodes()[0].host) && handovers.get(&parent) == Some(&true)
+        })
+    }
+}
