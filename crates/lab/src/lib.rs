@@ -15,5 +15,4 @@ mod random;
 pub mod recorder;
 pub mod scenario;
 pub mod simulator;
-pub mod stripes;
 pub mod workload;

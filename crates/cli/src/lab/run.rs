@@ -7,8 +7,8 @@ use clap::{Args, ValueEnum};
 use trackmesh_checker::Recording;
 use trackmesh_lab::playback::ProgressCallback;
 use trackmesh_lab::process::{self, HarnessReport, ProcessOptions};
+use trackmesh_lab::simulator;
 use trackmesh_lab::workload::Workload;
-use trackmesh_lab::{simulator, stripes};
 
 use super::recording::{ReportArguments, write_criteria};
 use super::{WorkloadArguments, print_brief_progress};
@@ -65,11 +65,7 @@ pub(super) fn run_and_check(
     if let Some(directory) = &output.record {
         write_criteria(directory, &workload.criteria)?;
     }
-    let stripe_count = std::env::var("TRACKMESH_EXPERIMENT_STRIPES").ok();
-    let stripe_count = stripe_count.map(|count| count.parse()).transpose()?;
-    let striped = stripe_count.map(|count| stripes::split_workload(workload, count));
-    let workload = striped.as_ref().unwrap_or(workload);
-    let (mut recording, harness) = match engine {
+    let (recording, harness) = match engine {
         Engine::Sim => {
             let trace_directory = output.record.as_deref().filter(|_| output.trace);
             (simulator::simulate(workload, trace_directory)?, None)
@@ -79,9 +75,6 @@ pub(super) fn run_and_check(
             (recording, Some(harness))
         }
     };
-    if let Some(count) = stripe_count {
-        stripes::merge_recording(workload, count, &mut recording);
-    }
     if let Some(directory) = &output.record {
         recording.write(directory, "run")?;
     }

@@ -25,17 +25,7 @@ pub struct PlanOutcome {
 
 impl PlanJob {
     /// Runs the planner and then the validator.
-    #[expect(clippy::disallowed_methods, reason = "the stripe experiment measures planning time")]
     pub fn run(self) -> PlanOutcome {
-        if std::env::var_os("TRACKMESH_EXPERIMENT_STRIPES").is_some() {
-            // The fastest of three runs excludes interference from other processes.
-            let durations = [(); 3].map(|()| {
-                let start = std::time::Instant::now();
-                _ = std::hint::black_box(self.compute_proposal());
-                start.elapsed()
-            });
-            eprintln!("planner_us={}", durations.iter().min().expect("three runs").as_micros());
-        }
         PlanOutcome { session: self.session.id, proposal: self.compute_proposal() }
     }
 

@@ -67,8 +67,7 @@ pub struct FrameSource {
 impl FrameSource {
     pub fn new(workload: &Workload, track: TrackIndex) -> Self {
         let schedule = workload.tracks[track as usize].schedule.clone();
-        let whole_track = crate::stripes::find_whole_track(workload, track);
-        let random = derive_random(workload.seed, "frame sizes", whole_track);
+        let random = derive_random(workload.seed, "frame sizes", track);
         Self { track, position: schedule.phase, schedule, random, next_index: 0 }
     }
 

@@ -26,21 +26,9 @@ impl Draft<'_> {
     /// Returns what the uplink of `host` adds to the latency of each of its children in `stream`, if
     /// it had `added_count` more of them.
     pub fn compute_wait_ms(&self, stream: &Stream, host: HostIndex, added_count: i64) -> f32 {
-        let child_count = stream.usage.count_children(host)
-            + added_count
-            + self.count_other_stripe_children(stream, host);
-        let copy_count = child_count as f32 / (1 + stream.other_stripes.len()) as f32;
-        let weighted_kilobits =
-            (copy_count - 1.0).max(0.0) * (child_count * stream.usage.burst_kilobits) as f32;
-        BURST_WEIGHT_PER_SIBLING * weighted_kilobits * self.compute_ms_per_kilobit(host)
-    }
-
-    fn count_other_stripe_children(&self, stream: &Stream, host: HostIndex) -> i64 {
-        stream
-            .other_stripes
-            .iter()
-            .map(|other| self.streams[*other].usage.count_children(host))
-            .sum()
+        let child_count = stream.usage.count_children(host) + added_count;
+        let weighted_kilobits = (child_count - 1) * child_count * stream.usage.burst_kilobits;
+        BURST_WEIGHT_PER_SIBLING * weighted_kilobits as f32 * self.compute_ms_per_kilobit(host)
     }
 
     fn compute_ms_per_kilobit(&self, host: HostIndex) -> f32 {
@@ -59,15 +47,10 @@ impl Draft<'_> {
             compute_price_ms(utilization) * to_megabits(load_bps) / 5.0 + QUEUE_WEIGHT * queue_ms
         };
         let load_bps = self.ledger.settled.get_load_bps(host);
-        let cross_term =
-            2 * self.count_other_stripe_children(stream, host) * usage.burst_kilobits.pow(2);
-        let squared_bursts =
-            self.ledger.squared_bursts[host] + cross_term * usage.count_children(host);
+        let squared_bursts = self.ledger.squared_bursts[host];
         compute_cost_ms(
             load_bps + added_count * usage.copy_bps,
-            squared_bursts
-                + usage.compute_squared_burst_change(host, added_count)
-                + cross_term * added_count,
+            squared_bursts + usage.compute_squared_burst_change(host, added_count),
         ) - compute_cost_ms(load_bps, squared_bursts)
     }
 

@@ -41,8 +41,6 @@ pub struct Stream<'a> {
     pub committed_nodes: Vec<Node>,
     /// Whether a previous route remains unretired after this run.
     pub is_in_transition: bool,
-    /// The other stripes of the same track, whose keyframes coincide with this one's.
-    pub other_stripes: Vec<StreamIndex>,
     pub tree: Tree,
     pub usage: StreamUsage,
 }

@@ -26,14 +26,6 @@ impl<'a> Draft<'a> {
             let stream = draft.create_stream(id);
             draft.add_stream(stream, &weak_publishers);
         }
-        let mut start = 0;
-        for stripes in draft.streams.chunk_by_mut(|_, next| next.track_name.contains("-stripe-")) {
-            let indices = start..start + stripes.len();
-            for (stream, index) in stripes.iter_mut().zip(indices.clone()) {
-                stream.other_stripes = indices.clone().filter(|other| *other != index).collect();
-            }
-            start = indices.end;
-        }
         draft.assess_demand();
         draft
     }
@@ -66,7 +58,6 @@ impl<'a> Draft<'a> {
             bitrate_bps,
             committed_nodes,
             is_in_transition,
-            other_stripes: Vec::new(),
             tree: Tree::new(network.hosts.len()),
             usage: StreamUsage::new(network.hosts.len(), kind, copy_bps),
         }
