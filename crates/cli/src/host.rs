@@ -90,7 +90,6 @@ pub fn run_host(
     arguments: HostArguments,
     clock_skew: Option<&'static dyn ClockSkew>,
 ) -> anyhow::Result<ExitCode> {
-    crate::allocator::disable_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = match arguments.command {
         Some(HostCommand::Check(arguments)) => runtime.block_on(check::run_check(arguments)),

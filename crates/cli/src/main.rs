@@ -52,6 +52,9 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
 
 /// Each command builds the tokio runtime that suits it.
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    if !matches!(&command, Command::Lab(command) if command.is_simulation()) {
+        allocator::disable_huge_pages();
+    }
     match command {
         Command::Demo(arguments) => lab::run_demo(arguments),
         Command::Lab(command) => command.run_command(),

@@ -143,7 +143,6 @@ struct TargetArguments {
 
 impl DirectorArguments {
     pub fn run_command(self, platform: &'static dyn Platform) -> anyhow::Result<ExitCode> {
-        crate::allocator::disable_huge_pages();
         tokio::runtime::Runtime::new()?.block_on(async {
             match self.command {
                 Some(command) => run_operator_command(command).await,

@@ -52,6 +52,13 @@ pub enum LabCommand {
 }
 
 impl LabCommand {
+    pub fn is_simulation(&self) -> bool {
+        matches!(
+            self,
+            Self::Campaign(_) | Self::Run(run::RunArguments { engine: run::Engine::Sim, .. })
+        )
+    }
+
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Run(arguments) => run::run_scenario(arguments),

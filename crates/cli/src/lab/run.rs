@@ -19,7 +19,7 @@ pub struct RunArguments {
     workload: WorkloadArguments,
     /// What runs the nodes
     #[arg(long, default_value = "process")]
-    engine: Engine,
+    pub(super) engine: Engine,
     #[command(flatten)]
     output: OutputArguments,
 }

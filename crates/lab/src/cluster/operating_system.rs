@@ -66,18 +66,21 @@ pub fn isolate_process_group(command: &mut Command) -> &mut Command {
 /// it ends. Spawning such a `command` forks the calling process.
 #[cfg(target_os = "linux")]
 pub fn bind_to_parent_lifetime(command: &mut Command, parent_pid: u32) {
-    let set_death_signal = move || {
+    let configure_child = move || {
         nix::sys::prctl::set_pdeathsig(nix::sys::signal::SIGKILL)?;
         // The parent may have exited before prctl.
         if std::os::unix::process::parent_id() != parent_pid {
             return Err(nix::Error::ESRCH.into());
         }
+        // The launcher disables huge pages, and a node must start as it does from a shell.
+        // A kernel that rejects the call has none.
+        _ = nix::sys::prctl::set_thp_disable(false);
         Ok(())
     };
     #[allow(unsafe_code)]
-    // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
+    // SAFETY: the closure makes three async-signal-safe system calls and does not allocate.
     unsafe {
-        std::os::unix::process::CommandExt::pre_exec(command, set_death_signal);
+        std::os::unix::process::CommandExt::pre_exec(command, configure_child);
     }
 }
 
