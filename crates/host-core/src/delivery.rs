@@ -8,6 +8,7 @@ use trackmesh_protocol::edit::Verdict;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::edit_witness::EditWitness;
@@ -82,7 +83,7 @@ pub(crate) struct Delivery {
     joined_at: MonotonicTime,
     /// By publisher, the latest incarnation that is known to have ended.
     ended_incarnations: BTreeMap<HostId, Incarnation>,
-    tracks: BTreeMap<TrackId, TrackDelivery>,
+    tracks: SmallMap<TrackId, Box<TrackDelivery>>,
     keyframe_requests: Vec<StreamId>,
 }
 
@@ -91,7 +92,7 @@ impl Delivery {
         Self {
             joined_at,
             ended_incarnations: BTreeMap::new(),
-            tracks: BTreeMap::new(),
+            tracks: SmallMap::default(),
             keyframe_requests: Vec::new(),
         }
     }
@@ -108,18 +109,20 @@ impl Delivery {
                 last_delivered = other.last_delivered.or(last_delivered);
             }
         }
-        let track = self.tracks.entry(stream.track).or_insert_with(|| TrackDelivery {
-            name: segment.route.track_name.as_str().into(),
-            publisher: segment.route.publisher(),
-            witness: EditWitness::default(),
-            last_delivered,
-            assigned_rendition: stream.rendition,
-            assigned_since: None,
-            rendition_ended: false,
-            needs_keyframe: false,
-            next_keyframe_request_at: MonotonicTime::MIN,
-            removed_at: None,
-            is_replaced,
+        let track = self.tracks.get_or_insert_with(stream.track, || {
+            Box::new(TrackDelivery {
+                name: segment.route.track_name.as_str().into(),
+                publisher: segment.route.publisher(),
+                witness: EditWitness::default(),
+                last_delivered,
+                assigned_rendition: stream.rendition,
+                assigned_since: None,
+                rendition_ended: false,
+                needs_keyframe: false,
+                next_keyframe_request_at: MonotonicTime::MIN,
+                removed_at: None,
+                is_replaced,
+            })
         });
         track.witness.record_segment(segment);
         if starts_subscription {

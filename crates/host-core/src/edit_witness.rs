@@ -28,7 +28,10 @@ pub(crate) struct EditWitness {
 
 impl EditWitness {
     pub fn record_segment(&mut self, segment: &Segment) {
-        let accepted = &mut self.incarnations.get_or_insert_default(segment.incarnation).accepted;
+        let accepted = &mut self
+            .incarnations
+            .get_or_insert_with(segment.incarnation, Observations::default)
+            .accepted;
         accepted.extend(segment.edits.iter().map(|edit| (edit.id, edit.target_timestamp_us)));
         while accepted.len() > MAX_EDITS_PER_TRACK {
             accepted.pop_first();

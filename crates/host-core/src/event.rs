@@ -136,6 +136,14 @@ impl EventSink {
         self.queue.push_back(event);
     }
 
+    pub fn pop_event(&mut self) -> Option<HostEvent> {
+        if self.queue.is_empty() {
+            // Rewinds the ring, so that the next events reuse its cached slots.
+            self.queue.clear();
+        }
+        self.queue.pop_front()
+    }
+
     pub fn push_trace(&mut self, build_event: impl FnOnce() -> TraceEvent) {
         if self.trace_enabled {
             self.push_event(HostEvent::Trace(build_event()));

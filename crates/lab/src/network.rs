@@ -182,7 +182,7 @@ impl Uplink {
             return arrivals;
         }
 
-        let path = self.paths.get_or_insert_default(destination);
+        let path = self.paths.get_or_insert_with(destination, PathState::default);
         let loss = compute_loss_probability(
             conditions.loss,
             self.link.loss_burst_length,

@@ -48,12 +48,9 @@ impl<K: Ord, V> SmallMap<K, V> {
         }
     }
 
-    pub fn get_or_insert_default(&mut self, key: K) -> &mut V
-    where
-        V: Default,
-    {
+    pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
         let index = self.find_index(&key).unwrap_or_else(|index| {
-            self.0.insert(index, (key, V::default()));
+            self.0.insert(index, (key, create_value()));
             index
         });
         &mut self.0[index].1
@@ -77,15 +74,19 @@ impl<K: Ord, V> SmallMap<K, V> {
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
-        self.range(..)
+        self.0.iter().map(|(key, value)| (key, value))
     }
 
     pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = (&K, &mut V)> {
-        self.range_mut(..)
+        self.0.iter_mut().map(|(key, value)| (&*key, value))
     }
 
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> {
         self.iter().map(|(_, value)| value)
+    }
+
+    pub fn values_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut V> {
+        self.0.iter_mut().map(|(_, value)| value)
     }
 
     #[inline]

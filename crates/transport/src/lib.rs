@@ -27,6 +27,7 @@ mod send_queue;
 mod stall_history;
 #[cfg(test)]
 mod tests;
+mod timer_table;
 mod types;
 
 pub use endpoint::Endpoint;

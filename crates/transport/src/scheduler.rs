@@ -6,12 +6,12 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use crate::link::Link;
 use crate::send_queue::{Priority, QueuedBytes, QueuedMessage};
+use crate::timer_table::TimerTable;
 
 /// The state under which one link is indexed.
 #[derive(Clone, Default)]
 struct Entry {
     priority: Option<Priority>,
-    timer: Option<MonotonicTime>,
     has_signaling: bool,
     queued_bytes: QueuedBytes,
 }
@@ -22,7 +22,7 @@ pub struct Scheduler {
     /// The first queued message of each link.
     priorities: BTreeSet<(Priority, usize)>,
     /// A timer is not moved when a packet postpones it. It fires early and is then set again.
-    timers: BTreeSet<(MonotonicTime, usize)>,
+    timers: TimerTable,
     /// Links with a heartbeat, feedback, a NACK or an advisory message due.
     signaling: VecDeque<usize>,
     pub queued_bytes: QueuedBytes,
@@ -58,20 +58,20 @@ impl Scheduler {
         entry.has_signaling = has_signaling;
 
         let signaling_timer = if has_signaling { MonotonicTime::MAX } else { signaling_time };
-        let previous_timer = entry.timer.unwrap_or(MonotonicTime::MAX);
+        let previous_timer = self.timers.get_time(index);
         let timer = link.map(|link| link.poll_timeout().min(signaling_timer).min(previous_timer));
-        replace_key(&mut self.timers, index, &mut entry.timer, timer);
+        self.timers.set_time(index, timer.unwrap_or(MonotonicTime::MAX));
     }
 
     /// Returns a link whose timer has expired. The caller must then call `update_link` for it.
     pub fn pop_expired_timer(&mut self, now: MonotonicTime) -> Option<usize> {
-        let &(_, index) = self.timers.first().filter(|(time, _)| *time <= now)?;
-        replace_key(&mut self.timers, index, &mut self.entries[index].timer, None);
+        let (_, index) = self.timers.get_earliest().filter(|(time, _)| *time <= now)?;
+        self.timers.set_time(index, MonotonicTime::MAX);
         Some(index)
     }
 
     pub fn get_next_timer(&self) -> MonotonicTime {
-        self.timers.first().map_or(MonotonicTime::MAX, |&(time, _)| time)
+        self.timers.get_earliest().map_or(MonotonicTime::MAX, |(time, _)| time)
     }
 
     pub fn peek_signaling(&self) -> Option<usize> {

@@ -187,7 +187,7 @@ impl HostCore {
     }
 
     pub fn poll_event(&mut self) -> Option<HostEvent> {
-        self.outputs.events.queue.pop_front()
+        self.outputs.events.pop_event()
     }
 
     /// Publishes one frame of this host's `track`, named without the host prefix.

@@ -8,8 +8,8 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::RouteNode;
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::Streams;
 use super::position::{Output, RoutePosition};
-use super::stream::Stream;
 use crate::event::TraceEvent;
 use crate::links::Links;
 use crate::message::{RepairCause, Signal};
@@ -70,7 +70,7 @@ struct Candidate {
 /// A host that is `leaving` declines every relayed copy but keeps sending it.
 pub(super) fn admit_outputs(
     links: &mut Links,
-    streams: &mut BTreeMap<StreamId, Stream>,
+    streams: &mut Streams,
     uplink_limit_bps: u64,
     leaving: bool,
 ) -> BTreeSet<HostId> {
@@ -112,7 +112,7 @@ pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, ro
 /// Only each stream's newest route counts, because the others carry no new frames.
 fn find_copies_over_budget(
     links: &Links,
-    streams: &BTreeMap<StreamId, Stream>,
+    streams: &Streams,
     uplink_limit_bps: u64,
 ) -> BTreeMap<(StreamId, HostId), Restriction> {
     let mut candidates = Vec::new();

@@ -8,10 +8,11 @@ mod repetition;
 mod stream;
 mod upstream;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
+use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
@@ -29,8 +30,10 @@ const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_STREAMS: usize = 16_384;
 
+type Streams = SmallMap<StreamId, Box<Stream>>;
+
 pub(crate) struct Relay {
-    streams: BTreeMap<StreamId, Stream>,
+    streams: Streams,
     pub delivery: Delivery,
     /// The peers to which this host sends media, and therefore fast heartbeats.
     supplied_hosts: BTreeSet<HostId>,
@@ -44,7 +47,7 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn new(uplink_limit_bps: u64, now: MonotonicTime) -> Self {
         Self {
-            streams: BTreeMap::new(),
+            streams: Streams::default(),
             delivery: Delivery::new(now),
             supplied_hosts: BTreeSet::new(),
             uplink_limit_bps,
@@ -181,7 +184,8 @@ impl Relay {
 
     /// Sends the request to the publisher, or up the tree if there is no link to it.
     fn send_keyframe_request(&self, links: &mut Links, stream_id: StreamId) {
-        let Some(position) = self.streams.get(&stream_id).and_then(Stream::get_current_position)
+        let Some(position) =
+            self.streams.get(&stream_id).and_then(|stream| stream.get_current_position())
         else {
             return;
         };
@@ -253,7 +257,7 @@ impl Relay {
 /// Returns the state of a stream, which a newer incarnation resets. Returns `None` for a fenced
 /// incarnation, or if the host already has `MAX_STREAMS`.
 fn open_stream(
-    streams: &mut BTreeMap<StreamId, Stream>,
+    streams: &mut Streams,
     now: MonotonicTime,
     id: StreamId,
     incarnation: Incarnation,
@@ -261,12 +265,12 @@ fn open_stream(
     if streams.len() >= MAX_STREAMS && !streams.contains_key(&id) {
         return None;
     }
-    let stream = streams.entry(id).or_insert_with(|| Stream::new(id, incarnation, now));
+    let stream = streams.get_or_insert_with(id, || Box::new(Stream::new(id, incarnation, now)));
     if incarnation < stream.incarnation {
         return None;
     }
     if incarnation > stream.incarnation {
-        *stream = Stream::new(id, incarnation, now);
+        **stream = Stream::new(id, incarnation, now);
     }
     stream.last_message_at = now;
     Some(stream)

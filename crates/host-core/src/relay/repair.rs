@@ -56,7 +56,7 @@ impl Stream {
         let newest_capture_time = self.window.get_newest_capture_time();
         let cursor_segment =
             self.segments.values().rev().find(|live| live.segment.first_frame <= cursor);
-        let first_route = cursor_segment.map_or(RouteId(0), |live| live.segment.route.id);
+        let first_route = cursor_segment.map_or(RouteId(0), |live| live.route_id);
         let mut actions = Vec::new();
         for (route_id, position) in self.positions.range_mut(first_route..) {
             let missing = missing.take();
@@ -262,7 +262,7 @@ impl Stream {
     }
 
     fn send_segments(&self, links: &mut Links, peer: HostId, route: RouteId) {
-        for live in self.segments.values().filter(|live| live.segment.route.id == route) {
+        for live in self.segments.values().filter(|live| live.route_id == route) {
             links.send_segment(peer, live.started_at, &live.encoded);
         }
     }

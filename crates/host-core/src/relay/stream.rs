@@ -28,6 +28,8 @@ const MAX_LIVE_SEGMENTS: usize = 256;
 
 pub(super) struct LiveSegment {
     pub segment: Segment,
+    /// Equals `segment.route.id`, which would cost a cache miss to read.
+    pub route_id: RouteId,
     pub encoded: Bytes,
     /// The capture time of the first frame.
     pub started_at: MonotonicTime,
@@ -83,7 +85,7 @@ impl Stream {
     }
 
     pub fn get_current_route_id(&self) -> Option<RouteId> {
-        self.segments.last_key_value().map(|(_, live)| live.segment.route.id)
+        self.segments.last_key_value().map(|(_, live)| live.route_id)
     }
 
     /// Returns this host's position in the newest route, if that route includes it.
@@ -130,7 +132,7 @@ impl Stream {
         let position = self.positions.get(&route.id);
         let predecessor = self.segments.range(..segment.number).next_back();
         let previous_position =
-            predecessor.and_then(|(_, live)| self.positions.get(&live.segment.route.id));
+            predecessor.and_then(|(_, live)| self.positions.get(&live.route_id));
         if position.is_some() && links.now - started_at < FRAME_LIFETIME {
             if previous_position.is_none() {
                 self.window.start_at(segment.first_frame, started_at);
@@ -171,7 +173,7 @@ impl Stream {
         }
         self.segments.insert(
             segment.number,
-            LiveSegment { segment, encoded: message.body.clone(), started_at },
+            LiveSegment { segment, route_id: route.id, encoded: message.body.clone(), started_at },
         );
         self.release_frames(links, delivery);
         true
@@ -254,7 +256,7 @@ impl Stream {
         number: u32,
         source: HostId,
     ) -> Option<RouteId> {
-        let route_id = self.segments.get(&number).map(|live| live.segment.route.id);
+        let route_id = self.segments.get(&number).map(|live| live.route_id);
         if route_id.is_none() && number >= self.first_live_segment && self.unknown_segment.is_none()
         {
             let request_at = self.next_segment_request_at.max(now + SEGMENT_REQUEST_DELAY);
@@ -288,7 +290,7 @@ impl Stream {
         {
             self.first_live_segment = number + 1;
             self.positions.retain(|route_id, _| {
-                self.segments.values().any(|live| live.segment.route.id == *route_id)
+                self.segments.values().any(|live| live.route_id == *route_id)
             });
         }
     }
@@ -302,8 +304,7 @@ impl Stream {
             let Some(live) = self.segments.get(&frame.segment) else {
                 return false;
             };
-            if self.positions.get(&live.segment.route.id).is_some_and(RoutePosition::is_subscriber)
-            {
+            if self.positions.get(&live.route_id).is_some_and(RoutePosition::is_subscriber) {
                 delivery.deliver_frame(links, &live.segment, number, frame);
             }
             true

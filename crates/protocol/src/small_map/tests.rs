@@ -18,7 +18,7 @@ proptest! {
                     map.retain(|other, _| other % 4 != key);
                     expected.retain(|other, _| other % 4 != key);
                 }
-                3 => prop_assert_eq!(map.get_or_insert_default(key), expected.entry(key).or_default()),
+                3 => prop_assert_eq!(map.get_or_insert_with(key, || value), expected.entry(key).or_insert(value)),
                 _ => {
                     map.insert(key, value);
                     expected.insert(key, value);
