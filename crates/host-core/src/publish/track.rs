@@ -81,6 +81,9 @@ impl PublishedTrack {
     ///
     /// `batch` holds all routes of the same plan delta.
     pub fn apply_route(&mut self, now: MonotonicTime, route: &Arc<Route>, batch: &[Arc<Route>]) {
+        if self.replace_edges(route) {
+            return;
+        }
         // `route` may drop a subscriber whom only a deferred route of an earlier delta includes.
         let first_id = batch.iter().map(|other| other.id).min();
         for stream in &mut self.streams {
@@ -121,6 +124,18 @@ impl PublishedTrack {
         }
     }
 
+    /// Puts `route` in the position of its predecessor if both have the same subscribers, so that
+    /// no wait for a keyframe ends early. Returns whether it did.
+    fn replace_edges(&mut self, route: &Arc<Route>) -> bool {
+        let Some(stream) = self.streams.get_mut(usize::from(route.stream.rendition)) else {
+            return false;
+        };
+        let deferred = stream.deferred.as_mut().map(|deferred| &mut deferred.route);
+        let predecessor = (deferred.or(stream.route.as_mut()))
+            .filter(|old| old.id < route.id && list_subscribers(old) == list_subscribers(route));
+        predecessor.map(|old| *old = route.clone()).is_some()
+    }
+
     /// Adopts each deferred route whose wait has ended. `keyframe_rendition` has just sent a keyframe.
     pub fn adopt_deferred_routes(&mut self, now: MonotonicTime, keyframe_rendition: Option<u8>) {
         for stream in &mut self.streams {
@@ -139,4 +154,8 @@ impl PublishedTrack {
 
 fn has_subscriber(route: &Route, host: HostId) -> bool {
     route.nodes.iter().any(|node| node.host == host && node.subscriber)
+}
+
+fn list_subscribers(route: &Route) -> BTreeSet<HostId> {
+    route.nodes.iter().filter(|node| node.subscriber).map(|node| node.host).collect()
 }

@@ -64,7 +64,8 @@ fn a_rendition_changes_at_a_keyframe_without_a_gap() {
     let mut network = Network::new(2);
     network.set_route(&[(1, 0, None)]);
     for index in 0..40 {
-        if index == 10 {
+        // The second delta has the same subscribers, so the wait for the keyframe continues.
+        if index == 10 || index == 13 {
             let routes = vec![network.build_route(0, &[]), network.build_route(1, &[(1, 0, None)])];
             network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
         }
