@@ -5,6 +5,8 @@ use super::draft::{Draft, Stream};
 /// Above this ratio of full-quality demand to the sum of budgets, subscriptions start at their
 /// lowest rendition and are upgraded with the remaining capacity.
 const MAX_FULL_QUALITY_DEMAND_RATIO: f64 = 0.9;
+/// Up to this ratio, a lost backup can usually be replaced after one retirement.
+const MAX_LIGHT_DEMAND_RATIO: f64 = 0.75;
 /// Relay nodes are rationed above this ratio of demand to the budgets without the largest of them.
 const MAX_UNRATIONED_DEMAND_RATIO: f64 = 0.75;
 /// Each tree spends a copy on each of its relay nodes. Rationed ones therefore join only the largest
@@ -17,12 +19,13 @@ const MAX_RESERVE_RATIO: f64 = 1.4;
 const MAX_FAILED_LOOKAHEADS: u8 = 3;
 
 impl Draft<'_> {
-    /// Sets `is_overloaded`, `remaining_lookaheads` and `min_relayed_subscriber_count`.
+    /// Sets the fields that depend on the ratio of demand to budgets.
     pub fn assess_demand(&mut self) {
         let demand_bps: f64 =
             self.iter_primary_streams().map(|stream| self.compute_active_demand_bps(stream)).sum();
         let budget_bps: f64 = self.network.hosts.iter().map(|host| host.budget_bps as f64).sum();
         self.is_overloaded = demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
+        self.is_lightly_loaded = demand_bps <= budget_bps * MAX_LIGHT_DEMAND_RATIO;
         self.remaining_lookaheads = if self.is_overloaded { 0 } else { MAX_FAILED_LOOKAHEADS };
         self.min_relayed_subscriber_count = self.ration_relays(budget_bps).unwrap_or(0);
     }

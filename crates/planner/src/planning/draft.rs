@@ -67,6 +67,8 @@ pub struct Draft<'a> {
     pub ledger: Ledger,
     /// Whether full-quality demand exceeds what the uplinks can be expected to carry.
     pub is_overloaded: bool,
+    /// Whether demand leaves enough capacity to replace a backup.
+    pub is_lightly_loaded: bool,
     /// How many more calls of `prepare_insertion` may fail.
     pub remaining_lookaheads: u8,
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
@@ -91,6 +93,7 @@ impl<'a> Draft<'a> {
             ledger: Ledger::new(network.hosts.len()),
             network,
             is_overloaded: false,
+            is_lightly_loaded: false,
             remaining_lookaheads: 0,
             min_relayed_subscriber_count: 0,
             streams: Vec::with_capacity(input.manifest.tracks.len()),

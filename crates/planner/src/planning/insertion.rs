@@ -74,21 +74,31 @@ impl Draft<'_> {
         let publisher = self.streams[stream].tree.nodes()[0].host;
         // The first relay node takes the best parent, which the second may need more.
         let needs_both = relays.len() > 1 && !self.network.get_link(node.host, publisher).is_usable;
-        self.attach_with_relays(stream, &relays, constraints, attach)
+        self.attach_with_relays(stream, node.host, &relays, constraints, attach)
             || needs_both
-                && self.attach_with_relays(stream, &[relays[1], relays[0]], constraints, attach)
+                && self.attach_with_relays(
+                    stream,
+                    node.host,
+                    &[relays[1], relays[0]],
+                    constraints,
+                    attach,
+                )
     }
 
     fn attach_with_relays(
         &mut self,
         stream: StreamIndex,
+        host: HostIndex,
         relays: &[Node],
         constraints: Constraints,
         attach: &dyn Fn(&mut Self) -> bool,
     ) -> bool {
         self.run_transaction(|draft| {
-            let is_attached = (relays.iter())
-                .any(|relay| draft.attach_relay(stream, *relay, constraints) && attach(draft));
+            let is_attached = (relays.iter()).any(|relay| {
+                draft.attach_outside_subtree(stream, host, |draft| {
+                    draft.attach_relay(stream, *relay, constraints)
+                }) && attach(draft)
+            });
             if is_attached {
                 draft.prune_relays(stream);
             }

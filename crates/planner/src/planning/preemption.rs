@@ -37,7 +37,7 @@ impl Draft<'_> {
         let mut attempts = interruptions.flat_map(|may_interrupt| {
             parents.iter().map(move |&parent| Preemption { parent, rank, may_interrupt })
         });
-        (!self.is_overloaded
+        (self.is_lightly_loaded
             && parents.iter().any(|parent| self.insert_on_reserve(stream, host, *parent)))
             || attempts.any(|preemption| self.preempt_until_inserted(stream, host, preemption))
             || self.insert_by_double_preemption(stream, host, rank, parents)

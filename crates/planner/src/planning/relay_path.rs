@@ -4,7 +4,7 @@
 //! uplinks at once.
 
 use super::draft::{Draft, StreamIndex};
-use super::network::HostIndex;
+use super::network::{HostIndex, clamp_bitrate};
 use super::release::MAX_RELEASE_ATTEMPTS;
 
 impl Draft<'_> {
@@ -44,6 +44,27 @@ impl Draft<'_> {
         suppliers.push(publisher);
         let others = tree.select_hosts(|node| node.host != host && !suppliers.contains(&node.host));
         suppliers.repeat(2).into_iter().chain(others).take(MAX_RELEASE_ATTEMPTS).collect()
+    }
+
+    /// Runs `attach` while neither `host` nor its dependents can become a supplier. A relay node
+    /// below them could not supply `host`.
+    pub fn attach_outside_subtree(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        attach: impl FnOnce(&mut Self) -> bool,
+    ) -> bool {
+        let tree = &self.streams[stream].tree;
+        if tree.find_index(host).is_none() {
+            return attach(self);
+        }
+        let is_dependent = tree.mark_dependents(host);
+        let dependents = tree.select_hosts(|node| is_dependent[node.host]);
+        let max_budget_bps = clamp_bitrate(u64::MAX);
+        self.change_budgets(&dependents, -max_budget_bps);
+        let is_attached = attach(self);
+        self.change_budgets(&dependents, max_budget_bps);
+        is_attached
     }
 
     pub fn change_budgets(&mut self, hosts: &[HostIndex], change_bps: i64) {

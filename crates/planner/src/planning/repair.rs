@@ -305,8 +305,10 @@ impl Draft<'_> {
         for relay in self.list_unused_relays(stream, &Node::new_detached(host, true, true)) {
             let is_added = self.run_transaction(|draft| {
                 draft.release_capacity(relay.host, stream, Release::STAGED)
-                    && (draft.attach_leaf(stream, relay, Constraints::PROTECTED)
-                        || draft.insert_by_moving_edges(stream, relay, Release::STAGED))
+                    && draft.attach_outside_subtree(stream, host, |draft| {
+                        draft.attach_leaf(stream, relay, Constraints::PROTECTED)
+                            || draft.insert_by_moving_edges(stream, relay, Release::STAGED)
+                    })
                     && draft.streams[stream].tree.find_index(relay.host).is_some()
             });
             if is_added && let Some(node) = self.streams[stream].tree.find_node(relay.host) {

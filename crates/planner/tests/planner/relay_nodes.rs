@@ -1,6 +1,6 @@
 //! Private hosts whose two relay nodes are small enough to fill up.
 
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::DegradationState;
 
@@ -83,4 +83,32 @@ fn children_that_stay_below_a_collapsed_uplink_keep_a_backup() {
             assert!(children.all(|node| node.backup.is_some()), "seed={seed} route={route:?}");
         }
     }
+}
+
+/// The private host is the cheapest parent for the second relay node, which could then not back it up.
+#[test]
+fn a_relay_node_does_not_join_below_the_host_that_it_protects() {
+    let parameters = Parameters {
+        performer_count: 2,
+        relay_count: 2,
+        private_count: 1,
+        video_count: 0,
+        audio_count: 0,
+        ..REFERENCE
+    };
+    let mut session = Session::new(parameters, 0);
+    for (host, peer, round_trip_us) in
+        [(1, 2, 10_000), (0, 2, 10_000), (0, 3, 10_000), (1, 3, 400_000), (2, 3, 400_000)]
+    {
+        for (host, peer) in [(host, peer), (peer, host)] {
+            let links = &mut session.get_measurement_mut(HostId(host)).links;
+            links.get_mut(&HostId(peer)).unwrap().round_trip_us = round_trip_us;
+        }
+    }
+    let measurement = session.measurements.remove(&HostId(3)).unwrap();
+    session.add_subscription(HostId(0), TrackId(4), 0);
+    session.settle_plan();
+    session.measurements.insert(HostId(3), measurement);
+    session.run_planner();
+    assert_eq!(session.plan.degradations, []);
 }
