@@ -1,4 +1,4 @@
-//! Explains the slowest and the skipped frames of a run hop by hop, from the hosts' traces.
+//! Explains slow frames, skipped frames and delivery gaps hop by hop, from the hosts' traces.
 
 mod attribution;
 mod text;
@@ -22,7 +22,7 @@ pub struct FrameFilter {
     pub host: Option<String>,
     /// `HOST/TRACK`.
     pub track: Option<String>,
-    /// The number of slowest frames to list, and of longest skips.
+    /// The number of slowest frames to list, of longest skips and of longest gaps.
     pub count: usize,
 }
 
@@ -62,6 +62,14 @@ pub struct Explanation {
     pub slowest_frames: Vec<FrameExplanation>,
     /// The first frame of each of the longest runs of skipped frames.
     pub skipped_frames: Vec<FrameExplanation>,
+    pub longest_gaps: Vec<GapExplanation>,
+}
+
+/// The time between two frames that a host released in order.
+#[derive(Debug, Serialize)]
+pub struct GapExplanation {
+    pub gap_ms: f64,
+    pub next_frame: FrameExplanation,
 }
 
 #[derive(Debug, Serialize)]
@@ -152,11 +160,15 @@ pub fn explain_frames(paths: &[PathBuf], filter: &FrameFilter) -> anyhow::Result
     // All descendants of a slow hop share its delay, so each frame is listed once.
     let slowest = receipts.iter().unique_by(|receipt| receipt.key).take(filter.count);
     let longest = skips.iter().unique_by(|(_, skip)| skip.first).take(filter.count);
+    let gaps = receipts.iter().filter(|receipt| receipt.gap_us > 0);
+    let gaps = gaps.sorted_by_key(|receipt| std::cmp::Reverse(receipt.gap_us));
+    let gaps = gaps.unique_by(|receipt| receipt.key).take(filter.count);
     Ok(Explanation {
         classes: classes.collect(),
         repair: index.repair_counts,
         slowest_frames: slowest.map(|receipt| index.explain_receipt(receipt)).collect(),
         skipped_frames: longest.map(|(host, skip)| index.explain_skip(*host, skip)).collect(),
+        longest_gaps: gaps.map(|receipt| index.explain_gap(receipt)).collect(),
     })
 }
 

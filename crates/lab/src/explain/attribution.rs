@@ -5,7 +5,7 @@ use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 
 use super::trace_index::{Completion, FrameKey, Skip, TraceIndex};
-use super::{DelayBreakdown, DelayCause, FrameExplanation, Hop, HopEvent};
+use super::{DelayBreakdown, DelayCause, FrameExplanation, GapExplanation, Hop, HopEvent};
 
 /// A frame that a host other than its publisher received in full.
 pub(super) struct Receipt {
@@ -14,6 +14,8 @@ pub(super) struct Receipt {
     /// Includes `reordering_us`.
     pub delay_us: i64,
     reordering_us: i64,
+    /// The time since the host released the previous frame; 0 for the first frame of a subscription.
+    pub gap_us: i64,
 }
 
 impl FrameKey {
@@ -29,18 +31,32 @@ impl TraceIndex {
             let mut previous: Option<(FrameKey, i64)> = None;
             for (&key, completion) in &trace.completions {
                 let previous_us = previous.filter(|(other, _)| other.has_same_source(&key));
-                let skipped_us = trace.skips.get(&key).map(|(_, time_us)| *time_us);
+                let (skipped_count, skipped_us) =
+                    trace.skips.get(&key).map(|(skip, time_us)| (skip.count, *time_us)).unzip();
                 let waits = previous_us.map(|(_, time_us)| time_us).into_iter().chain(skipped_us);
                 let released_us = waits.fold(completion.time_us, i64::max);
                 previous = Some((key, released_us));
                 let reordering_us = released_us - completion.time_us;
                 let delay_us = completion.received_age_us + reordering_us;
+                let gap_us = previous_us
+                    .filter(|(other, _)| self.is_successor(*other, key, skipped_count.unwrap_or(0)))
+                    .map_or(0, |(_, time_us)| released_us - time_us);
                 if completion.sender != host {
-                    receipts.push(Receipt { host, key, delay_us, reordering_us });
+                    receipts.push(Receipt { host, key, delay_us, reordering_us, gap_us });
                 }
             }
         }
         receipts
+    }
+
+    /// Frame numbers also continue across a period in which the track had no subscriber.
+    fn is_successor(&self, previous: FrameKey, key: FrameKey, skipped_count: u64) -> bool {
+        let get_time_us = |frame| Some(self.publications.get(&FrameKey { frame, ..key })?.time_us);
+        let times_us = get_time_us(previous.frame).zip(get_time_us(previous.frame + 1));
+        previous.frame + skipped_count + 1 == key.frame
+            && times_us.is_some_and(|(previous_us, next_us)| {
+                next_us - previous_us < DELIVERY_DEADLINE.as_micros() as i64
+            })
     }
 
     pub fn list_skips(&self) -> Vec<(HostId, &Skip)> {
@@ -56,6 +72,13 @@ impl TraceIndex {
             hop.delay_ms.insert(DelayCause::Reordering, to_milliseconds(receipt.reordering_us));
         }
         explanation
+    }
+
+    pub fn explain_gap(&self, receipt: &Receipt) -> GapExplanation {
+        GapExplanation {
+            gap_ms: to_milliseconds(receipt.gap_us),
+            next_frame: self.explain_receipt(receipt),
+        }
     }
 
     pub fn explain_skip(&self, host: HostId, skip: &Skip) -> FrameExplanation {

@@ -12,7 +12,7 @@ fn create_completion(frame: u64, from: u32, sent_age_ms: u32, received_age_ms: u
 }
 
 /// Host 0 publishes frames at 0, 30 and 60 ms. Host 2 gets the first from its backup, host 1, after
-/// the second, and never gets the third.
+/// the second, and never gets the third. No route addresses the second to host 1.
 fn write_traces() -> tempfile::TempDir {
     let create_publication = |frame: u64| {
         json!({
@@ -30,6 +30,7 @@ fn write_traces() -> tempfile::TempDir {
             (130, create_completion(0, 1, 120, 130)),
             (450, json!({"type": "frames_skipped", "frame": 2, "count": 1})),
         ],
+        vec![(20, create_completion(0, 0, 0, 20)), (65, create_completion(1, 0, 15, 35))],
     ];
     let directory = tempfile::tempdir().unwrap();
     for (host, events) in traces.into_iter().enumerate() {
@@ -61,6 +62,15 @@ fn delay_is_divided_among_hops_and_causes() {
     let skipped = &explanation.skipped_frames[0];
     assert_eq!((&*skipped.host, skipped.frame, skipped.skipped_count), ("host-2", 2, 1));
     assert!(explanation.to_string().contains("host-0 -> host-2: incomplete"), "{explanation}");
+}
+
+#[test]
+fn gap_spans_only_frames_addressed_to_the_host() {
+    let directory = write_traces();
+    let explanation = explain_frames(&[directory.path().into()], &ALL_FRAMES).unwrap();
+    let gaps = explanation.longest_gaps.iter();
+    let gaps = gaps.map(|gap| (&*gap.next_frame.host, gap.next_frame.frame, gap.gap_ms));
+    assert_eq!(gaps.collect_vec(), [("host-3", 1, 45.0)]);
 }
 
 #[test]

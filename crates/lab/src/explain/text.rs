@@ -27,7 +27,10 @@ impl Display for Explanation {
             repair.skipped_frames,
         )?;
         let mut frames = self.skipped_frames.iter().chain(&self.slowest_frames);
-        frames.try_for_each(|frame| write!(output, "\n{frame}"))
+        frames.try_for_each(|frame| write!(output, "\n{frame}"))?;
+        (self.longest_gaps.iter()).try_for_each(|gap| {
+            write!(output, "\nGap of {:.0} ms, then {}", gap.gap_ms, gap.next_frame)
+        })
     }
 }
 
