@@ -7,7 +7,7 @@ use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::MonotonicTime;
-use trackmesh_transport::{Endpoint, MessageClass, OutboundMessage};
+use trackmesh_transport::{CONGESTED_QUEUE_DELAY, Endpoint, MessageClass, OutboundMessage};
 
 use crate::event::EventSink;
 use crate::message::{Observation, Signal, encode_observation, encode_signal};
@@ -18,14 +18,14 @@ pub(crate) const FRAME_LIFETIME: Duration =
     DELIVERY_DEADLINE.saturating_sub(Duration::from_millis(10));
 /// How long an advertisement waits for a datagram that it can share.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
-/// From this queueing delay on, one direction of a link counts as congested.
-const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
 
 /// Orders a fragment among those of its kind, which otherwise leave oldest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     /// The fragment counts as this much older.
     Lead(Duration),
+    /// Redundancy for a frame that was sent with this lead.
+    Parity(Duration),
     /// The frame exceeds its track's declared bitrate, and yields to all others.
     Excess,
     /// An unrequested second copy, which yields to all others.
@@ -56,12 +56,28 @@ impl Links<'_> {
         let message = OutboundMessage {
             class,
             origin_time: captured_at,
-            expires_at,
+            expires_at: match urgency {
+                Urgency::Parity(_) => expires_at.min(
+                    self.now
+                        + Duration::from_millis(trackmesh_transport::read_experiment!(
+                            "PARITY_LIFETIME",
+                            400
+                        )),
+                ),
+                _ => expires_at,
+            },
             send_by: match urgency {
                 Urgency::Lead(lead) => captured_at - lead,
+                Urgency::Parity(lead) => {
+                    captured_at - lead
+                        + Duration::from_millis(trackmesh_transport::read_experiment!(
+                            "PARITY_DELAY",
+                            0
+                        ))
+                }
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
-            retransmitted: urgency == Urgency::Repetition,
+            retransmitted: matches!(urgency, Urgency::Repetition | Urgency::Parity(_)),
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);

@@ -1,6 +1,7 @@
 //! One packet number space with one peer process: what goes into and comes out of plaintexts.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
@@ -19,12 +20,15 @@ use crate::loss_detector::LossDetector;
 use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, expand_truncated};
 use crate::reassembly::Reassembler;
 use crate::receive_history::ReceiveHistory;
+use crate::retransmission::{ResendTarget, RetransmissionCache};
 use crate::send_history::SendHistory;
 use crate::send_queue::{QueuedMessage, SendQueue};
 use crate::{
     DatagramError, InboundMessage, LinkStatus, MessageClass, OutboundMessage, TransportEvent,
 };
 
+/// From this queueing delay on, one direction of a link counts as congested.
+pub const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// Further NACKs stay unacknowledged, so the peer repeats them.
 const MAX_PENDING_NACK_ACKS: usize = 128;
 
@@ -38,6 +42,7 @@ pub struct Connection {
     pub sent: SendHistory,
     /// Whether a packet that requests feedback must be sent at once.
     pub requests_feedback: bool,
+    cache: RetransmissionCache,
     received: ReceiveHistory,
     outbound_standing_delay: StandingDelay,
     loss_detector: LossDetector,
@@ -63,6 +68,7 @@ impl Connection {
             queue: SendQueue::default(),
             sent: SendHistory::new(now),
             requests_feedback: true,
+            cache: RetransmissionCache::default(),
             received: ReceiveHistory::new(now),
             outbound_standing_delay: StandingDelay::new(now),
             loss_detector: LossDetector::default(),
@@ -90,7 +96,12 @@ impl Connection {
         let mut push_part = |message, fragment| {
             *next_sequence += 1;
             let sequence = *next_sequence;
-            self.queue.push_message(QueuedMessage { message, fragment, sequence });
+            self.queue.push_message(QueuedMessage {
+                message,
+                fragment,
+                sequence,
+                speculative: false,
+            });
         };
         if message.class != MessageClass::Control {
             return push_part(message, None);
@@ -114,6 +125,7 @@ impl Connection {
 
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         self.liveness.handle_timeout(now);
+        self.received.feedback_required |= self.liveness.take_silence_report(now);
         if self.liveness.silent {
             self.start_probe(now);
         }
@@ -157,7 +169,12 @@ impl Connection {
         let is_newest = number >= expected_number;
         if is_newest {
             self.loss_detector.record_gap(now, expected_number..number);
-            self.liveness.record_received(now, preamble.fast_heartbeats);
+            self.liveness.record_received(
+                now,
+                preamble.fast_heartbeats,
+                get_free_bytes(plaintext) <= 6,
+                number > expected_number,
+            );
         } else {
             self.loss_detector.record_late_packet(now, number);
         }
@@ -229,6 +246,27 @@ impl Connection {
             let report = DelayReport { peer: self.peer, queue_delay, delay_increase, interval };
             context.estimator.handle_report(now, report, &context.stalls);
         }
+        let silence =
+            Duration::from_micros(u64::from(feedback.hold_ticks) * TICK_MICROSECONDS as u64);
+        let numbers = self.sent.find_overdue_packets(number, silence);
+        if !numbers.is_empty() && !self.liveness.is_suspected() {
+            let (cache, mut target) = self.prepare_resend(now, context);
+            cache.handle_overdue_packets(numbers, &mut target);
+        }
+    }
+
+    fn prepare_resend<'a>(
+        &'a mut self,
+        now: MonotonicTime,
+        context: &'a mut Context,
+    ) -> (&'a mut RetransmissionCache, ResendTarget<'a>) {
+        let target = ResendTarget {
+            arrival_time: self.clock.predict_arrival(now),
+            queue: &mut self.queue,
+            counters: &mut context.counters,
+            is_congested: self.clock.outbound_queue_delay >= CONGESTED_QUEUE_DELAY,
+        };
+        (&mut self.cache, target)
     }
 
     fn handle_nack(
@@ -242,9 +280,8 @@ impl Connection {
             return;
         }
         let start = self.sent.expand_number(first_number);
-        let numbers = start..start + i64::from(count);
-        let arrival_time = self.clock.predict_arrival(now);
-        self.sent.requeue_messages(numbers, arrival_time, &mut self.queue, &mut context.counters);
+        let (cache, mut target) = self.prepare_resend(now, context);
+        cache.handle_nack(start..start + i64::from(count), &mut target);
         if self.pending_nack_acks.len() < MAX_PENDING_NACK_ACKS
             && !self.pending_nack_acks.contains(&first_number)
         {
@@ -284,6 +321,7 @@ impl Connection {
         {
             Frame::NackAck { first_number }.encode(plaintext);
         }
+        self.cache.remove_expired(now);
         self.liveness.record_sent(now, has_reliable);
         context.counters.sent_bare_datagrams += u64::from(!has_reliable && !has_advisory);
     }
@@ -311,7 +349,12 @@ impl Connection {
             if !is_written {
                 return has_message;
             }
-            self.sent.record_message(self.queue.pop_reliable().expect("the queue is not empty"));
+            let queued = self.queue.pop_reliable().expect("the queue is not empty");
+            // The loss burst may still continue, so each copy gets its own datagram.
+            if queued.speculative {
+                return true;
+            }
+            self.cache.record_message(self.sent.next_number, queued);
             has_message = true;
         }
     }

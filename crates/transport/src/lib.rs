@@ -4,6 +4,18 @@
 //! performs no I/O and reads no clock, so one seed gives one trace. `docs/wire-format.md`
 //! specifies the datagrams.
 
+/// Reads the integer `TRACKMESH_EXPERIMENT_<name>` once. `journal/parity.md` lists the variants.
+#[macro_export]
+macro_rules! read_experiment {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("TRACKMESH_EXPERIMENT_", $name))
+                .map_or($default, |value| value.parse().expect("an unsigned integer"))
+        });
+        *VALUE
+    }};
+}
+
 mod cipher;
 mod clock;
 mod connection;
@@ -21,6 +33,7 @@ mod path;
 mod rate_window;
 mod reassembly;
 mod receive_history;
+mod retransmission;
 mod scheduler;
 mod send_history;
 mod send_queue;
@@ -30,6 +43,7 @@ mod tests;
 mod timer_table;
 mod types;
 
+pub use connection::CONGESTED_QUEUE_DELAY;
 pub use endpoint::Endpoint;
 pub use frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES};
 pub use packet::{MAX_DATAGRAM_BYTES, compute_ip_bytes};

@@ -23,6 +23,15 @@ const SLOW_TIMEOUT: Duration = Duration::from_millis(700);
 /// A probe fails after one round trip plus this margin.
 const PROBE_MARGIN: Duration = Duration::from_millis(60);
 
+/// A peer that promises fast heartbeats gets a silence report after this long without a packet.
+fn first_report_delay(is_full: bool) -> Duration {
+    Duration::from_millis(if is_full {
+        read_experiment!("EARLY", 32)
+    } else {
+        read_experiment!("FIRST", 32)
+    })
+}
+
 struct Probe {
     /// Feedback for this packet number or a later one completes the probe.
     first_number: i64,
@@ -39,6 +48,8 @@ pub struct Liveness {
     /// `last_received_at`, advanced by the local stalls since then.
     silence_start: MonotonicTime,
     fast_timeout: Duration,
+    /// The silence at which the next silence report is due.
+    next_report_delay: Duration,
     /// Whether a slow heartbeat of the peer is overdue.
     querying: bool,
     probe: Option<Probe>,
@@ -56,6 +67,7 @@ impl Liveness {
             silent: false,
             silence_start: now,
             fast_timeout: MIN_FAST_TIMEOUT,
+            next_report_delay: Duration::MAX,
             querying: false,
             probe: None,
             last_sent_at: now,
@@ -88,12 +100,26 @@ impl Liveness {
     }
 
     /// Records the arrival of the peer's newest packet.
-    pub fn record_received(&mut self, now: MonotonicTime, fast_heartbeats: bool) {
+    pub fn record_received(
+        &mut self,
+        now: MonotonicTime,
+        fast_heartbeats: bool,
+        is_full: bool,
+        has_loss: bool,
+    ) {
         let gap = now - self.silence_start;
         // A longer gap is an outage, which says nothing about the jitter of the link.
         if self.receives_fast_heartbeats && gap < MAX_FAST_TIMEOUT {
             self.fast_timeout = (self.fast_timeout - gap / TIMEOUT_DECAY_DIVISOR)
                 .max(gap + FAST_HEARTBEAT_INTERVAL)
+                .min(
+                    self.fast_timeout
+                        + Duration::from_millis(if has_loss {
+                            read_experiment!("STEP", 200)
+                        } else {
+                            200
+                        }),
+                )
                 .clamp(MIN_FAST_TIMEOUT, MAX_FAST_TIMEOUT);
         }
         self.receives_fast_heartbeats = fast_heartbeats;
@@ -101,6 +127,27 @@ impl Liveness {
         self.silence_start = now;
         self.silent = false;
         self.querying = false;
+        self.next_report_delay = first_report_delay(is_full);
+    }
+
+    /// Returns whether to send feedback now, from which the peer infers the loss of its packets.
+    pub fn take_silence_report(&mut self, now: MonotonicTime) -> bool {
+        let is_due = now >= self.get_silence_report_time();
+        if is_due {
+            self.next_report_delay =
+                now - self.silence_start + Duration::from_millis(read_experiment!("INTERVAL", 10));
+        }
+        is_due
+    }
+
+    fn get_silence_report_time(&self) -> MonotonicTime {
+        if self.receives_fast_heartbeats
+            && self.next_report_delay <= Duration::from_millis(read_experiment!("REPORT", 0))
+        {
+            self.silence_start + self.next_report_delay
+        } else {
+            MonotonicTime::MAX
+        }
     }
 
     /// Has no effect while an earlier probe is unanswered.
@@ -141,7 +188,7 @@ impl Liveness {
         if !self.querying {
             timeout = timeout.min(self.silence_start + SLOW_QUERY_DELAY);
         }
-        timeout
+        timeout.min(self.get_silence_report_time())
     }
 
     pub fn get_heartbeat_time(&self) -> MonotonicTime {

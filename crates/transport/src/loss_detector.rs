@@ -67,13 +67,21 @@ impl LossDetector {
             .gaps
             .iter()
             .any(|gap| gap.nack_at <= now && gap.nack_count == MAX_BACKOFF_EXPONENT);
+        let is_isolated = self.gaps.len() <= 2;
         self.gaps.retain_mut(|gap| {
             // Old gaps share one datagram, so their count does not multiply the packet rate.
             if gap.nack_at <= now || (has_due_old_gap && gap.nack_count == MAX_BACKOFF_EXPONENT) {
                 let count = (gap.numbers.end - gap.numbers.start) as u16;
                 Frame::Nack { first_number: gap.numbers.start as u32, count }.encode(plaintext);
-                gap.nack_at = now + FIRST_REPEAT_INTERVAL * (1 << gap.nack_count);
-                gap.nack_count = MAX_BACKOFF_EXPONENT.min(gap.nack_count + 1);
+                if is_isolated
+                    && now - gap.detected_at < Duration::from_millis(read_experiment!("NACK", 0))
+                {
+                    gap.nack_at = now + Duration::from_millis(read_experiment!("NACK_INTERVAL", 6));
+                    gap.nack_count = 1;
+                } else {
+                    gap.nack_at = now + FIRST_REPEAT_INTERVAL * (1 << gap.nack_count);
+                    gap.nack_count = MAX_BACKOFF_EXPONENT.min(gap.nack_count + 1);
+                }
                 written_count += 1;
             }
             now - gap.detected_at < GAP_RETENTION

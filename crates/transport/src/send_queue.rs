@@ -22,10 +22,13 @@ pub type Priority = (MessageClass, MonotonicTime, u64);
 pub type QueuedBytes = [usize; 3];
 
 /// A message, or one fragment of a `Control` message, that fits one datagram.
+#[derive(Clone)]
 pub struct QueuedMessage {
     pub message: OutboundMessage,
     pub fragment: Option<Fragment>,
     pub sequence: u64,
+    /// A copy of a message that is overdue at the peer. It ends its datagram and is not cached.
+    pub speculative: bool,
 }
 
 impl QueuedMessage {

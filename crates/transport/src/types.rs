@@ -110,6 +110,9 @@ pub struct TransportCounters {
     /// Datagrams for which `handle_datagram` returned an error.
     pub rejected_datagrams: u64,
     pub retransmitted_messages: u64,
+    /// Further copies of messages that were overdue at the peer or had been retransmitted.
+    #[serde(default)]
+    pub speculative_copies: u64,
     /// Lost messages that exceeded the link's retransmission budget.
     pub suppressed_retransmissions: u64,
     /// Messages dropped because they could not arrive by `expires_at`.
