@@ -24,8 +24,6 @@ const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
 pub(crate) enum Urgency {
     /// The fragment counts as this much older.
     Lead(Duration),
-    /// Redundancy for a frame that was sent with this lead.
-    Parity(Duration),
     /// The frame exceeds its track's declared bitrate, and yields to all others.
     Excess,
     /// An unrequested second copy, which yields to all others.
@@ -56,28 +54,12 @@ impl Links<'_> {
         let message = OutboundMessage {
             class,
             origin_time: captured_at,
-            expires_at: match urgency {
-                Urgency::Parity(_) => expires_at.min(
-                    self.now
-                        + Duration::from_millis(trackmesh_transport::read_experiment!(
-                            "PARITY_LIFETIME",
-                            400
-                        )),
-                ),
-                _ => expires_at,
-            },
+            expires_at,
             send_by: match urgency {
                 Urgency::Lead(lead) => captured_at - lead,
-                Urgency::Parity(lead) => {
-                    captured_at - lead
-                        + Duration::from_millis(trackmesh_transport::read_experiment!(
-                            "PARITY_DELAY",
-                            0
-                        ))
-                }
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
-            retransmitted: matches!(urgency, Urgency::Repetition | Urgency::Parity(_)),
+            retransmitted: urgency == Urgency::Repetition,
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);

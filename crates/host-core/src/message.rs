@@ -31,8 +31,6 @@ const MAX_FRAME_NUMBER: u64 = 1 << 48;
 #[derive(Clone, Debug, PartialEq)]
 pub enum PeerMessage {
     Fragment(FragmentHeader),
-    /// The XOR of one group of a frame's fragments. `index` is the group.
-    Parity(FragmentHeader),
     Segment(Segment),
     Signal(StreamId, Signal),
     Observation(Observation),
@@ -162,7 +160,7 @@ impl Holding {
     }
 }
 
-/// Stream tag, incarnation, segment, frame, and the index with its three flags.
+/// Stream tag, incarnation, segment, frame, and the index with its two flags.
 type PackedFragmentHeader = (u64, u32, u32, u64, u16);
 
 fn append_postcard(mut buffer: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -203,7 +201,7 @@ pub fn encode_fragments(
             &(stream_tag, header.incarnation, header.segment, header.frame),
         );
         let flags_offset = buffer.len();
-        buffer = append_postcard(buffer, &(index << 3 | u16::from(header.excess) << 1));
+        buffer = append_postcard(buffer, &(index << 2 | u16::from(header.excess) << 1));
         if index == 0 {
             buffer = append_postcard(buffer, frame_header);
         }
@@ -249,16 +247,11 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         }
         (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
         (&OBSERVATION_TAG, rest) => PeerMessage::Observation(postcard::from_bytes(rest).ok()?),
-        _ => decode_fragment_header(message)?,
+        _ => PeerMessage::Fragment(decode_fragment_header(message)?),
     };
     let is_valid = match &decoded {
         PeerMessage::Fragment(header) => {
             header.frame < MAX_FRAME_NUMBER && usize::from(header.index) < MAX_FRAGMENTS_PER_FRAME
-        }
-        PeerMessage::Parity(header) => {
-            header.frame < MAX_FRAME_NUMBER
-                && header.index < 16
-                && message.len() == MAX_MEDIA_MESSAGE_BYTES
         }
         PeerMessage::Segment(segment) => {
             segment.first_frame < MAX_FRAME_NUMBER && segment.route.is_well_formed()
@@ -272,11 +265,11 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
     is_valid.then_some(decoded)
 }
 
-fn decode_fragment_header(message: &[u8]) -> Option<PeerMessage> {
+fn decode_fragment_header(message: &[u8]) -> Option<FragmentHeader> {
     let ((stream_tag, incarnation, segment, frame, flags), _) =
         postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?;
     let stream_number = stream_tag.checked_sub(FIRST_STREAM_TAG)?;
-    let header = FragmentHeader {
+    Some(FragmentHeader {
         stream: StreamId {
             track: TrackId(u32::try_from(stream_number / STREAMS_PER_TRACK).ok()?),
             rendition: (stream_number % STREAMS_PER_TRACK) as u8,
@@ -284,28 +277,8 @@ fn decode_fragment_header(message: &[u8]) -> Option<PeerMessage> {
         incarnation: Incarnation(incarnation),
         segment,
         frame,
-        index: flags >> 3,
+        index: flags >> 2,
         excess: flags & 2 != 0,
         last: flags & 1 != 0,
-    };
-    Some(if flags & 4 != 0 { PeerMessage::Parity(header) } else { PeerMessage::Fragment(header) })
-}
-
-/// Returns the XOR of full-size `messages` of one frame, as the parity or the fragment `index`.
-pub fn combine_messages<'a>(
-    mut messages: impl Iterator<Item = &'a Bytes>,
-    index: usize,
-    is_parity: bool,
-) -> Option<Bytes> {
-    let mut combined = messages.next()?.to_vec();
-    let (_, rest) = postcard::take_from_bytes::<(u64, u32, u32, u64)>(&combined).ok()?;
-    let flags_offset = combined.len() - rest.len();
-    for message in messages {
-        for (byte, other) in combined[flags_offset..].iter_mut().zip(message.get(flags_offset..)?) {
-            *byte ^= other;
-        }
-    }
-    combined[flags_offset] =
-        append_postcard(Vec::new(), &(index << 3 | usize::from(is_parity) << 2))[0];
-    Some(combined.into())
+    })
 }

@@ -15,7 +15,7 @@ use crate::frame::{
     Preamble, decode_plaintext, get_free_bytes,
 };
 use crate::handshake::Identity;
-use crate::liveness::Liveness;
+use crate::liveness::{Arrival, Liveness};
 use crate::loss_detector::LossDetector;
 use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, expand_truncated};
 use crate::reassembly::Reassembler;
@@ -169,12 +169,12 @@ impl Connection {
         let is_newest = number >= expected_number;
         if is_newest {
             self.loss_detector.record_gap(now, expected_number..number);
-            self.liveness.record_received(
-                now,
-                preamble.fast_heartbeats,
-                get_free_bytes(plaintext) <= 6,
-                number > expected_number,
-            );
+            let arrival = Arrival {
+                fast_heartbeats: preamble.fast_heartbeats,
+                is_full: get_free_bytes(plaintext) == 0,
+                follows_loss: number > expected_number,
+            };
+            self.liveness.record_received(now, arrival);
         } else {
             self.loss_detector.record_late_packet(now, number);
         }
@@ -262,6 +262,7 @@ impl Connection {
     ) -> (&'a mut RetransmissionCache, ResendTarget<'a>) {
         let target = ResendTarget {
             arrival_time: self.clock.predict_arrival(now),
+            round_trip: self.clock.get_min_round_trip(),
             queue: &mut self.queue,
             counters: &mut context.counters,
             is_congested: self.clock.outbound_queue_delay >= CONGESTED_QUEUE_DELAY,

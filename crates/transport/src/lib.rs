@@ -4,18 +4,6 @@
 //! performs no I/O and reads no clock, so one seed gives one trace. `docs/wire-format.md`
 //! specifies the datagrams.
 
-/// Reads the integer `TRACKMESH_EXPERIMENT_<name>` once. `journal/parity.md` lists the variants.
-#[macro_export]
-macro_rules! read_experiment {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TRACKMESH_EXPERIMENT_", $name))
-                .map_or($default, |value| value.parse().expect("an unsigned integer"))
-        });
-        *VALUE
-    }};
-}
-
 mod cipher;
 mod clock;
 mod connection;

@@ -1,4 +1,4 @@
-//! When to send heartbeats, and when to suspect the peer.
+//! When to send heartbeats and silence reports, and when to suspect the peer.
 
 use std::time::Duration;
 
@@ -17,19 +17,32 @@ const MIN_FAST_TIMEOUT: Duration = Duration::from_millis(65);
 const MAX_FAST_TIMEOUT: Duration = Duration::from_millis(160);
 /// The fast timeout decreases by 1 ms per this many milliseconds of reception.
 const TIMEOUT_DECAY_DIVISOR: u32 = 250;
+/// The most that a gap with lost packets adds to the fast timeout. One long burst predicts no
+/// other, and a longer timeout delays the repair of a real failure.
+const MAX_TIMEOUT_INCREASE_PER_LOSS: Duration = Duration::from_millis(4);
 /// After this silence on a slow link, feedback is requested, so loss alone causes no suspicion.
 const SLOW_QUERY_DELAY: Duration = Duration::from_millis(320);
 const SLOW_TIMEOUT: Duration = Duration::from_millis(700);
 /// A probe fails after one round trip plus this margin.
 const PROBE_MARGIN: Duration = Duration::from_millis(60);
 
-/// A peer that promises fast heartbeats gets a silence report after this long without a packet.
-fn first_report_delay(is_full: bool) -> Duration {
-    Duration::from_millis(if is_full {
-        read_experiment!("EARLY", 32)
-    } else {
-        read_experiment!("FIRST", 32)
-    })
+/// The silence after which a fast heartbeat is overdue.
+const FIRST_REPORT_SILENCE: Duration = Duration::from_millis(32);
+/// The same after a full datagram, which the rest of its frame normally follows at once.
+const MID_FRAME_REPORT_SILENCE: Duration = Duration::from_millis(14);
+/// A slow sender pauses in every frame, so the shorter silence applies only while this many packets
+/// arrive for each report.
+const PACKETS_PER_REPORT: u8 = 8;
+const SILENCE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// A longer silence is left to suspicion and repair.
+const MAX_REPORTED_SILENCE: Duration = Duration::from_millis(105);
+
+/// The properties of the peer's newest packet.
+pub struct Arrival {
+    pub fast_heartbeats: bool,
+    pub is_full: bool,
+    /// Whether the packet before it is missing.
+    pub follows_loss: bool,
 }
 
 struct Probe {
@@ -49,7 +62,9 @@ pub struct Liveness {
     silence_start: MonotonicTime,
     fast_timeout: Duration,
     /// The silence at which the next silence report is due.
-    next_report_delay: Duration,
+    next_report_silence: Duration,
+    /// Packets received, minus `PACKETS_PER_REPORT` for each report. Saturates at both ends.
+    report_credit: u8,
     /// Whether a slow heartbeat of the peer is overdue.
     querying: bool,
     probe: Option<Probe>,
@@ -67,7 +82,8 @@ impl Liveness {
             silent: false,
             silence_start: now,
             fast_timeout: MIN_FAST_TIMEOUT,
-            next_report_delay: Duration::MAX,
+            next_report_silence: FIRST_REPORT_SILENCE,
+            report_credit: u8::MAX,
             querying: false,
             probe: None,
             last_sent_at: now,
@@ -100,51 +116,43 @@ impl Liveness {
     }
 
     /// Records the arrival of the peer's newest packet.
-    pub fn record_received(
-        &mut self,
-        now: MonotonicTime,
-        fast_heartbeats: bool,
-        is_full: bool,
-        has_loss: bool,
-    ) {
+    pub fn record_received(&mut self, now: MonotonicTime, arrival: Arrival) {
         let gap = now - self.silence_start;
         // A longer gap is an outage, which says nothing about the jitter of the link.
         if self.receives_fast_heartbeats && gap < MAX_FAST_TIMEOUT {
+            let mut required_timeout = gap + FAST_HEARTBEAT_INTERVAL;
+            if arrival.follows_loss {
+                required_timeout =
+                    required_timeout.min(self.fast_timeout + MAX_TIMEOUT_INCREASE_PER_LOSS);
+            }
             self.fast_timeout = (self.fast_timeout - gap / TIMEOUT_DECAY_DIVISOR)
-                .max(gap + FAST_HEARTBEAT_INTERVAL)
-                .min(
-                    self.fast_timeout
-                        + Duration::from_millis(if has_loss {
-                            read_experiment!("STEP", 200)
-                        } else {
-                            200
-                        }),
-                )
+                .max(required_timeout)
                 .clamp(MIN_FAST_TIMEOUT, MAX_FAST_TIMEOUT);
         }
-        self.receives_fast_heartbeats = fast_heartbeats;
+        self.receives_fast_heartbeats = arrival.fast_heartbeats;
         self.last_received_at = now;
         self.silence_start = now;
         self.silent = false;
         self.querying = false;
-        self.next_report_delay = first_report_delay(is_full);
+        self.report_credit = self.report_credit.saturating_add(1);
+        let is_mid_frame = arrival.is_full && self.report_credit >= PACKETS_PER_REPORT;
+        self.next_report_silence =
+            if is_mid_frame { MID_FRAME_REPORT_SILENCE } else { FIRST_REPORT_SILENCE };
     }
 
     /// Returns whether to send feedback now, from which the peer infers the loss of its packets.
     pub fn take_silence_report(&mut self, now: MonotonicTime) -> bool {
         let is_due = now >= self.get_silence_report_time();
         if is_due {
-            self.next_report_delay =
-                now - self.silence_start + Duration::from_millis(read_experiment!("INTERVAL", 10));
+            self.report_credit = self.report_credit.saturating_sub(PACKETS_PER_REPORT);
+            self.next_report_silence = now - self.silence_start + SILENCE_REPORT_INTERVAL;
         }
         is_due
     }
 
     fn get_silence_report_time(&self) -> MonotonicTime {
-        if self.receives_fast_heartbeats
-            && self.next_report_delay <= Duration::from_millis(read_experiment!("REPORT", 0))
-        {
-            self.silence_start + self.next_report_delay
+        if self.receives_fast_heartbeats && self.next_report_silence <= MAX_REPORTED_SILENCE {
+            self.silence_start + self.next_report_silence
         } else {
             MonotonicTime::MAX
         }
@@ -176,7 +184,7 @@ impl Liveness {
         }
     }
 
-    /// Returns the next time at which `handle_timeout` changes the state.
+    /// Returns the next time at which `handle_timeout` changes the state or a report is due.
     pub fn poll_timeout(&self) -> MonotonicTime {
         let mut timeout = match &self.probe {
             Some(probe) if !probe.failed => probe.deadline,

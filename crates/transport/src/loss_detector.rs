@@ -13,6 +13,11 @@ const MAX_GAPS: usize = 128;
 /// Doubles with each repetition. A NACK is idempotent, so repetition need not await a round trip.
 const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(12);
 const MAX_BACKOFF_EXPONENT: u8 = 4;
+/// Before the backoff, these repetitions outlast a loss burst in the opposite direction.
+const FAST_REPEAT_INTERVAL: Duration = Duration::from_millis(6);
+const FAST_REPEAT_DURATION: Duration = Duration::from_millis(60);
+/// More open gaps suggest congestion, so they get no fast repetitions.
+const MAX_ISOLATED_GAPS: usize = 2;
 /// Bounds the outage that a lost `Control` message can outlast.
 const GAP_RETENTION: Duration = Duration::from_secs(10);
 const MAX_REORDER_DELAY: Duration = Duration::from_millis(40);
@@ -67,16 +72,14 @@ impl LossDetector {
             .gaps
             .iter()
             .any(|gap| gap.nack_at <= now && gap.nack_count == MAX_BACKOFF_EXPONENT);
-        let is_isolated = self.gaps.len() <= 2;
+        let is_isolated = self.gaps.len() <= MAX_ISOLATED_GAPS;
         self.gaps.retain_mut(|gap| {
             // Old gaps share one datagram, so their count does not multiply the packet rate.
             if gap.nack_at <= now || (has_due_old_gap && gap.nack_count == MAX_BACKOFF_EXPONENT) {
                 let count = (gap.numbers.end - gap.numbers.start) as u16;
                 Frame::Nack { first_number: gap.numbers.start as u32, count }.encode(plaintext);
-                if is_isolated
-                    && now - gap.detected_at < Duration::from_millis(read_experiment!("NACK", 0))
-                {
-                    gap.nack_at = now + Duration::from_millis(read_experiment!("NACK_INTERVAL", 6));
+                if is_isolated && now - gap.detected_at < FAST_REPEAT_DURATION {
+                    gap.nack_at = now + FAST_REPEAT_INTERVAL;
                     gap.nack_count = 1;
                 } else {
                     gap.nack_at = now + FIRST_REPEAT_INTERVAL * (1 << gap.nack_count);

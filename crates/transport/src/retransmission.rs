@@ -20,6 +20,12 @@ const MAX_OVERDUE_COPIES: usize = 8;
 const REPEATED_OVERDUE_COUNT: usize = 2;
 /// Keeps a retransmission and its copies out of one loss burst.
 const COPY_INTERVAL: Duration = Duration::from_millis(20);
+/// A message with this many copies gets no more from a repeated NACK.
+const MAX_NACKED_COPIES: u8 = 2;
+/// A shorter link has time for a second retransmission, so a repeated NACK causes no copy.
+const MIN_NACKED_COPY_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// A message that is sent again counts as this much older, so it passes the bursts of keyframes.
+const RESEND_LEAD: Duration = Duration::from_millis(200);
 
 /// Earns one byte for each `DIVISOR` original bytes, and holds at most `CAPACITY_BYTES`.
 #[derive(Default)]
@@ -55,6 +61,7 @@ struct CachedMessage {
 pub struct ResendTarget<'a> {
     /// The earliest time at which they can reach the peer.
     pub arrival_time: MonotonicTime,
+    pub round_trip: Duration,
     pub queue: &'a mut SendQueue,
     pub counters: &'a mut TransportCounters,
     /// Packets that wait in a queue are overdue too, and speculative copies would lengthen it.
@@ -67,8 +74,7 @@ impl ResendTarget<'_> {
     fn push_message(&mut self, cached: &mut CachedMessage, speculative: bool) {
         let mut queued = QueuedMessage { speculative, ..cached.queued.clone() };
         queued.message.retransmitted = true;
-        queued.message.send_by =
-            queued.message.send_by - Duration::from_millis(read_experiment!("LEAD", 0));
+        queued.message.send_by = queued.message.send_by - RESEND_LEAD;
         self.queue.push_message(queued);
         cached.latest_arrival_time = self.arrival_time;
     }
@@ -126,7 +132,11 @@ impl RetransmissionCache {
             let is_media = cached.queued.message.class != MessageClass::Control;
             if std::mem::replace(&mut cached.is_nacked, true) {
                 let is_due = target.arrival_time >= cached.latest_arrival_time + COPY_INTERVAL;
-                if is_media && is_due && cached.copy_count < read_experiment!("COPIES", 0) as u8 {
+                if is_media
+                    && is_due
+                    && target.round_trip >= MIN_NACKED_COPY_ROUND_TRIP
+                    && cached.copy_count < MAX_NACKED_COPIES
+                {
                     target.push_copy(cached, &mut self.speculation_budget);
                 }
             } else if cached.queued.message.expires_at < target.arrival_time {

@@ -11,6 +11,8 @@ use crate::packet::{COUNTER_BITS, expand_truncated};
 pub const PACKET_RETENTION: Duration = Duration::from_secs(2);
 /// Capacity of the packet records and of each retransmission cache. The oldest entry is evicted.
 const MAX_ENTRIES: usize = 8192;
+/// A packet is overdue once it has taken this much longer than the packet before it.
+const JITTER_MARGIN: Duration = Duration::from_millis(12);
 /// The loss rate covers about this many of the most recent bytes.
 const LOSS_WINDOW_BYTES: i64 = 1 << 20;
 /// Keeps a few lost heartbeats on an idle link from reading as a high loss rate.
@@ -79,8 +81,7 @@ impl SendHistory {
         if number + 1 != first_number {
             return 0..0;
         }
-        let max_sent_at = self.last_reported.sent_at + silence
-            - Duration::from_millis(read_experiment!("MARGIN", 100_000));
+        let max_sent_at = self.last_reported.sent_at + silence - JITTER_MARGIN;
         let count = self.packets.partition_point(|packet| packet.sent_at <= max_sent_at);
         first_number..first_number + count as i64
     }

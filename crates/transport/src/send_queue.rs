@@ -27,7 +27,7 @@ pub struct QueuedMessage {
     pub message: OutboundMessage,
     pub fragment: Option<Fragment>,
     pub sequence: u64,
-    /// A copy of a message that is overdue at the peer. It ends its datagram and is not cached.
+    /// A copy sent without proof of a loss. It ends its datagram and is not cached.
     pub speculative: bool,
 }
 

@@ -5,6 +5,7 @@ mod delivery;
 mod estimator;
 mod handshake;
 mod liveness;
+mod loss_bursts;
 mod malformed;
 mod network;
 mod scheduling;

@@ -29,10 +29,9 @@ pub(crate) struct CachedFrame {
     /// False for an excess frame that met a busy uplink.
     pub forwardable: bool,
     /// The single fragment of an audio frame needs no allocation.
-    pub fragments: SmallVec<[Option<Bytes>; 1]>,
-    pub parities: std::collections::BTreeMap<usize, Bytes>,
+    fragments: SmallVec<[Option<Bytes>; 1]>,
     received_count: usize,
-    pub has_last: bool,
+    has_last: bool,
     /// Whether any fragment was retransmitted or came from the backup, so its original may follow.
     pub has_repair: bool,
 }
@@ -144,7 +143,6 @@ impl FrameWindow {
                 excess: header.excess,
                 forwardable,
                 fragments: SmallVec::with_capacity(capacity),
-                parities: Default::default(),
                 received_count: 0,
                 has_last: false,
                 has_repair: false,
@@ -172,17 +170,6 @@ impl FrameWindow {
         frame.has_last |= header.last;
         self.byte_count += message.len();
         Insertion::New(frame)
-    }
-
-    pub fn insert_parity(&mut self, header: &FragmentHeader, message: &Bytes) {
-        let index = self.find_index(header.frame);
-        if let Some(frame) = self
-            .frames
-            .get_mut(index)
-            .filter(|frame| frame.number == header.frame && !frame.is_complete())
-        {
-            frame.parities.insert(header.index.into(), message.clone());
-        }
     }
 
     /// Moves the cursor past each frame that `release` accepts or that can no longer be awaited.

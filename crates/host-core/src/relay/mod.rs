@@ -2,7 +2,6 @@
 
 mod admission;
 mod frame_window;
-mod parity;
 mod position;
 mod repair;
 mod repetition;
@@ -72,17 +71,6 @@ impl Relay {
                     open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
                 {
                     stream.handle_fragment(links, &mut self.delivery, &header, message);
-                    if header.last {
-                        stream.recover_fragments(links, &mut self.delivery, &header, message);
-                    }
-                }
-            }
-            PeerMessage::Parity(header) => {
-                if let Some(stream) =
-                    open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
-                {
-                    stream.window.insert_parity(&header, &message.body);
-                    stream.recover_fragments(links, &mut self.delivery, &header, message);
                 }
             }
             PeerMessage::Segment(segment) => {

@@ -60,10 +60,7 @@ impl Output {
 
     /// Returns the estimated time from this host to the farthest receiver of the copy.
     pub fn estimate_remaining_delay(&self) -> Duration {
-        self.one_way_delay * trackmesh_transport::read_experiment!("LINK", 1) as u32
-            + (RELAY_HOP_DELAY
-                + Duration::from_millis(trackmesh_transport::read_experiment!("HOP", 0)))
-                * self.subtree_height
+        self.one_way_delay + RELAY_HOP_DELAY * self.subtree_height
     }
 }
 

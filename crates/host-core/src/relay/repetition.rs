@@ -45,14 +45,7 @@ impl RepetitionQueue {
             TrackKind::Video => VIDEO_LOSS_BURST_DURATION,
         };
         let due_at = now + burst_duration;
-        if trackmesh_transport::read_experiment!("REPETITION", 2)
-            > u64::from(kind == TrackKind::Video)
-            && due_at
-                + output.one_way_delay * 3
-                + Duration::from_millis(trackmesh_transport::read_experiment!("SUBTREE", 0))
-                    * output.subtree_height
-                > captured_at + FRAME_LIFETIME
-        {
+        if due_at + output.one_way_delay * 3 > captured_at + FRAME_LIFETIME {
             let (peer, body) = (output.host, body.clone());
             self.0.push_back(Repetition { due_at, peer, kind, captured_at, body });
         }

@@ -57,7 +57,6 @@ pub(super) struct Stream {
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     repetitions: RepetitionQueue,
-    last_completed_at: MonotonicTime,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -75,7 +74,6 @@ impl Stream {
             repair_active_until: MonotonicTime::MIN,
             first_live_segment: 0,
             repetitions: RepetitionQueue::default(),
-            last_completed_at: now,
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -226,7 +224,6 @@ impl Stream {
         // The rest of a very large frame would expire in the queue, and fill it meanwhile.
         frame.forwardable &= !frame.excess || links.endpoint.queue_delay() < FRAME_LIFETIME;
         if let Some(position) = position.filter(|_| frame.forwardable) {
-            let position = &*position;
             forward_fragment(
                 links,
                 &mut self.repetitions,
@@ -235,16 +232,6 @@ impl Stream {
                 frame,
                 &message.body,
             );
-            if frame.is_complete() {
-                super::parity::send_parity(
-                    links,
-                    position,
-                    message.peer,
-                    frame,
-                    self.last_completed_at,
-                );
-                self.last_completed_at = now;
-            }
         }
         // A frame that still makes progress is waiting in a queue, which a repair would lengthen.
         self.missing_since.take_if(|(number, _)| *number == header.frame);

@@ -193,14 +193,6 @@ impl Upstream {
         // A repair would wait in the queue that delays the parent's copy, and lengthen it.
         let is_queued = links.now - self.parent_activity.latest < DELIVERY_DEADLINE
             && links.is_inbound_congested(supplier);
-        let near_ms = trackmesh_transport::read_experiment!("NEAR", 0);
-        if near_ms > 0
-            && !is_queued
-            && links.now - missing.noticed_at >= Duration::from_millis(near_ms)
-            && links.get_round_trip(supplier) * 2 < links.get_round_trip(self.parent)
-        {
-            return true;
-        }
         !is_queued
             && age >= MIN_OVERDUE_AGE
             && links.now - missing.noticed_at >= MIN_MISSING_TIME

@@ -140,12 +140,12 @@ fn a_second_copy_repairs_loss_only_where_a_retransmission_would_be_late() {
         let mut network = Network::with_links(2, 25_000_000, Duration::from_millis(delay_ms));
         network.set_route(&[(1, 0, None)]);
         network.publish_frames(10);
+        assert_eq!(network.get_counters(1).duplicate_fragments > 0, has_duplicates);
         network.drop_rule = Box::new(|source, _, _| source == 0);
         network.publish_frames(1);
         network.isolate_hosts(&[]);
         network.publish_frames(10);
         network.assert_all_delivered(&[1]);
-        assert_eq!(network.get_counters(1).duplicate_fragments > 0, has_duplicates);
     }
 }
 

@@ -100,6 +100,8 @@ pub struct Network {
     pub loss_probability: f64,
     /// Datagrams from the first node to the second are dropped.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// The number of further datagrams to drop from the first node to the second.
+    pub loss_bursts: BTreeMap<(usize, usize), u32>,
     /// Every datagram sent, if recording is enabled.
     pub capture: Option<Vec<Datagram>>,
     pub rng: ChaCha8Rng,
@@ -117,6 +119,7 @@ impl Network {
             jitter_us: 0.0,
             loss_probability: 0.0,
             cuts: BTreeSet::new(),
+            loss_bursts: BTreeMap::new(),
             capture: None,
             rng: ChaCha8Rng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
@@ -270,6 +273,11 @@ impl Network {
         assert!(self.nodes[index].endpoint.poll_timeout() > now, "the timeout did not advance");
     }
 
+    fn consume_loss_burst(&mut self, sender: usize, receiver: usize) -> bool {
+        let remaining_count = self.loss_bursts.get_mut(&(sender, receiver));
+        remaining_count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+
     fn route_datagram(&mut self, sender: usize, datagram: Datagram) {
         if let Some(capture) = &mut self.capture {
             capture.push(datagram.clone());
@@ -279,6 +287,7 @@ impl Network {
             && let Some(receiver) =
                 self.nodes.iter().position(|node| node.address == datagram.destination)
             && !self.cuts.contains(&(sender, receiver))
+            && !self.consume_loss_burst(sender, receiver)
             && !self.rng.random_bool(self.loss_probability)
         {
             let jitter_us = (-self.jitter_us * (1.0 - self.rng.random::<f64>()).ln()) as i64;
