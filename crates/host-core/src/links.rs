@@ -18,12 +18,16 @@ pub(crate) const FRAME_LIFETIME: Duration =
     DELIVERY_DEADLINE.saturating_sub(Duration::from_millis(10));
 /// How long an advertisement waits for a datagram that it can share.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
+/// Parity counts as this much younger than its frame, so that it delays fewer original fragments.
+const PARITY_LAG: Duration = Duration::from_millis(40);
 
 /// Orders a fragment among those of its kind, which otherwise leave oldest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     /// The fragment counts as this much older.
     Lead(Duration),
+    /// Redundancy that follows a frame with this lead.
+    Parity(Duration),
     /// The frame exceeds its track's declared bitrate, and yields to all others.
     Excess,
     /// An unrequested second copy, which yields to all others.
@@ -57,9 +61,10 @@ impl Links<'_> {
             expires_at,
             send_by: match urgency {
                 Urgency::Lead(lead) => captured_at - lead,
+                Urgency::Parity(lead) => captured_at - lead + PARITY_LAG,
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
-            retransmitted: urgency == Urgency::Repetition,
+            retransmitted: matches!(urgency, Urgency::Repetition | Urgency::Parity(_)),
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);

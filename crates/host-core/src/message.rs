@@ -25,12 +25,20 @@ const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
 const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
 const MIN_FRAGMENT_PAYLOAD_BYTES: usize = MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES;
 const MAX_FRAGMENTS_PER_FRAME: usize = MAX_FRAME_BYTES / MIN_FRAGMENT_PAYLOAD_BYTES + 2;
+/// Each fragment but the last belongs to the parity group `index % PARITY_GROUP_COUNT`.
+pub const PARITY_GROUP_COUNT: usize = 8;
+const FLAG_BITS: u16 = 3;
+const LAST_FLAG: u16 = 1;
+const EXCESS_FLAG: u16 = 2;
+const PARITY_FLAG: u16 = 4;
 /// Keeps arithmetic on received frame numbers far from overflow.
 const MAX_FRAME_NUMBER: u64 = 1 << 48;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum PeerMessage {
     Fragment(FragmentHeader),
+    /// The XOR of one group of a frame's fragments. `index` is the group.
+    Parity(FragmentHeader),
     Segment(Segment),
     Signal(StreamId, Signal),
     Observation(Observation),
@@ -160,7 +168,7 @@ impl Holding {
     }
 }
 
-/// Stream tag, incarnation, segment, frame, and the index with its two flags.
+/// Stream tag, incarnation, segment, frame, and the index with its three flags.
 type PackedFragmentHeader = (u64, u32, u32, u64, u16);
 
 fn append_postcard(mut buffer: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -201,7 +209,10 @@ pub fn encode_fragments(
             &(stream_tag, header.incarnation, header.segment, header.frame),
         );
         let flags_offset = buffer.len();
-        buffer = append_postcard(buffer, &(index << 2 | u16::from(header.excess) << 1));
+        buffer = append_postcard(
+            buffer,
+            &(index << FLAG_BITS | (u16::from(header.excess) * EXCESS_FLAG)),
+        );
         if index == 0 {
             buffer = append_postcard(buffer, frame_header);
         }
@@ -210,7 +221,7 @@ pub fn encode_fragments(
         buffer.extend_from_slice(part);
         if rest.is_empty() {
             // A varint starts with its least significant bits.
-            buffer[flags_offset] |= 1;
+            buffer[flags_offset] |= LAST_FLAG as u8;
             break;
         }
     }
@@ -247,11 +258,15 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         }
         (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
         (&OBSERVATION_TAG, rest) => PeerMessage::Observation(postcard::from_bytes(rest).ok()?),
-        _ => PeerMessage::Fragment(decode_fragment_header(message)?),
+        _ => decode_media_header(message)?,
     };
     let is_valid = match &decoded {
         PeerMessage::Fragment(header) => {
             header.frame < MAX_FRAME_NUMBER && usize::from(header.index) < MAX_FRAGMENTS_PER_FRAME
+        }
+        PeerMessage::Parity(header) => {
+            usize::from(header.index) < PARITY_GROUP_COUNT
+                && message.len() == MAX_MEDIA_MESSAGE_BYTES
         }
         PeerMessage::Segment(segment) => {
             segment.first_frame < MAX_FRAME_NUMBER && segment.route.is_well_formed()
@@ -265,11 +280,11 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
     is_valid.then_some(decoded)
 }
 
-fn decode_fragment_header(message: &[u8]) -> Option<FragmentHeader> {
+fn decode_media_header(message: &[u8]) -> Option<PeerMessage> {
     let ((stream_tag, incarnation, segment, frame, flags), _) =
         postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?;
     let stream_number = stream_tag.checked_sub(FIRST_STREAM_TAG)?;
-    Some(FragmentHeader {
+    let header = FragmentHeader {
         stream: StreamId {
             track: TrackId(u32::try_from(stream_number / STREAMS_PER_TRACK).ok()?),
             rendition: (stream_number % STREAMS_PER_TRACK) as u8,
@@ -277,8 +292,44 @@ fn decode_fragment_header(message: &[u8]) -> Option<FragmentHeader> {
         incarnation: Incarnation(incarnation),
         segment,
         frame,
-        index: flags >> 2,
-        excess: flags & 2 != 0,
-        last: flags & 1 != 0,
+        index: flags >> FLAG_BITS,
+        excess: flags & EXCESS_FLAG != 0,
+        last: flags & LAST_FLAG != 0,
+    };
+    Some(if flags & PARITY_FLAG != 0 {
+        PeerMessage::Parity(header)
+    } else {
+        PeerMessage::Fragment(header)
     })
+}
+
+/// Returns the parity message of `group`, given all its `fragments`.
+pub fn encode_parity<'a>(fragments: impl Iterator<Item = &'a Bytes>, group: u16) -> Option<Bytes> {
+    xor_messages(fragments, group << FLAG_BITS | PARITY_FLAG)
+}
+
+/// Returns fragment `index`, given the other fragments and the parity of its group.
+pub fn reconstruct_fragment<'a>(
+    messages: impl Iterator<Item = &'a Bytes>,
+    index: u16,
+) -> Option<Bytes> {
+    xor_messages(messages, index << FLAG_BITS)
+}
+
+/// Keeps the header that `messages` share, sets the first byte of `flags` and XORs all later bytes,
+/// so the result is no longer than a fragment. Returns `None` if the lengths differ.
+fn xor_messages<'a>(mut messages: impl Iterator<Item = &'a Bytes>, flags: u16) -> Option<Bytes> {
+    let mut result = messages.next()?.to_vec();
+    let (_, rest) = postcard::take_from_bytes::<(u64, u32, u32, u64)>(&result).ok()?;
+    let flags_offset = result.len() - rest.len();
+    for message in messages {
+        if message.len() != result.len() {
+            return None;
+        }
+        for (byte, other) in result[flags_offset..].iter_mut().zip(&message[flags_offset..]) {
+            *byte ^= other;
+        }
+    }
+    *result.get_mut(flags_offset)? = append_postcard(Vec::new(), &flags)[0];
+    Some(result.into())
 }

@@ -10,7 +10,7 @@ use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::links::FRAME_LIFETIME;
-use crate::message::{FragmentHeader, Holding};
+use crate::message::{FragmentHeader, Holding, PARITY_GROUP_COUNT, reconstruct_fragment};
 
 /// A full window refuses fragments until frames expire.
 const MAX_WINDOW_FRAMES: usize = 4096;
@@ -30,6 +30,8 @@ pub(crate) struct CachedFrame {
     pub forwardable: bool,
     /// The single fragment of an audio frame needs no allocation.
     fragments: SmallVec<[Option<Bytes>; 1]>,
+    /// The parity messages that arrived while the frame was incomplete, with their groups.
+    parities: Vec<(u16, Bytes)>,
     received_count: usize,
     has_last: bool,
     /// Whether any fragment was retransmitted or came from the backup, so its original may follow.
@@ -47,6 +49,34 @@ impl CachedFrame {
             .iter()
             .enumerate()
             .filter_map(|(index, message)| Some((index, message.as_ref()?)))
+    }
+
+    /// Returns the highest fragment index received, plus one.
+    pub fn get_fragment_count(&self) -> usize {
+        self.fragments.len()
+    }
+
+    /// Returns the index of each fragment of a parity group, with the message if it was received.
+    pub fn iter_group(&self, group: u16) -> impl Iterator<Item = (u16, Option<&Bytes>)> + Clone {
+        let all_but_last = self.fragments[..self.fragments.len() - 1].iter().map(Option::as_ref);
+        (0..).zip(all_but_last).skip(group.into()).step_by(PARITY_GROUP_COUNT)
+    }
+
+    /// Returns the missing fragment of a group that has its parity and lacks exactly one.
+    fn reconstruct_fragment(&self) -> Option<(u16, Bytes)> {
+        let reconstruct_group = |(group, parity): &(u16, Bytes)| {
+            let members = self.iter_group(*group);
+            let mut missing = members.clone().filter(|(_, message)| message.is_none());
+            let (index, _) = missing.next().filter(|_| missing.next().is_none())?;
+            let others = members.filter_map(|(_, message)| message).chain([parity]);
+            Some((index, reconstruct_fragment(others, index)?))
+        };
+        self.parities.iter().find_map(reconstruct_group)
+    }
+
+    /// The size of each group is unknown until the last fragment has arrived.
+    pub fn has_usable_parity(&self) -> bool {
+        self.has_last && !self.parities.is_empty()
     }
 
     fn describe_holding(&self) -> Holding {
@@ -143,6 +173,7 @@ impl FrameWindow {
                 excess: header.excess,
                 forwardable,
                 fragments: SmallVec::with_capacity(capacity),
+                parities: Vec::new(),
                 received_count: 0,
                 has_last: false,
                 has_repair: false,
@@ -170,6 +201,28 @@ impl FrameWindow {
         frame.has_last |= header.last;
         self.byte_count += message.len();
         Insertion::New(frame)
+    }
+
+    /// Stores a parity message if its frame is partly received.
+    pub fn insert_parity(&mut self, header: &FragmentHeader, message: &Bytes) {
+        let frame_index = self.find_index(header.frame);
+        if self.byte_count < MAX_WINDOW_BYTES
+            && let Some(frame) = self.frames.get_mut(frame_index)
+            && (frame.number, frame.segment) == (header.frame, header.segment)
+            && !frame.is_complete()
+            && frame.parities.iter().all(|(group, _)| *group != header.index)
+        {
+            frame.parities.push((header.index, message.clone()));
+            self.byte_count += message.len();
+        }
+    }
+
+    /// Returns a missing fragment of frame `number` that its parity determines, and its index.
+    pub fn reconstruct_fragment(&self, number: u64) -> Option<(u16, Bytes)> {
+        let frame = self.frames.get(self.find_index(number));
+        frame
+            .filter(|frame| frame.number == number && frame.has_usable_parity())?
+            .reconstruct_fragment()
     }
 
     /// Moves the cursor past each frame that `release` accepts or that can no longer be awaited.
@@ -243,8 +296,9 @@ impl FrameWindow {
         while self.bounds.is_some_and(|[first, _]| now - first.captured_at > DELIVERY_DEADLINE)
             && let Some(frame) = self.frames.pop_front()
         {
-            self.byte_count -=
-                frame.iter_fragments().map(|(_, message)| message.len()).sum::<usize>();
+            let parities = frame.parities.iter().map(|(_, message)| message);
+            let messages = frame.iter_fragments().map(|(_, message)| message).chain(parities);
+            self.byte_count -= messages.map(Bytes::len).sum::<usize>();
             self.update_bounds();
         }
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod frame_window;
+mod parity;
 mod position;
 mod repair;
 mod repetition;
@@ -71,6 +72,14 @@ impl Relay {
                     open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
                 {
                     stream.handle_fragment(links, &mut self.delivery, &header, message);
+                }
+            }
+            PeerMessage::Parity(header) => {
+                if let Some(stream) =
+                    open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
+                {
+                    stream.window.insert_parity(&header, &message.body);
+                    stream.recover_fragment(links, &mut self.delivery, header.frame, message);
                 }
             }
             PeerMessage::Segment(segment) => {

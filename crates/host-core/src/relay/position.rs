@@ -110,6 +110,11 @@ impl RoutePosition {
         self.is_subscriber
     }
 
+    /// Returns the outputs that get a message received from `source`.
+    pub fn iter_destinations(&self, source: HostId) -> impl Iterator<Item = &Output> {
+        self.outputs.iter().filter(move |output| output.sending && output.host != source)
+    }
+
     /// Returns the hosts whose planned backup is this host.
     pub fn iter_protected_hosts(&self) -> impl Iterator<Item = HostId> {
         self.route.nodes.iter().filter(|node| node.backup == Some(self.index)).map(|node| node.host)

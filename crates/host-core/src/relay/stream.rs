@@ -11,12 +11,13 @@ use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
 use super::frame_window::{CachedFrame, FrameWindow, Insertion};
+use super::parity::ParitySender;
 use super::position::RoutePosition;
 use super::repetition::RepetitionQueue;
 use crate::delivery::Delivery;
 use crate::event::TraceEvent;
 use crate::links::{FRAME_LIFETIME, Links, Urgency, to_microseconds_u32};
-use crate::message::{FragmentHeader, Signal};
+use crate::message::{FragmentHeader, PeerMessage, Signal, decode_message};
 use crate::segment::Segment;
 
 /// A frame above its track's declared bitrate is forwarded only while the queue is shorter.
@@ -57,6 +58,7 @@ pub(super) struct Stream {
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     repetitions: RepetitionQueue,
+    parity_sender: ParitySender,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -74,6 +76,7 @@ impl Stream {
             repair_active_until: MonotonicTime::MIN,
             first_live_segment: 0,
             repetitions: RepetitionQueue::default(),
+            parity_sender: ParitySender::new(now),
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -232,6 +235,9 @@ impl Stream {
                 frame,
                 &message.body,
             );
+            if frame.is_complete() {
+                self.parity_sender.handle_complete_frame(links, position, message.peer, frame);
+            }
         }
         // A frame that still makes progress is waiting in a queue, which a repair would lengthen.
         self.missing_since.take_if(|(number, _)| *number == header.frame);
@@ -246,6 +252,26 @@ impl Stream {
                 retransmitted: message.retransmitted,
             });
             self.release_frames(links, delivery);
+        } else if frame.has_usable_parity() {
+            self.recover_fragment(links, delivery, header.frame, message);
+        }
+    }
+
+    /// Handles a fragment that parity determines as if `message` had carried it. That leads to the
+    /// next one, at most once for each parity group.
+    pub fn recover_fragment(
+        &mut self,
+        links: &mut Links,
+        delivery: &mut Delivery,
+        frame: u64,
+        message: &InboundMessage,
+    ) {
+        if let Some((index, body)) = self.window.reconstruct_fragment(frame)
+            && let Some(PeerMessage::Fragment(header)) = decode_message(&body)
+            && header.index == index
+        {
+            let message = InboundMessage { body, retransmitted: true, ..*message };
+            self.handle_fragment(links, delivery, &header, &message);
         }
     }
 
@@ -331,7 +357,7 @@ fn forward_fragment(
     body: &Bytes,
 ) {
     let (kind, captured_at) = (position.route.kind, frame.captured_at);
-    for output in position.outputs.iter().filter(|output| output.sending && output.host != source) {
+    for output in position.iter_destinations(source) {
         let urgency = if frame.excess || output.is_deferred {
             Urgency::Excess
         } else {
