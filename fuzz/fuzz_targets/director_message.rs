@@ -6,6 +6,8 @@
 #[path = "../../crates/host-core/tests/host/network.rs"]
 mod network;
 
+use std::sync::{Arc, LazyLock};
+
 use network::Network;
 use serde::{Deserialize, Serialize};
 use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
@@ -23,7 +25,25 @@ enum Step {
     Reconnect,
     Publish { keyframe: bool },
     Advance { milliseconds: u8 },
+    Restart,
 }
+
+/// A valid change with each kind of operation but `remove_track`.
+static OPERATIONS: LazyLock<Arc<[Operation]>> = LazyLock::new(|| {
+    let text = r#"[
+        {"op": "add_host", "host": "h2"},
+        {"op": "add_track", "track": "h2/game", "kind": "video", "bitrate_bps": 500000},
+        {"op": "update_track", "track": "h0/camera", "bitrate_bps": 1000000},
+        {"op": "subscribe", "host": "h0", "track": "h2/game"},
+        {"op": "set_layout", "host": "h0", "layout": {"slots": [{"name": "a", "source": "h2/game"}]}},
+        {"op": "set_scene", "name": "s", "scene": {"hosts": {"h1": {"subscriptions": [{"track": "h2/game"}]}}}},
+        {"op": "take_scene", "name": "s"},
+        {"op": "unsubscribe", "host": "h1", "track": "h2/game"},
+        {"op": "remove_host", "host": "h2"},
+        {"op": "remove_scene", "name": "s"}
+    ]"#;
+    serde_json::from_str(text).unwrap()
+});
 
 fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
     let routes = vec![network.build_route(0, &[]), network.build_route(1, &[(1, 0, None)])];
@@ -41,6 +61,7 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
     let operations = [Operation::RemoveTrack { track: "h0/camera".into() }].into();
     let updates = [
         SessionUpdate::ManifestChanged { version: 2, operations },
+        SessionUpdate::ManifestChanged { version: 2, operations: OPERATIONS.clone() },
         SessionUpdate::PeerChanged { host: network.get_host_id(1), peer: Some(peer) },
         SessionUpdate::RoutesChanged { routes: routes.clone(), removed: Vec::new() },
         SessionUpdate::EditChanged(edit),
@@ -86,6 +107,7 @@ fn run_steps(steps: Vec<Step>) {
             Step::Reconnect => {
                 network.hosts[0].core.handle_director_connected(network.now, Default::default())
             }
+            Step::Restart => network.hosts[0] = network.start_host(0, 2, Vec::new()),
             Step::Publish { keyframe } => _ = network.publish_frame(None, keyframe, &[0; 100]),
             Step::Advance { milliseconds } => network.advance_time(milliseconds.into()),
         }
