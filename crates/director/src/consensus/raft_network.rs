@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -19,6 +22,8 @@ use super::types::{LogId, ReplicaId, Snapshot, TypeConfig, Vote};
 
 /// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
+/// Per follower. A new entry is sent without waiting for the reply to the previous one.
+const MAX_APPENDS_IN_FLIGHT: usize = 4;
 /// The slowest snapshot transfer that does not time out.
 const MIN_SNAPSHOT_BYTES_PER_SECOND: usize = 500_000;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,6 +41,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct RaftClient {
     transport: Arc<dyn Transport>,
     target: ReplicaId,
@@ -78,6 +84,21 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         let result: Result<_, AppendRejection> =
             self.call_target(RaftRequest::AppendEntries(request), RPC_TIMEOUT).await?;
         Ok(result.map_err(AppendError::from))
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<TypeConfig>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+    {
+        let calls = requests.map(move |request| {
+            let (mut client, option) = (self.clone(), option.clone());
+            async move { client.append_entries(request, option).await }
+        });
+        Box::pin(async move { Ok(calls.buffered(MAX_APPENDS_IN_FLIGHT).boxed()) })
     }
 
     async fn vote(

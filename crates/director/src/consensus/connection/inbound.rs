@@ -2,11 +2,12 @@
 
 use axum::Router;
 use axum::http::{StatusCode, header};
-use futures_util::{TryStreamExt, stream};
+use futures_util::{TryStreamExt, poll, stream};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::task::coop::unconstrained;
 use trackmesh_protocol::codec::decode;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
@@ -14,6 +15,7 @@ use super::{
     QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, split_stream,
     write_frames,
 };
+use crate::consensus::rpc::TrafficClass;
 use crate::consensus::{Consensus, ReplicatedState};
 
 pub(crate) fn create_replica_router<S: ReplicatedState>(
@@ -58,12 +60,17 @@ async fn serve_connection<S: ReplicatedState>(
             };
             let permit = reply_queue.clone().reserve_owned().await?;
             let consensus = consensus.clone();
-            handlers.spawn(async move {
+            let is_ordered = request.get_traffic_class() == TrafficClass::Consensus;
+            let mut handler = Box::pin(async move {
                 permit.send(ReplyFrame {
                     request_id,
                     reply: consensus.handle_request(request).await,
                 });
             });
+            // The first poll queues an append for Raft, so pipelined appends keep their order.
+            if !is_ordered || poll!(unconstrained(&mut handler)).is_pending() {
+                handlers.spawn(handler);
+            }
             while handlers.try_join_next().is_some() {}
         }
         Ok(())

@@ -18,7 +18,7 @@ use crate::consensus::types::{Entry, LogId, Membership, ReplicaId, TypeConfig, V
 
 const WRITE_QUEUE_CAPACITY: usize = 1024;
 /// A replication request takes no further entry once it holds this many command bytes.
-const MAX_REPLICATION_BYTES: usize = 1 << 20;
+const MAX_REPLICATION_BYTES: usize = 256 << 10;
 
 type QueuedWrite = (LogWrite, IOFlushed<TypeConfig>);
 
