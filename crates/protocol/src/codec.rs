@@ -23,7 +23,15 @@ pub fn encode_wire<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Encodes `value` for storage.
 pub fn encode_stored<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    rmp_serde::to_vec_named(value).expect("protocol types serialize to MessagePack")
+    encode_stored_with_capacity(value, 0)
+}
+
+/// As [`encode_stored`]. A result of at most `capacity` bytes is never reallocated.
+pub fn encode_stored_with_capacity<T: Serialize + ?Sized>(value: &T, capacity: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity);
+    rmp_serde::encode::write_named(&mut bytes, value)
+        .expect("protocol types serialize to MessagePack");
+    bytes
 }
 
 /// Decodes the output of [`encode_wire`] or [`encode_stored`].

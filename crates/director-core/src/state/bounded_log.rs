@@ -30,13 +30,18 @@ impl<T, const MAX_WEIGHT: usize> BoundedLog<T, MAX_WEIGHT> {
     }
 
     pub(crate) fn push(&mut self, index: u64, entry: T, weight: usize) {
-        while self.total_weight > MAX_WEIGHT
-            && let Some(&(oldest_index, (_, oldest_weight))) = self.entries.get_min()
-        {
-            self.entries.remove(&oldest_index);
-            self.total_weight -= oldest_weight;
-        }
+        self.evict_entries(|_| false);
         self.entries.insert(index, (Arc::new(entry), weight));
         self.total_weight += weight;
+    }
+
+    /// Evicts the oldest entry while the weight exceeds `MAX_WEIGHT` or `is_expired` holds for it.
+    pub(crate) fn evict_entries(&mut self, is_expired: impl Fn(&T) -> bool) {
+        while let Some(&(index, (ref entry, weight))) = self.entries.get_min()
+            && (self.total_weight > MAX_WEIGHT || is_expired(entry))
+        {
+            self.entries.remove(&index);
+            self.total_weight -= weight;
+        }
     }
 }

@@ -22,6 +22,7 @@ use crate::rate_limit::RequestLimit;
 const MAX_HISTORY_WEIGHT: usize = 4096;
 /// Updates plus their operations and routes that a replica retains for hosts that lag or resume.
 const MAX_UPDATE_WEIGHT: usize = 4096;
+const UPDATE_RETENTION_US: u64 = 20_000_000;
 
 /// Identifies a session. Unlike its name, the value is never reused.
 #[derive(
@@ -85,6 +86,7 @@ pub struct ChangeRecord {
 pub struct LoggedUpdate {
     pub audience: Audience,
     pub update: SessionUpdate,
+    logged_at: SessionTimestamp,
 }
 
 /// The hosts that receive an update.
@@ -150,7 +152,13 @@ impl Session {
             SessionUpdate::PeerChanged { .. } | SessionUpdate::EditChanged(_) => 0,
         };
         self.revision += 1;
-        self.updates.push(self.revision, LoggedUpdate { audience, update }, 1 + element_count);
+        let logged_at = self.updated_at;
+        self.updates.evict_entries(|old| logged_at.0 - old.logged_at.0 > UPDATE_RETENTION_US);
+        self.updates.push(
+            self.revision,
+            LoggedUpdate { audience, update, logged_at },
+            1 + element_count,
+        );
     }
 
     pub(super) fn change_manifest(

@@ -248,3 +248,14 @@ fn a_host_that_is_removed_and_added_again_gets_a_greater_incarnation() {
     replica.invite_host(0);
     assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation.0, 2);
 }
+
+#[test]
+fn updates_expire_while_the_history_is_retained() {
+    let mut replica = Replica::new(2);
+    replica.timestamp.0 += 21 * SECOND_US;
+    replica.change_manifest(json!([{"op": "add_host", "host": "guest"}]));
+    let session = replica.state.list_sessions().next().unwrap();
+    assert_eq!(session.updates.list_after(0).count(), 1);
+    assert_eq!(session.history.list_after(0).count() as u64, session.manifest.version);
+    assert!(session.revision > 1);
+}

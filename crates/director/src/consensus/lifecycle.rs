@@ -23,8 +23,8 @@ const LEADERSHIP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The log is held in memory, so it is also compacted when its commands exceed both this size and
-/// that of the snapshot. The second bound keeps the cost of snapshots proportional to the writes.
+/// The log is held in memory, so it is also compacted when its commands approach both this size
+/// and the snapshot's. The second bound keeps the cost of snapshots proportional to the writes.
 const LOG_COMPACTION_BYTES: usize = 32 << 20;
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -69,6 +69,7 @@ impl<S: ReplicatedState> Consensus<S> {
             install_snapshot_timeout: 600_000,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_interval_entries),
             max_in_snapshot_log_to_keep: snapshot_interval_entries / 5,
+            broadcast_submitted_on_append: Some(true),
             enable_pre_vote: Some(true),
             // The start-up floor requires these three settings.
             enable_elect: false,
@@ -112,9 +113,7 @@ impl<S: ReplicatedState> Consensus<S> {
     async fn run_maintenance(&self, raft: &Raft<S>) -> Infallible {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            let snapshot_bytes = self.inner.state_machine.get_snapshot_bytes();
-            if self.inner.log_store.count_command_bytes() > LOG_COMPACTION_BYTES.max(snapshot_bytes)
-            {
+            if self.inner.log_store.count_command_bytes() > self.compute_compaction_bytes() {
                 self.compact_log(raft).await.ok();
             }
             if self.get_leadership().is_leader
@@ -123,6 +122,12 @@ impl<S: ReplicatedState> Consensus<S> {
                 tracing::warn!(%error, "cannot finish the membership change yet");
             }
         }
+    }
+
+    /// Differs among the replicas, so that a majority does not write its snapshots at once.
+    fn compute_compaction_bytes(&self) -> usize {
+        let max_bytes = LOG_COMPACTION_BYTES.max(self.inner.state_machine.get_snapshot_bytes());
+        max_bytes / 1024 * (768 + (self.replica_id().0 % 256) as usize)
     }
 
     async fn compact_log(&self, raft: &Raft<S>) -> anyhow::Result<()> {

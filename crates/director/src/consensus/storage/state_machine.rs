@@ -11,7 +11,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use redb::Database;
 use tokio::sync::broadcast;
-use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::codec::{decode, encode_stored, encode_stored_with_capacity};
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::snapshot_store::SnapshotStore;
@@ -103,7 +103,11 @@ impl<S: ReplicatedState> StateMachine<S> {
     /// Encodes a copy of the state while entries continue to be applied.
     pub async fn encode_snapshot(&self) -> io::Result<Snapshot> {
         let AppliedState { meta, state } = self.applied.read().clone();
-        let encode = move || Ok(Snapshot { meta, snapshot: encode_stored(&state).into() });
+        // Unused capacity is not resident, whereas a reallocation would double the peak.
+        let capacity = 2 * self.get_snapshot_bytes();
+        let encode = move || {
+            Ok(Snapshot { meta, snapshot: encode_stored_with_capacity(&state, capacity).into() })
+        };
         run_blocking(&*self.executor, encode).await
     }
 }
