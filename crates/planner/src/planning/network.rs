@@ -16,8 +16,10 @@ const BUDGET_PERMILLE: i64 = 955;
 /// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
 const CONGESTED_BUDGET_PERMILLE: i64 = 850;
 const CEILING_PERMILLE: i64 = 960;
-/// Heartbeats and routes take about this much of any uplink, which is a large share of a slow one.
-const MIN_HEADROOM_BPS: i64 = 80_000;
+/// Heartbeats and routes take a larger share of a slow uplink, within these bounds.
+const SIGNALING_PERCENT: i64 = 6;
+const MIN_SIGNALING_BPS: i64 = 80_000;
+const MAX_SIGNALING_BPS: i64 = 130_000;
 /// Jitter and forwarding time of one hop.
 const HOP_DELAY_MS: f32 = 4.0;
 /// On a slow uplink, a hop instead takes the time to send a small keyframe, up to a limit.
@@ -54,6 +56,8 @@ impl HostCapacity {
         let HostMeasurement { uplink_estimate_bps, uplink_limit_bps, .. } = *measurement;
         let uplink_bps = clamp_bitrate(uplink_estimate_bps.min(uplink_limit_bps));
         let is_congested = uplink_estimate_bps < uplink_limit_bps;
+        let signaling_bps =
+            (uplink_bps * SIGNALING_PERCENT / 100).clamp(MIN_SIGNALING_BPS, MAX_SIGNALING_BPS);
         let permille = if is_congested { CONGESTED_BUDGET_PERMILLE } else { BUDGET_PERMILLE };
         Self {
             id,
@@ -61,7 +65,7 @@ impl HostCapacity {
             is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
             is_congested,
             budget_bps: (uplink_bps * permille / 1000)
-                .min(uplink_bps - MIN_HEADROOM_BPS.min(uplink_bps / 8)),
+                .min(uplink_bps - signaling_bps.min(uplink_bps / 8)),
             ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,
             is_isolated: false,
         }
