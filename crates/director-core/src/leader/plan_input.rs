@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
@@ -26,8 +27,26 @@ const UPLINK_CHANGE_PERCENT: u64 = 5;
 const ROUND_TRIP_CHANGE_US: u32 = 20_000;
 const LOSS_CHANGE_PERMILLE: u16 = 30;
 
+/// Lists the connecting hosts that can now be planned. They wait for a connecting relay node,
+/// because trees that are built without it may leave no room to add it as a backup.
+pub(super) fn list_connected_hosts(
+    now: MonotonicTime,
+    session: &Session,
+    hosts: &HostTrackers,
+) -> Vec<HostId> {
+    let (mut connected, pending): (Vec<_>, Vec<_>) = (hosts.iter())
+        .filter_map(|(id, host)| host.is_connecting.then_some(*id))
+        .partition(|id| has_finished_connecting(now, session, hosts, *id));
+    let is_relay =
+        |id| session.manifest.hosts.get(id).is_some_and(|host| host.role == HostRole::Relay);
+    if pending.iter().any(is_relay) {
+        connected.retain(|id| hosts[id].status_since + CONNECT_TIMEOUT <= now);
+    }
+    connected
+}
+
 /// Returns whether `host` has opened its links, or has run out of time to do so.
-pub(super) fn has_finished_connecting(
+fn has_finished_connecting(
     now: MonotonicTime,
     session: &Session,
     hosts: &HostTrackers,

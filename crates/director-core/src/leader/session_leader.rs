@@ -14,7 +14,7 @@ use super::host_tracker::{HostTracker, HostTrackers};
 use super::liveness::{find_grace_period_end, find_status_changes};
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
-    find_quality_change, has_additional_link, has_finished_connecting, list_retirable_routes,
+    find_quality_change, has_additional_link, list_connected_hosts, list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
@@ -206,11 +206,7 @@ impl SessionLeader {
     }
 
     fn admit_connected_hosts(&mut self, now: MonotonicTime) {
-        let connecting_hosts = self.hosts.iter().filter(|(_, host)| host.is_connecting);
-        let connected_ids: Vec<_> = connecting_hosts
-            .map(|(id, _)| *id)
-            .filter(|id| has_finished_connecting(now, &self.session, &self.hosts, *id))
-            .collect();
+        let connected_ids = list_connected_hosts(now, &self.session, &self.hosts);
         for (id, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_connecting) {
             if connected_ids.contains(id) {
                 host.is_connecting = false;

@@ -136,3 +136,22 @@ fn plan_survives_a_snapshot() {
     let restored: DirectorState = decode(&encode_stored(&cluster.replica.state)).unwrap();
     assert_eq!(&restored.get_session(SESSION_ID).unwrap().plan, plan);
 }
+
+#[test]
+fn joining_host_waits_for_a_connecting_relay_node_until_its_timeout() {
+    let mut cluster = Cluster::new(3);
+    cluster.replica.change_manifest(json!([
+        {"op": "add_host", "host": "h3"},
+        {"op": "add_host", "host": "h4", "role": "relay"},
+        {"op": "subscribe", "host": "h3", "track": "h0/video"},
+    ]));
+    for index in [3, 4] {
+        cluster.replica.invite_host(index);
+        cluster.start_host(index);
+    }
+    cluster.get_host(4).has_director_link = false;
+    cluster.advance_ms(300);
+    assert_eq!(cluster.count_served_subscriptions(), 2);
+    cluster.advance_ms(200);
+    assert_eq!(cluster.count_served_subscriptions(), 3);
+}
