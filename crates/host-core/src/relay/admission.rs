@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
 use trackmesh_protocol::manifest::TrackKind;
@@ -21,6 +22,8 @@ const CONGESTED_BUDGET_PERCENT: u64 = 90;
 /// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
 const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
+/// A bypassed child then gets its copy back, without which it could not show that it has recovered.
+const MAX_BYPASS_DURATION: Duration = Duration::from_millis(1500);
 /// Stalls cluster, so the share of one deadline that they take reaches this multiple of their mean.
 const STALL_PEAK_FACTOR: f64 = 2.0;
 
@@ -47,6 +50,8 @@ enum Precedence {
         cause: Reverse<RepairCause>,
         depth: usize,
     },
+    /// A child of the publisher that is alive but does not supply its own child.
+    BypassedChild,
     OtherLease(Reverse<RepairCause>),
     UnrequestedLease,
 }
@@ -89,6 +94,9 @@ pub(super) fn admit_outputs(
                 let declined = is_shed || output.is_deferred || (leaving && is_relayed);
                 if declined && !output.declined && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
+                    if output.lease.is_some() {
+                        stream.lease_refusals.insert(output.host, links.now);
+                    }
                 }
                 output.declined = declined;
                 output.sending = !is_shed && !links.is_absent(output.host);
@@ -115,12 +123,18 @@ fn find_copies_over_budget(
     streams: &Streams,
     uplink_limit_bps: u64,
 ) -> BTreeMap<(StreamId, HostId), Restriction> {
+    let estimate_bps = links.endpoint.uplink_estimate_bps();
+    let is_congested = estimate_bps < uplink_limit_bps;
     let mut candidates = Vec::new();
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
         let outputs = position.outputs.iter().filter(|output| !links.is_absent(output.host));
         candidates.extend(outputs.enumerate().map(|(output_index, output)| {
-            let precedence = rank_output(links, position, output_index, output);
+            let precedence = if !is_congested && is_bypassed(links.now, position, output) {
+                Precedence::BypassedChild
+            } else {
+                rank_output(links, position, output_index, output)
+            };
             Candidate {
                 is_unplanned: matches!(
                     precedence,
@@ -138,9 +152,7 @@ fn find_copies_over_budget(
     }
     candidates.sort_unstable();
 
-    let estimate_bps = links.endpoint.uplink_estimate_bps();
-    let percent =
-        if estimate_bps < uplink_limit_bps { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
+    let percent = if is_congested { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
     let mut remaining_bps = estimate_bps / 100 * percent;
     let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
     let stall_reserve_bps = (remaining_bps as f64 * stall_share) as u64;
@@ -166,12 +178,28 @@ fn select_stall_restriction(candidate: &Candidate) -> Option<Restriction> {
         _ if candidate.kind == TrackKind::Audio => None,
         Precedence::FirstCopy
         | Precedence::ChildWithoutBackup
+        | Precedence::BypassedChild
         | Precedence::CorroboratedFailure => None,
         Precedence::Child => Some(Restriction::Deferred),
         Precedence::PlannedBackup { .. }
         | Precedence::OtherLease(_)
         | Precedence::UnrequestedLease => Some(Restriction::Shed),
     }
+}
+
+/// Returns whether an orphan of `output` needs its copy. The plan leaves a weak publisher no other
+/// reserve.
+fn is_bypassed(now: MonotonicTime, position: &RoutePosition, output: &Output) -> bool {
+    let is_orphan = |other: &Output| {
+        other
+            .lease
+            .is_some_and(|lease| lease.is_retry && now - lease.granted_at < MAX_BYPASS_DURATION)
+            && position.find_node(other.host).is_some_and(|node| {
+                node.backup == Some(position.index)
+                    && node.parent == position.route.find_index(output.host)
+            })
+    };
+    position.upstream.is_none() && output.lease.is_none() && position.outputs.iter().any(is_orphan)
 }
 
 fn rank_output(

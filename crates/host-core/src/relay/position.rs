@@ -71,6 +71,8 @@ pub(crate) struct Lease {
     pub expires_at: MonotonicTime,
     /// Present while the holder has not asked for the lease: the first frame that it was sent.
     pub first_pushed_frame: Option<u64>,
+    /// Whether the holder was declined shortly before, and so has found no other supplier.
+    pub is_retry: bool,
 }
 
 impl RoutePosition {

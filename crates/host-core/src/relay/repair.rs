@@ -15,6 +15,8 @@ use crate::message::{RepairCause, RepairRequest, Signal, encode_signal};
 
 /// A lease outlasts two lost renewals.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// A host that finds no other supplier asks again within this time of a refusal.
+const RETRY_WINDOW: Duration = Duration::from_millis(1500);
 /// The frames that one request with the cause `Hole` covers.
 const HOLE_FRAME_COUNT: u64 = 2;
 /// Holes and unrequested repairs use spare capacity only, so that they cannot feed a collapse.
@@ -159,10 +161,15 @@ impl Stream {
             granted_at: now,
             expires_at: now + LEASE_DURATION,
             first_pushed_frame: None,
+            is_retry: self.lease_refusals.get(&peer).is_some_and(|time| now - *time < RETRY_WINDOW),
         };
         if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
             let old_lease = output.lease;
-            output.lease = old_lease.map(|old| Lease { granted_at: old.granted_at, ..lease });
+            output.lease = old_lease.map(|old| Lease {
+                granted_at: old.granted_at,
+                is_retry: old.is_retry,
+                ..lease
+            });
             if let Some(end_frame) = old_lease.and_then(|old| old.first_pushed_frame) {
                 self.send_backfill(links, peer, request, end_frame);
             }
@@ -213,6 +220,7 @@ impl Stream {
                 granted_at: links.now,
                 expires_at: links.now + links.get_round_trip(orphan) + PUSH_LEASE_MARGIN,
                 first_pushed_frame: Some(first_frame),
+                is_retry: false,
             };
             let output = Output::new(orphan, Some(lease), 0);
             self.positions.get_mut(&route.id).expect("route is current").outputs.push(output);

@@ -234,3 +234,20 @@ fn an_unplanned_audio_lease_displaces_no_planned_video() {
     assert_eq!(network.get_counters(4).repair_requests, 0);
     assert_eq!(network.get_sequences(2), Vec::from_iter(0..90));
 }
+
+#[test]
+fn a_publisher_with_room_for_one_copy_bypasses_a_child_that_does_not_forward() {
+    let mut network = Network::with_uplink(3, 2_500_000);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(30);
+    network.drop_rule = Box::new(|source, _, length| source == 1 && length > 200);
+    network.publish_frames(180);
+    network.isolate_hosts(&[]);
+    network.publish_frames(300);
+    network.advance_time(500);
+    let sequences = network.get_sequences(2);
+    assert!(sequences.windows(2).all(|pair| pair[1] - pair[0] < 45), "sequences={sequences:?}");
+    for index in [1, 2] {
+        assert!(network.get_sequences(index).ends_with(&Vec::from_iter(450..510)), "index={index}");
+    }
+}
