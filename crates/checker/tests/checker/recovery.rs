@@ -131,7 +131,7 @@ fn an_indeterminate_verdict_binds_the_earlier_frames_of_survivors_only() {
 fn a_later_frame_may_lack_an_indeterminate_edit_only_while_both_of_its_hosts_recover() {
     for (failed_hosts, edited_from_ms, is_allowed) in [
         (&[RELAY, LEAF, PUBLISHER][..], 5500, true),
-        (&[RELAY, LEAF, PUBLISHER], 7500, false),
+        (&[RELAY, LEAF, PUBLISHER], 7100, false),
         (&[RELAY, LEAF], 5500, false),
         (&[RELAY, PUBLISHER], 5500, false),
     ] {
