@@ -71,7 +71,7 @@ pub(crate) struct Lease {
     pub expires_at: MonotonicTime,
     /// Present while the holder has not asked for the lease: the first frame that it was sent.
     pub first_pushed_frame: Option<u64>,
-    /// Whether the holder was declined shortly before, and so has found no other supplier.
+    /// Whether the holder's need has lasted: it was declined, or it holds a lease on an earlier route.
     pub is_retry: bool,
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::time::MonotonicTime;
 
 use super::position::{Lease, Output};
 use super::stream::Stream;
@@ -138,6 +139,11 @@ impl Stream {
         request: &RepairRequest,
     ) -> RequestOutcome {
         let now = links.now;
+        let is_retry = self.was_refused(now, peer)
+            || (self.positions.values().flat_map(|position| &position.outputs)).any(|output| {
+                output.host == peer
+                    && output.lease.is_some_and(|lease| now - lease.granted_at > DELIVERY_DEADLINE)
+            });
         let Some(position) = self
             .positions
             .get_mut(&request.route)
@@ -161,7 +167,7 @@ impl Stream {
             granted_at: now,
             expires_at: now + LEASE_DURATION,
             first_pushed_frame: None,
-            is_retry: self.lease_refusals.get(&peer).is_some_and(|time| now - *time < RETRY_WINDOW),
+            is_retry,
         };
         if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
             let old_lease = output.lease;
@@ -187,6 +193,10 @@ impl Stream {
         }
         position.outputs.push(Output::new(peer, Some(lease), 0));
         RequestOutcome::LeaseAdded
+    }
+
+    fn was_refused(&self, now: MonotonicTime, peer: HostId) -> bool {
+        self.lease_refusals.get(&peer).is_some_and(|time| now - *time < RETRY_WINDOW)
     }
 
     /// Supplies the protected hosts whose parent is `suspect` before they ask, which saves them up
@@ -239,6 +249,12 @@ impl Stream {
         self.send_segments(links, peer, request.route);
         let one_way_delay = links.get_round_trip(peer) / 2;
         let arrival_time = links.now + one_way_delay;
+        // After a refusal the uplink is full, and a long backfill would keep the live frames late.
+        let max_age = if self.was_refused(links.now, peer) {
+            FRAME_LIFETIME.min(PUSH_WINDOW + one_way_delay)
+        } else {
+            FRAME_LIFETIME
+        };
         for (number, frame) in self.window.iter_frames(request.first_frame) {
             let holding = request.holdings.get((number - request.first_frame) as usize);
             if number >= end_frame {
@@ -250,7 +266,7 @@ impl Stream {
             };
             if route.id != request.route
                 || frame.excess
-                || arrival_time - frame.captured_at > FRAME_LIFETIME
+                || arrival_time - frame.captured_at > max_age
             {
                 continue;
             }

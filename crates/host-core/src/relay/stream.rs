@@ -124,8 +124,13 @@ impl Stream {
             from: message.peer,
         });
         if !self.positions.contains_key(&route.id)
-            && let Some(position) = RoutePosition::new(&route, links.local_host)
+            && let Some(mut position) = RoutePosition::new(&route, links.local_host)
         {
+            let previous =
+                self.get_current_position().and_then(|position| position.upstream.as_ref());
+            if let Some((upstream, previous)) = position.upstream.as_mut().zip(previous) {
+                upstream.inherit_repair(links.now, previous);
+            }
             // The route may have been planned before its parent failed.
             if let Some(upstream) =
                 position.upstream.as_ref().filter(|upstream| upstream.parent != message.peer)

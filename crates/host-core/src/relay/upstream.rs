@@ -130,6 +130,13 @@ impl Upstream {
         })
     }
 
+    /// Requests a lease at once if the same parent is being repaired on the `previous` route.
+    pub fn inherit_repair(&mut self, now: MonotonicTime, previous: &Self) {
+        self.parent_declined = self.parent == previous.parent
+            && previous.lease.is_some()
+            && !previous.parent_activity.is_current(now);
+    }
+
     pub fn record_fragment(
         &mut self,
         now: MonotonicTime,
