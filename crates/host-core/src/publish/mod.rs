@@ -33,6 +33,8 @@ use crate::segment::select_edits;
 const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 /// How far the previous incarnation's session clock may have been ahead of this one's.
 const RESTART_CLOCK_MARGIN_US: u64 = 150_000;
+/// The longest time for which a restarted host holds back frames that repeat earlier timestamps.
+const MAX_RESTART_HOLD_US: u64 = 2_000_000;
 
 /// Identifies a published frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,10 @@ pub(crate) struct Publisher {
     incarnation: Incarnation,
     /// Bounds the timestamps that earlier incarnations and removed tracks sent.
     inherited_timestamp: Option<SessionTimestamp>,
+    joined_at: SessionTimestamp,
+    /// Frames up to this timestamp are not sent. A subscriber that has restarted too cannot tell
+    /// that they precede what it has delivered.
+    held_through: Option<SessionTimestamp>,
     tracks: BTreeMap<TrackId, PublishedTrack>,
     /// A new track continues after the sequence numbers of removed ones, whose name it may have.
     first_sequence: u64,
@@ -71,6 +77,8 @@ impl Publisher {
             host,
             incarnation,
             inherited_timestamp,
+            joined_at,
+            held_through: None,
             tracks: BTreeMap::new(),
             first_sequence: 0,
             newest_route_id: None,
@@ -117,7 +125,9 @@ impl Publisher {
             edits_in_force,
             payload,
         };
-        stream.send_frame(links, relay, &outgoing);
+        if Some(timestamp) > self.held_through {
+            stream.send_frame(links, relay, &outgoing);
+        }
         // The new subscriber's own request would arrive a round trip later.
         stream.needs_keyframe &= !frame.metadata.keyframe;
         if stream.needs_keyframe && stream.admit_keyframe_request(links.now) {
@@ -217,6 +227,8 @@ impl Publisher {
     /// Records that a peer received `timestamp` from an earlier incarnation. Frames of one more
     /// deadline may still be in transit.
     pub fn record_earlier_timestamp(&mut self, timestamp: SessionTimestamp) {
+        let hold_limit = SessionTimestamp(self.joined_at.0.saturating_add(MAX_RESTART_HOLD_US));
+        self.held_through = self.held_through.max(Some(timestamp.min(hold_limit)));
         let bound = Some(SessionTimestamp(
             timestamp.0.saturating_add(DELIVERY_DEADLINE.as_micros() as u64),
         ));
