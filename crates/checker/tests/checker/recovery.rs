@@ -143,7 +143,7 @@ fn a_later_frame_may_lack_an_indeterminate_edit_only_while_both_of_its_hosts_rec
         if is_allowed {
             run.assert_passes();
         } else {
-            run.assert_violates(Rule::P4, r#"host="leaf""#);
+            run.assert_violates(Rule::P4, "the verdicts require edits=[1]");
         }
     }
 }
