@@ -110,6 +110,16 @@ pub struct Clock {
     pub drift_ppm: i16,
 }
 
+impl Clock {
+    /// The generator's default bound, which stands for ordinary hardware.
+    pub const DEFAULT_MAX_ERROR: Self = Self { offset_ms: 1000, drift_ppm: 20 };
+
+    pub fn is_faulty(self) -> bool {
+        self.offset_ms.unsigned_abs() > Self::DEFAULT_MAX_ERROR.offset_ms.unsigned_abs()
+            || self.drift_ppm.unsigned_abs() > Self::DEFAULT_MAX_ERROR.drift_ppm.unsigned_abs()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Track {
     /// `HOST/TRACK`.

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use trackmesh_director_core::PLAN_REJECTION_MESSAGE;
 
 use super::control_shards::ControlShards;
-use super::faults::{needs_emulated_hosts, needs_emulated_replicas};
+use super::faults::{needs_emulated_host, needs_emulated_replicas};
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
 use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads};
@@ -81,7 +81,6 @@ impl Deployment {
             director_links: Vec::new(),
             director_proxies: Vec::new(),
         };
-        let host_launcher = launcher.with_emulation(needs_emulated_hosts(workload));
         for (index, (invitation, media_port)) in
             invitations.into_iter().zip(media_ports).enumerate()
         {
@@ -94,7 +93,10 @@ impl Deployment {
                 uplink_limit_bps: workload.hosts[index].uplink_limit_bps,
                 trace,
             };
-            deployment.hosts.push(HostNode::create(&host_launcher, settings)?);
+            let is_emulated = needs_emulated_host(workload, &workload.hosts[index]);
+            deployment
+                .hosts
+                .push(HostNode::create(&launcher.with_emulation(is_emulated), settings)?);
         }
         deployment.skew_host_clocks(workload)?;
         deployment.hosts.iter_mut().try_for_each(|host| host.node.start_process())?;

@@ -9,9 +9,9 @@ use anyhow::Context;
 use super::deployment::Deployment;
 use crate::cluster::DirectorNode;
 use crate::cluster::operating_system::Signal;
-use crate::fault::{ActiveFault, FaultKind, FaultTarget, Phase};
+use crate::fault::{ActiveFault, FaultKind, FaultTarget, Phase, Victim};
 use crate::playback::Playback;
-use crate::workload::{Clock, Workload};
+use crate::workload::{Clock, Host, Workload};
 
 const PROVOKED_WRITE_PERIOD: Duration = Duration::from_secs(1);
 const PROVOKED_WRITE_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,16 +22,30 @@ pub(super) fn needs_emulated_replicas(workload: &Workload) -> bool {
         .any(|kind| matches!(kind, DirectorClockStepMs(_) | DirectorDiskFull | DirectorPowerLoss))
 }
 
-pub(super) fn needs_emulated_hosts(workload: &Workload) -> bool {
-    workload.hosts.iter().any(|host| host.clock != Clock::default())
-        || workload.list_fault_kinds().any(|kind| matches!(kind, FaultKind::ClockStepMs(_)))
+/// A scenario whose clocks all have at most the default error runs the production command.
+pub(super) fn needs_emulated_host(workload: &Workload, host: &Host) -> bool {
+    let may_step = workload.list_faults().any(|fault| {
+        let names_other_host = matches!(&fault.victim, Victim::Host(name) if *name != host.name);
+        matches!(fault.kind, FaultKind::ClockStepMs(_))
+            && fault.session == host.session
+            && !names_other_host
+    });
+    may_step
+        || host.clock != Clock::default()
+            && workload.hosts.iter().any(|host| host.clock.is_faulty())
 }
 
 /// Returns the parts of `workload` that only the simulator applies.
 pub(super) fn list_unsupported_conditions(workload: &Workload) -> Vec<String> {
-    let control_hosts = &workload.hosts[workload.count_daemon_hosts()..];
+    let (daemon_hosts, control_hosts) = workload.hosts.split_at(workload.count_daemon_hosts());
+    let has_clock_error = |host: &Host| host.clock != Clock::default();
     let mut conditions = Vec::new();
-    if control_hosts.iter().any(|host| host.clock != Clock::default()) {
+    if daemon_hosts.iter().any(|host| has_clock_error(host) && !needs_emulated_host(workload, host))
+    {
+        let Clock { offset_ms, drift_ppm } = Clock::DEFAULT_MAX_ERROR;
+        conditions.push(format!("clock errors within {offset_ms} ms and {drift_ppm} ppm"));
+    }
+    if control_hosts.iter().any(has_clock_error) {
         conditions.push("clock offset and drift of control hosts".to_owned());
     }
     if control_hosts.iter().any(|host| host.director_delay_us > 0) {
@@ -42,13 +56,15 @@ pub(super) fn list_unsupported_conditions(workload: &Workload) -> Vec<String> {
 
 impl Deployment {
     pub(super) fn skew_host_clocks(&mut self, workload: &Workload) -> anyhow::Result<()> {
-        let clocks = self.hosts.iter_mut().zip(workload.hosts.iter().map(|host| host.clock));
-        clocks.filter(|(_, clock)| *clock != Clock::default()).try_for_each(|(host, clock)| {
-            host.node.update_machine(|machine| {
-                machine.clock_offset_us = i64::from(clock.offset_ms) * 1000;
-                machine.clock_drift_ppm = clock.drift_ppm;
-            })
-        })
+        let hosts = self.hosts.iter_mut().zip(&workload.hosts);
+        hosts.filter(|(_, host)| needs_emulated_host(workload, host)).try_for_each(
+            |(host, Host { clock, .. })| {
+                host.node.update_machine(|machine| {
+                    machine.clock_offset_us = i64::from(clock.offset_ms) * 1000;
+                    machine.clock_drift_ppm = clock.drift_ppm;
+                })
+            },
+        )
     }
 
     /// Makes every replica write, so that a disk fault takes effect at once in an idle group. A

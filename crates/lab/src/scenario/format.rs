@@ -12,7 +12,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::{Bitrate, HumanDuration};
 
 use crate::fault::{FaultKind, Victim};
-use crate::workload::TraceFrame;
+use crate::workload::{Clock, TraceFrame};
 
 pub(super) const fn from_millis(milliseconds: u64) -> HumanDuration {
     HumanDuration(Duration::from_millis(milliseconds))
@@ -162,8 +162,8 @@ impl Default for Generator {
             relay_node_uplink: Bitrate(500_000_000),
             uplinks: Vec::new(),
             unreachable_pair_share: 0.0,
-            max_clock_offset_ms: 1000,
-            max_clock_drift_ppm: 20,
+            max_clock_offset_ms: Clock::DEFAULT_MAX_ERROR.offset_ms as u16,
+            max_clock_drift_ppm: Clock::DEFAULT_MAX_ERROR.drift_ppm as u8,
             max_director_delay: from_millis(0),
             tracks_per_host: PerKind { video: 2, audio: 2 },
             video: TrackSettings::default(),
