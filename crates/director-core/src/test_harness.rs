@@ -83,7 +83,17 @@ impl Replica {
         track: &str,
         operation: EditOperation,
     ) -> Result<Edit, CommandError> {
-        let (request, target) = (create_request(key), EditTarget::Offset(SECOND_US as i64));
+        self.submit_edit_at(key, track, operation, EditTarget::Offset(SECOND_US as i64))
+    }
+
+    pub fn submit_edit_at(
+        &mut self,
+        key: Option<&str>,
+        track: &str,
+        operation: EditOperation,
+        target: EditTarget,
+    ) -> Result<Edit, CommandError> {
+        let request = create_request(key);
         match self.apply_action(Action::SubmitEdit {
             request,
             track: track.into(),

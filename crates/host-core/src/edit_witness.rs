@@ -47,15 +47,21 @@ impl EditWitness {
         }
     }
 
-    /// Returns the publisher's decision if the received media shows it.
+    /// Returns the publisher's decision if the received media shows it. For a next-frame edit that
+    /// no frame listed, returns `Indeterminate` with the first target that contradicts no frame.
     pub fn infer_verdict(&self, edit: &EditQuery) -> Option<Verdict> {
         let observations = self.incarnations.get(&edit.incarnation);
         if let Some(&target) = observations.and_then(|seen| seen.accepted.get(&edit.id)) {
             return Some(Verdict::Accepted { target });
         }
+        let newest_timestamp = self.find_newest_timestamp(edit.incarnation);
+        let Some(target) = edit.target else {
+            let target = SessionTimestamp(newest_timestamp?.0.saturating_add(1));
+            return Some(Verdict::Indeterminate { target });
+        };
         // Had the publisher accepted, that frame's segment would have listed the edit. Frames of
         // earlier incarnations predate the command.
-        refuse_if_late(edit.target?, self.find_newest_timestamp(edit.incarnation))
+        refuse_if_late(target, newest_timestamp)
     }
 
     /// Returns the greatest timestamp seen from `last_incarnation` or an earlier one.

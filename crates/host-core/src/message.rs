@@ -94,6 +94,7 @@ pub enum Signal {
     /// From a restarted publisher. The receiver delivers no more frames of the edit's incarnation.
     EditQuery(EditQuery),
     /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
+    /// `Verdict::Indeterminate` gives the earliest target of a next-frame edit that no frame listed.
     EditObserved {
         edit: EditId,
         verdict: Verdict,

@@ -66,6 +66,7 @@ pub enum HostReport {
     /// The publisher's decision, repeated until a verdict is committed.
     EditDecided { edit: EditId, verdict: Verdict },
     /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
+    /// `Verdict::Indeterminate` gives the earliest target of a next-frame edit that no frame listed.
     EditObserved { edit: EditId, verdict: Verdict },
     /// The host's UDP addresses, repeated until its `Peer` entry lists them.
     AddressesChanged(Vec<SocketAddr>),

@@ -13,7 +13,7 @@ use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::host_tracker::HostTrackers;
 use super::{LeaderOutput, Outputs};
@@ -28,6 +28,8 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reports of a verdict that was proposed within this time are duplicates.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bounds how far one host's answer can postpone an indeterminate next-frame edit.
+const MAX_TARGET_LEAD_US: u64 = 60_000_000;
 
 #[derive(Debug)]
 pub(super) struct EditSettlement {
@@ -46,6 +48,8 @@ struct PendingEdit {
     orphaned_revision: Option<u64>,
     /// The hosts that saw no deciding frame and had fenced the edit's incarnation.
     responders: BTreeSet<HostId>,
+    /// For a next-frame edit, the first timestamp after all frames that subscribers have reported.
+    min_target: SessionTimestamp,
 }
 
 impl EditSettlement {
@@ -67,6 +71,7 @@ impl EditSettlement {
                 proposed_at: MonotonicTime::MIN,
                 orphaned_revision: None,
                 responders: BTreeSet::new(),
+                min_target: SessionTimestamp::default(),
             });
             let is_orphaned =
                 session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
@@ -109,7 +114,14 @@ impl EditSettlement {
         if is_possible_decision(&record.edit, verdict) {
             return pending.propose_verdict(now, session, id, verdict);
         }
-        if verdict == Verdict::Pending && pending.responders.insert(responder?) {
+        match verdict {
+            Verdict::Indeterminate { target } => {
+                pending.min_target = pending.min_target.max(target)
+            }
+            Verdict::Pending => {}
+            _ => return None,
+        }
+        if pending.responders.insert(responder?) {
             self.timeout = now;
         }
         None
@@ -169,8 +181,11 @@ impl PendingEdit {
         let edit = record.edit;
         let hosts = self.list_outstanding_hosts(now, session, hosts, record);
         if hosts.is_empty() && self.orphaned_revision.is_some() {
-            // A next-frame edit starts after the frames of the ended incarnation.
-            let target = edit.target.unwrap_or(session.updated_at);
+            // A next-frame edit starts after the frames of the ended incarnation, which may lead.
+            let max_target =
+                SessionTimestamp(session.updated_at.0.saturating_add(MAX_TARGET_LEAD_US));
+            let target =
+                edit.target.unwrap_or(self.min_target.clamp(session.updated_at, max_target));
             return self.propose_verdict(now, session, edit.id, Verdict::Indeterminate { target });
         }
         (is_query_due && !hosts.is_empty()).then_some(LeaderOutput::Notify(Notice::EditQuery {

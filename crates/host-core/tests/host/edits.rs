@@ -175,3 +175,13 @@ fn a_restarted_publisher_refuses_a_target_that_its_previous_process_had_passed()
     assert!(matches!(find_verdict(&mut network, 0, passed.id), Verdict::Refused(_)));
     assert!(matches!(find_verdict(&mut network, 0, future.id), Verdict::Accepted { .. }));
 }
+
+#[test]
+fn a_subscriber_bounds_the_target_of_a_next_frame_edit_that_no_frame_listed() {
+    let mut network = start_chain();
+    network.advance_time(200);
+    let target =
+        SessionTimestamp(network.hosts[1].frames.last().unwrap().metadata.timestamp_us.0 + 1);
+    let edit = build_edit(&network, 1, None, EditOperation::Blank);
+    assert_eq!(query_edit(&mut network, edit), Verdict::Indeterminate { target });
+}

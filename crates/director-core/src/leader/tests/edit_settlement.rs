@@ -4,6 +4,7 @@ use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::*;
+use crate::EditTarget;
 
 const EDIT_ID: EditId = EditId(1);
 const TOO_LATE: Verdict = Verdict::Refused(Refusal::TooLate { late_by_us: 1 });
@@ -99,4 +100,17 @@ fn only_the_restarted_publisher_answers_for_a_subscriber_without_director_link()
         cluster.send_report(index, HostReport::PeerEditObserved { peer, edit: EDIT_ID, verdict });
         assert_eq!(read_verdict_after(&mut cluster, 1000), expected);
     }
+}
+
+#[test]
+fn indeterminate_next_frame_edit_starts_after_the_frames_that_led_the_clock() {
+    let mut cluster = Cluster::new(4);
+    cluster
+        .replica
+        .submit_edit_at(None, "h0/video", EditOperation::Blank, EditTarget::NextFrame)
+        .unwrap();
+    let target = SessionTimestamp(cluster.replica.timestamp.0 + 5_000_000);
+    cluster.get_host(2).observed_verdict = Verdict::Indeterminate { target };
+    cluster.start_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 1000), Verdict::Indeterminate { target });
 }
