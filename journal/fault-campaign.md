@@ -21,6 +21,17 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 6321 | P3 | An unplanned lease filled a slow uplink | A fixed headroom for signaling |
 | 2433 | Recovery | A downgrade interrupted a subscription although demand fit | Only in overload |
 | 2522 | P8 | Each appended route postponed a removal | [planner-transitions.md](planner-transitions.md) |
+| 22919 | P5 | A lease for lag needed more headroom than the plan reserves | A planned backup admits every cause, nearest to the publisher first |
+| 34345 | Gate | An audio lease displaced a planned video copy, and never ended at 10 frames a second | Unplanned leases rank last; consecutive frames count as activity |
+| 55112 | P3 | A weak publisher's only reserve was the copy of a child that was alive and forwarded nothing | An orphan's second request takes that copy for 1.5 s |
+| 58754 | P3 | Each new route restarted the detection of lag, and its backfill kept a full uplink late | The repair carries over; a short backfill after a refusal |
+| 41254 | P1 | The welcome timeout grew with the host's own pause | It grows with the duration of the attempt |
+| 57140 | P7 | Publisher and subscriber both restarted, and the publisher's clock had been ahead | The publisher holds back the earlier timestamps |
+| 67111 | P4 | An `indeterminate` next-frame edit took the directors' time, which frames had passed | Subscribers report their newest timestamp |
+| 44511 | Recovery | A route issued for latency ended an upgrade's wait for a keyframe | Only a change of subscribers ends it |
+| 37686 | Recovery | Signaling took up to 155 kbps, and 118 kbps were left for it | 6% of the uplink, from 80 to 130 kbps |
+| 24886 | P5 | The uplinks were full before the second relay node had connected | Joining hosts wait for it; it cannot join below the host that it protects |
+| 30744 | Recovery | A reservation lacked the edges of its relay nodes, and newer ones took its retirement | It records them, and the oldest goes first |
 
 The trace of seed 296 also showed hosts flooding each other with expired segments.
 
@@ -35,10 +46,35 @@ These demanded what no system can do, or what the design excludes. Each exceptio
 | 34 | Frames between the two ends of a cut link, without a director | Excludes that pair; `mixed-faults` still requires them |
 | 525, 2302 | A staged or just saved subscription starts without a director | Waits for the director |
 | 327 | No interruption by a downgrade in overload | Excludes reported staging there, and rejects staging that lasts |
-| 427 | No lasting shedding at demand 0.67, also for a private host whose relay nodes are full | Allows it, and requires of all schedules that every estimate and link recovers |
+| 46575 | `indeterminate` binds two hosts that were declared down and reach only each other | Exempts them until 2 s after either returns |
 
-The last row may hide poor packing of relay nodes. Two checks became stricter: any network or
+Two checks became stricter: any network or
 director fault used to suspend P1's catch-up and P8's removal for all hosts, and catch-up was checked only at the end.
+
+## Needless shedding
+
+At first every schedule excluded shed subscriptions, and a private host allowed lasting shedding (seed 427). That exception was
+wrong: it hid that the planner never moved other hosts off a full relay node. Shedding now counts as a freeze up to a demand of 0.67.
+
+| Check and planner | Failures |
+|---|---|
+| In overload, the unshed demand must reach 0.67 of the uplinks | 94 of 1,000, of which 10 at a demand of 0.67, all of private hosts |
+| It must reach 0.5; capacity is released along the whole relay path | 10 of 7,500 |
+
+The bound of 0.67 was dropped before it was committed. An overloaded uplink here holds two or three video copies, and with reserves,
+plans without any idle copy reached only 0.66. A single relay node adds little, because other uplinks must reserve all that it sends.
+
+What failed:
+
+- Forbidding moves of a staged subscription's edges postponed 4 of 170 staged subscriptions instead of 2.
+- Giving audio a video reserve at any demand below overload left five subscriptions unprotected (seed 45600). It now stops at 0.75.
+
+## Missed frames in the built-in scenarios
+
+Neither was caused by a relay failure. In `version-skew` (seed 419, 9 frames), a new subscription was staged for 6.9 s, over several
+retirements by slow publishers. In `director-outage` (7 of 20 seeds, up to 38 frames), all misses began 1.6 s after the directors returned.
+In the traced run, they were new subscriptions whose publisher had not reconnected: the simulator's own copy of the reconnection policy waited up to 1.8 s
+between attempts, and the daemon's 1 s. Both now run `ReconnectPolicy`. Seeds 419 and 401 then missed no frame; the planner had changed too.
 
 ## Injected bugs
 
