@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 
-use super::draft::{Draft, Rank, StreamIndex};
+use super::draft::{Draft, Rank, Stream, StreamIndex};
 use super::network::HostIndex;
 use super::placement::Guarantee;
 use super::release::Release;
@@ -236,20 +236,19 @@ impl Draft<'_> {
         if suppliers.len() == 1 && self.insert_leaf(stream, node, Guarantee::Unprotected) {
             return Ok(());
         }
+        // In overload, a downgrade may interrupt a running subscription.
+        let prefers_moves = self.is_overloaded && request.renditions.len() > 1;
+        if prefers_moves && let Some(result) = self.admit_by_lookahead(request) {
+            return result;
+        }
         if failure_counts[stream] < 2 * MAX_FAILED_SEARCHES {
             if self.insert_by_preemption(stream, host, request.rank, &suppliers) {
                 return Ok(());
             }
             failure_counts[stream] += 1;
         }
-        if self.remaining_lookaheads > 0 {
-            if self.prepare_insertion(stream, host) {
-                return self
-                    .find_request_node(request)
-                    .map(drop)
-                    .ok_or(DegradationCause::RouteTransition);
-            }
-            self.remaining_lookaheads -= 1;
+        if !prefers_moves && let Some(result) = self.admit_by_lookahead(request) {
+            return result;
         }
         let state = &self.streams[stream];
         let has_parent = suppliers.iter().any(|parent| {
@@ -261,6 +260,16 @@ impl Draft<'_> {
         } else {
             DegradationCause::UplinkCapacity
         })
+    }
+
+    /// Returns `None` if no chain of moves makes room for `request`.
+    fn admit_by_lookahead(&mut self, request: &Request) -> Option<Result<(), DegradationCause>> {
+        let remaining_lookaheads = self.remaining_lookaheads.checked_sub(1)?;
+        if !self.prepare_insertion(request.renditions.end - 1, request.host) {
+            self.remaining_lookaheads = remaining_lookaheads;
+            return None;
+        }
+        Some(self.find_request_node(request).map(drop).ok_or(DegradationCause::RouteTransition))
     }
 
     fn upgrade_renditions(&mut self, requests: &[Request]) {
@@ -290,11 +299,12 @@ impl Draft<'_> {
             return;
         }
         let (node, release) = (node.to_detached(), Release { is_staged: node.is_staged, depth: 0 });
+        let may_move_edges = !self.streams.iter().any(Stream::may_await_keyframe);
         let better_renditions = request.renditions.start..current;
         for (stream, failure_count) in
             better_renditions.clone().zip(&mut failure_counts[better_renditions])
         {
-            let may_search = *failure_count < MAX_FAILED_SEARCHES;
+            let may_search = may_move_edges && *failure_count < MAX_FAILED_SEARCHES;
             let unprotected_count = self.streams[current].tree.count_unprotected_nodes();
             if self.run_transaction(|draft| {
                 (draft.insert_leaf(stream, node, Guarantee::Protected)

@@ -31,9 +31,7 @@ impl Draft<'_> {
                 delta.retired.extend(ids.filter(|(_, id)| self.input.retirable.contains(id)));
             }
         }
-        let has_transition = (self.streams.iter()).any(|stream| {
-            stream.is_in_transition || (stream.routes.is_some() && self.needs_new_route(stream))
-        });
+        let has_transition = self.has_transition();
         for entry in &mut degradations {
             // `prepare_insertion` succeeded. Its next step needs a retirement.
             if (entry.state, entry.cause)
@@ -49,6 +47,13 @@ impl Draft<'_> {
         degradations.sort_unstable();
         delta.degradations = (degradations != plan.degradations).then_some(degradations);
         (delta != empty).then_some(delta)
+    }
+
+    /// Returns whether any route will be waiting to retire after this run.
+    pub fn has_transition(&self) -> bool {
+        self.streams.iter().any(|stream| {
+            stream.is_in_transition || (stream.routes.is_some() && self.needs_new_route(stream))
+        })
     }
 
     /// Returns whether the draft differs from the current route in more than its node order.

@@ -12,9 +12,8 @@ const MAX_UNRATIONED_DEMAND_RATIO: f64 = 0.75;
 /// Each tree spends a copy on each of its relay nodes. Rationed ones therefore join only the largest
 /// trees, up to a demand of this multiple of their capacity.
 const RELAYED_DEMAND_RATIO: f64 = 1.2;
-/// The sum of reserves in overload, as a multiple of the largest budget. Below this, the orphans of a
-/// scene change find no room and are interrupted.
-const MAX_RESERVE_RATIO: f64 = 1.4;
+/// The sum of reserves that overload tolerates, as a multiple of the largest budget.
+const MAX_RESERVE_RATIO: f64 = 1.0;
 /// Each failed lookahead takes several milliseconds.
 const MAX_FAILED_LOOKAHEADS: u8 = 3;
 
@@ -26,7 +25,12 @@ impl Draft<'_> {
         let budget_bps: f64 = self.network.hosts.iter().map(|host| host.budget_bps as f64).sum();
         self.is_overloaded = demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
         self.is_lightly_loaded = demand_bps <= budget_bps * MAX_LIGHT_DEMAND_RATIO;
-        self.remaining_lookaheads = if self.is_overloaded { 0 } else { MAX_FAILED_LOOKAHEADS };
+        let tracks = self.streams.chunk_by(|left, right| left.id.track == right.id.track);
+        let lowest_renditions = tracks.filter_map(|renditions| renditions.last());
+        let min_demand_bps: f64 =
+            lowest_renditions.map(|stream| self.compute_active_demand_bps(stream)).sum();
+        let may_fit = min_demand_bps <= budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
+        self.remaining_lookaheads = if may_fit { MAX_FAILED_LOOKAHEADS } else { 0 };
         self.min_relayed_subscriber_count = self.ration_relays(budget_bps).unwrap_or(0);
     }
 

@@ -46,6 +46,12 @@ pub struct Stream<'a> {
 }
 
 impl Stream<'_> {
+    /// Returns whether the publisher may be deferring the current route until the keyframe of an
+    /// upgrade. Another route of the track would end that wait and freeze the upgraded subscribers.
+    pub fn may_await_keyframe(&self) -> bool {
+        self.id.rendition > 0 && self.is_in_transition
+    }
+
     pub fn count_subscriptions(&self) -> usize {
         self.track.map_or(0, |track| track.subscriptions.len())
     }

@@ -33,6 +33,9 @@ impl Draft<'_> {
             trees.swap_remove(index);
         }
         if !trees.is_empty() && !self.insert_subscriber(stream, host, true) {
+            if !self.has_transition() {
+                return false;
+            }
             for (host, peak_bps) in peak_loads_bps.into_iter().enumerate() {
                 self.network.hosts[host].budget_bps -=
                     (peak_bps - self.ledger.settled.get_peak_load_bps(host)).max(0);

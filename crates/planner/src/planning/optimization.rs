@@ -37,7 +37,14 @@ impl Draft<'_> {
             .partition(|stream| self.needs_new_route(&self.streams[*stream]));
         // Optional transitions would delay the subscriptions that wait for capacity.
         let has_staged_node = self.has_staged_node();
-        unchanged.retain(|stream| !has_staged_node && !self.streams[*stream].is_in_transition);
+        let deferred = self.streams.iter().filter(|stream| stream.may_await_keyframe());
+        let deferred_tracks = Vec::from_iter(deferred.map(|stream| stream.id.track));
+        unchanged.retain(|stream| {
+            let state = &self.streams[*stream];
+            !(has_staged_node
+                || state.is_in_transition
+                || deferred_tracks.contains(&state.id.track))
+        });
         changed.iter().for_each(|stream| self.improve_tree(*stream, InsertionOrder::Dispersed));
         self.reparent_nodes(&[&changed[..], &unchanged].concat());
         self.review_trees(unchanged);
