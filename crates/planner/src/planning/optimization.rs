@@ -35,6 +35,12 @@ impl Draft<'_> {
                 state.tree.nodes().len() > 2 && !state.has_staged_node()
             })
             .partition(|stream| self.needs_new_route(&self.streams[*stream]));
+        let is_retirement_only = changed.is_empty()
+            && (self.input.plan.iter_previous_routes())
+                .any(|route| self.input.retirable.contains(&route.id));
+        if is_retirement_only && self.is_lightly_loaded {
+            return;
+        }
         // Optional transitions would delay the subscriptions that wait for capacity.
         let has_staged_node = self.has_staged_node();
         let deferred = self.streams.iter().filter(|stream| stream.may_await_keyframe());
@@ -60,11 +66,8 @@ impl Draft<'_> {
             Reverse(costs_ms.fold(0.0, f32::max) as u64)
         });
         selected.extend(streams.iter().take(REVIEWED_TREE_COUNT));
-        for stream in selected {
-            for order in INSERTION_ORDERS {
-                self.improve_tree(stream, order);
-            }
-        }
+        let order = INSERTION_ORDERS[version % INSERTION_ORDERS.len()];
+        selected.into_iter().for_each(|stream| self.improve_tree(stream, order));
     }
 
     fn improve_tree(&mut self, stream: StreamIndex, order: InsertionOrder) {
