@@ -60,5 +60,5 @@ The publisher asks at once. Spreading costs more time than it saves.
 
 ## Stripes
 
-Not built. The model in `design-choice.md` predicts 7% of the p99 in `heavy` and nothing at the reference load, for four times the
+Built later; see `stripes.md`. The model in `design-choice.md` predicts 7% of the p99 in `heavy` and nothing at the reference load, for four times the
 routes, segments and leases. The scheduler order gained as much.

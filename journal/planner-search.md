@@ -29,7 +29,7 @@ propagation plus the longest keyframe burst on the path, in ms. It is computed f
 | No rebuild for delay | 172 | 260 | 321 | 1 | 8 | 33 |
 | One rebuild order (nearest first) | 148 | 227 | 235 | 0 | 3 | 51 |
 
-## Decision
+## First decision
 
 Reserve price 60, move cost 25, and 12 parents searched up to 3 times a stream; the rest as in the first row.
 
@@ -62,3 +62,88 @@ variant applied only above 90% demand (these variants were not committed):
 
 The last stays. In the simulator, `overload` (seed 101) went from 76.7% to 80.7%. `relay-failure` at a demand ratio of 0.88 (12 s, seeds 2
 and 3) went from 450 and 0 missed frames, with 6 subscriptions shed, to none missed and 1 briefly shed.
+
+That still left up to 21 reserves where about 8 suffice, because a reserve, once it exists, attracts backups for other failures. Each row is
+the mean of 3 to 9 seeds with two scene changes, under the cost function of the next section.
+
+| Variant | Payload, % of uplinks | Running subscriptions interrupted |
+|---|---|---|
+| Unchanged | 81.3 | 0 |
+| Ten times the reserve price | 81.5 | 0.3 |
+| Prefer the backups that already cover the most failures | 81.3 | 0 |
+| Subscriptions that need no new reserve go first | 82.5 | 2.4 |
+| Also, an orphan with children may take the edge of a leaf | 82.6 | 0.2 |
+
+The last stays. Fewer reserves leave less room for orphans, and removing one orphan used to interrupt its whole subtree.
+
+## Keyframe queues
+
+`lab explain` attributed 176 of the 255 ms of the slowest delta frames in `heavy` to queues, and 114 of 167 ms in `relay-failure`. The cost
+function charged a burst only to its own stream, and linearly, so some publishers had 9 to 14 children.
+
+`planner_figures` now plays frames through the plan's uplink queues. Its video and keyframe p99 for the old planner were 210 and 260 ms in
+`heavy`, against 212 and 259 in the simulator, so the weights were tuned on it. Rows are means of 5 to 8 seeds, each with two scene changes and a failure.
+
+| Cost of a fan-out | Video p99, ms: reference | heavy |
+|---|---|---|
+| Half of the burst (the old planner) | 134 | 210 |
+| 0.3 of the burst, a square term, and the mean queue of the uplink | 116 | 198 |
+| Mostly the longest burst of the path, and that queue | 119 | 197 |
+| A smaller share of the burst, that queue, and a fixed cost for each hop | 122 | 194 |
+| **Only the square of the number of children, and that queue** | 114 | 189 |
+
+| Search, with a cost close to the last | Video p99, ms: reference | heavy |
+|---|---|---|
+| Rebuilds and subtree moves | 117 | 189 |
+| No subtree moves | 124 | 189 |
+| No rebuild of unchanged trees | 117 | 188 |
+| Ten times the rebuilds, and almost no cost for a move | 115 | 181 |
+
+- The longest burst of a path is what a single keyframe experiences, and was expected to be the best model. It makes depth free, and
+  each hop then adds the queues of other streams.
+- Weighting an uplink's queue by its publisher's audience gained nothing.
+- One rebuild order a tree is as good as three once subtrees move. That pays for the new search: the p99 of a reference run with
+  validation fell from 4.7 to 3.3 ms (the faster of two alternating runs, on a loaded machine).
+
+## Subscriptions that fit but were shed
+
+`heavy` shed one or two subscriptions after some scene changes. The fair order gave the last free copies to large trees, which had other
+parents, and running edges could not move until a retirement. Over 60 to 90 seeds of 11 events each:
+
+| Admission | Subscriptions shed, mean per event |
+|---|---|
+| Fair order | 0.05 |
+| Small trees first, if that serves all | 0.01 |
+| Also a second and third attempt with the failed ones first | 0.01 |
+| Small trees first, a former parent as the backup, and chains of moves over several retirements | 0 |
+
+## Two relay nodes
+
+In `overload-relays` the 400 video copies must still fit after one relay node fails: 280 on the hosts and 150 on the other relay node. Each
+tree spends a copy on each relay node in it, and the hosts need reserves, so the spare 30 copies allow relay nodes in about 10 trees. They
+had joined over 20, wherever a subscription first failed to fit. They now join only the largest trees.
+
+| Demand of those trees, as a multiple of one relay node | Shed, mean (4 to 6 seeds) |
+|---|---|
+| No limit, and without chains of moves | 27 |
+| 1.6 | 2.3 |
+| 1.4 | 0.2 |
+| **1.2** | 0 |
+| 1.05 | 3.0 |
+
+The scenario is at the limit of what fits: on 10 more seeds, one subscription of one seed was shed.
+
+## Weak publishers
+
+A publisher that can send each track once but holds no reserve could serve only one subscriber of it: a second needs the publisher as
+its parent or backup. But the publisher stops sending to a child after 400 ms of silence, so that child's copy can repair one orphan. With this,
+`weak-publishers` shed 0, 4 and 7 subscriptions instead of 16, 21 and 15 (`stripes.md`).
+
+The same credit at every host would remove most reserves. It was not built: those repairs would lose frames, and a relay that is
+slow but alive frees no copy.
+
+## A plan above an uplink
+
+In campaign seed 23079 the validator rejected a plan. A placement that names its parent skipped the capacity check, because the node had
+normally just left that parent. But a relay node, added to replace an unreachable backup, had taken the node's edge in between. Now only an
+edge that the node holds at that moment is exempt. 14,000 random histories with single lost links did not find this case.

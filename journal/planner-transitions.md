@@ -80,3 +80,19 @@ A publisher defers the route that takes a subscriber off a rendition until the o
 requests, that held the capacity of staged subscriptions for up to 2.5 s, sometimes twice. `overload-renditions` (16 s, seeds 103 to 105)
 froze for 2,967, 2,367 and 533 ms. Two changes, measured together, gave 900, 933 and 800 ms: a downgrade waits only 500 ms, and running
 subscriptions are not upgraded while any is staged. The cost is that such an encoder's downgraded subscriber may have to wait for a keyframe.
+
+Those freezes were running subscriptions that a new one interrupted at a full publisher. In plans alone (3 to 9 seeds, two scene changes each),
+6.0 were interrupted. Leaving room for one low rendition on each uplink gave 1.7, and costs 3 points of payload. Trying a chain of moves
+before a downgrade gave 0.1.
+
+## Retirement time
+
+A route retired 400 ms after the adoption of its successor, which was most of the 750 ms that a staged subscription took. But a host
+stops counting a route as soon as the next one is announced to it, and that takes one frame interval and the route's longest path. The director now waits
+that long. With the new trees, the subscribe latency p99 of `heavy` (seeds 412 and 419) fell from 746 and 779 ms to 438 and 475 ms.
+
+The rest is a round trip to the old publisher, that path, and the 200 ms of any subscription. Only switching both publishers without
+waiting would remove it, and that overloads an uplink whenever one of them hears the director late.
+
+Publishers now retire at different times, so a degraded session has 10 to 20 planner runs after a scene change. A retirement for which
+nothing waits is delayed by 200 ms, so that those of one change share a run.
