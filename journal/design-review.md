@@ -61,6 +61,7 @@ With the stricter checker, campaign seeds 1 to 80 passed.
 |---|---|
 | The planner compared the demand of all hosts with the uplinks of those that were up, so a partly joined session counted as overloaded | Only active subscriptions count |
 | The validator accepted `shed` with `no_link` for any subscription | It checks the route |
+| A downgraded subscription without a backup was reported only as downgraded | It is in both lists, and the validator checks that |
 | Address discovery resolved the directors' names once | It resolves them every minute |
 | `op`, `operation.type` and faults with a value were case-sensitive in scenarios, and CR line ends were refused | Both are accepted |
 | The console offered Restore for a cut with a scheduled clear, which the director refuses | It shows when the cut ends |
@@ -104,8 +105,6 @@ Product:
   accepts more or less would replay an old log differently, or diverge from an older replica. Such a change must depend
   on a new field of the command.
 - A scheduled `clear` cannot be brought forward. A second `clear` would do it, but is such a change of rules.
-- A downgraded subscription without a backup is reported only as downgraded, so neither the validator nor
-  `protection_restore_ms` sees its protection.
 - The planner withholds capacity by lowering `budget_bps` during a run, in four places. Most of its modules extend
   one type, `Draft`.
 - The uplink estimate never falls below 500 kbit/s. With one or two peers, a peer's slow downlink looks like a slow

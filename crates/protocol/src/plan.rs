@@ -43,6 +43,18 @@ pub struct Degradation {
     /// Present if `state` is `Staged`.
     #[serde(default)]
     pub reservation: Option<Reservation>,
+    /// Present if `state` is `Downgraded` and the subscription is also unprotected.
+    #[serde(default)]
+    pub unprotected_cause: Option<DegradationCause>,
+}
+
+impl Degradation {
+    /// Returns each state that the subscription has, with its cause.
+    pub fn iter_states(&self) -> impl Iterator<Item = (DegradationState, DegradationCause)> {
+        let unprotected =
+            self.unprotected_cause.map(|cause| (DegradationState::Unprotected, cause));
+        std::iter::once((self.state, self.cause)).chain(unprotected)
+    }
 }
 
 /// The edges whose capacity is held for a staged subscription.

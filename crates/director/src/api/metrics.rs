@@ -102,7 +102,8 @@ fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
     };
     let count_degraded = |state| {
         sum_sessions(&|session| {
-            session.plan.degradations.iter().filter(|entry| entry.state == state).count()
+            let states = session.plan.degradations.iter().flat_map(|entry| entry.iter_states());
+            states.filter(|(other, _)| *other == state).count()
         })
     };
     let subscription_count = sum_sessions(&|session| {

@@ -53,18 +53,20 @@ pub(super) fn describe_degradations(manifest: &Manifest, plan: &Plan) -> Degrada
         if !track.subscriptions.contains_key(&degradation.host) {
             continue;
         }
-        let list = match degradation.state {
-            DegradationState::Shed => &mut lists.shed,
-            DegradationState::Downgraded => &mut lists.downgraded,
-            DegradationState::Unprotected => &mut lists.unprotected,
-            DegradationState::Staged => &mut lists.staged,
-            DegradationState::Inactive => &mut lists.inactive,
-        };
-        list.push(DegradedSubscription {
-            host: get_host_name(manifest, degradation.host),
-            track: track.name.clone(),
-            cause: degradation.cause,
-        });
+        for (state, cause) in degradation.iter_states() {
+            let list = match state {
+                DegradationState::Shed => &mut lists.shed,
+                DegradationState::Downgraded => &mut lists.downgraded,
+                DegradationState::Unprotected => &mut lists.unprotected,
+                DegradationState::Staged => &mut lists.staged,
+                DegradationState::Inactive => &mut lists.inactive,
+            };
+            list.push(DegradedSubscription {
+                host: get_host_name(manifest, degradation.host),
+                track: track.name.clone(),
+                cause,
+            });
+        }
     }
     lists
 }

@@ -107,6 +107,7 @@ impl Draft<'_> {
                     state,
                     cause,
                     reservation: None,
+                    unprotected_cause: None,
                 });
             }
         }
@@ -185,7 +186,18 @@ impl Draft<'_> {
             return true;
         }
         let Range { start, end } = request.renditions;
-        (if lowest_only { end - 1 } else { start }..end).any(|stream| {
+        let mut streams = if lowest_only { end - 1 } else { start }..end;
+        // A staged subscription could wait seconds for the keyframe of another track's upgrade.
+        let avoids_staging = streams.len() > 1
+            && self.streams.iter().any(Stream::may_await_keyframe)
+            && !self.streams[start..end].iter().any(Stream::may_await_keyframe);
+        let node = Node::new_detached(request.host, true, false);
+        if avoids_staging
+            && streams.clone().any(|stream| self.insert_leaf(stream, node, Guarantee::Protected))
+        {
+            return true;
+        }
+        streams.any(|stream| {
             let may_search = failure_counts[stream] < MAX_FAILED_SEARCHES;
             let is_inserted = self.insert_subscriber(stream, request.host, may_search);
             failure_counts[stream] += u8::from(may_search && !is_inserted);
@@ -351,6 +363,13 @@ impl Draft<'_> {
         cause: DegradationCause,
     ) -> Degradation {
         let (track, host) = (self.streams[stream].id.track, self.network.hosts[host].id);
-        Degradation { track, host, state: DegradationState::Shed, cause, reservation: None }
+        Degradation {
+            track,
+            host,
+            state: DegradationState::Shed,
+            cause,
+            reservation: None,
+            unprotected_cause: None,
+        }
     }
 }

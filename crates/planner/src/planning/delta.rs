@@ -101,6 +101,11 @@ impl Draft<'_> {
         let tree = &stream.tree;
         for (node, path) in tree.nodes().iter().zip(tree.paths()) {
             let is_broken = |supplier| tree.is_supply_broken(&self.network, node.host, supplier);
+            let unprotected_cause = if node.parent.into_iter().chain(node.backup).any(is_broken) {
+                Some(DegradationCause::NoLink)
+            } else {
+                (path.unprotected_count > 0).then(|| self.find_unprotected_cause(stream, node.host))
+            };
             let (state, cause) = if !node.is_subscriber {
                 continue;
             } else if node.is_staged {
@@ -109,10 +114,8 @@ impl Draft<'_> {
                 (DegradationState::Shed, DegradationCause::NoLink)
             } else if stream.id.rendition > 0 {
                 (DegradationState::Downgraded, DegradationCause::UplinkCapacity)
-            } else if node.parent.is_some_and(is_broken) || node.backup.is_some_and(is_broken) {
-                (DegradationState::Unprotected, DegradationCause::NoLink)
-            } else if path.unprotected_count > 0 {
-                (DegradationState::Unprotected, self.find_unprotected_cause(stream, node.host))
+            } else if let Some(cause) = unprotected_cause {
+                (DegradationState::Unprotected, cause)
             } else {
                 continue;
             };
@@ -124,6 +127,8 @@ impl Draft<'_> {
                 state,
                 cause,
                 reservation,
+                unprotected_cause: unprotected_cause
+                    .filter(|_| state == DegradationState::Downgraded),
             });
         }
     }

@@ -100,13 +100,16 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
                 .degradations
                 .binary_search_by_key(&(track, host), |entry| (entry.track, entry.host));
             let report = report_index.ok().map(|index| plan.degradations[index]);
+            let is_protected =
+                || delivery.is_some_and(|(route, index)| routes::is_protected(route, index));
             let is_consistent = match report.map(|report| (report.state, report.cause)) {
-                None => {
-                    rendition == Some(0)
-                        && delivery.is_some_and(|(route, index)| routes::is_protected(route, index))
-                }
+                None => rendition == Some(0) && is_protected(),
                 Some((DegradationState::Unprotected, _)) => rendition == Some(0),
-                Some((DegradationState::Downgraded, _)) => rendition > Some(0),
+                Some((DegradationState::Downgraded, _)) => {
+                    rendition > Some(0)
+                        && (report.is_some_and(|report| report.unprotected_cause.is_some())
+                            || is_protected())
+                }
                 Some((DegradationState::Inactive, _)) => ![host, definition.publisher]
                     .iter()
                     .all(|id| input.measurements.contains_key(id)),

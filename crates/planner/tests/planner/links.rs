@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::manifest::{Rendition, Track};
 use trackmesh_protocol::plan::{DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -105,6 +105,21 @@ fn publisher_with_room_for_one_copy_serves_all_subscribers() {
     (1..5).for_each(|host| session.add_subscription(HostId(host), TrackId(0), 0));
     session.settle_plan();
     assert_eq!(session.plan.degradations, []);
+}
+
+#[test]
+fn downgraded_subscription_without_a_backup_has_both_states() {
+    let mut session = create_session_with_route(0, &[]);
+    let rendition = Rendition { name: "low".into(), bitrate_bps: 400_000 };
+    session.get_track_mut(TrackId(0)).renditions.push(rendition);
+    limit_uplink(&mut session, HostId(0), 0);
+    session.get_measurement_mut(HostId(2)).links.remove(&HostId(0));
+    (1..3).for_each(|host| session.add_subscription(HostId(host), TrackId(0), 0));
+    session.settle_plan();
+    let entries = session.plan.degradations.iter();
+    let states = entries.map(|entry| Vec::from_iter(entry.iter_states().map(|(state, _)| state)));
+    let (downgraded, unprotected) = (DegradationState::Downgraded, DegradationState::Unprotected);
+    assert_eq!(Vec::from_iter(states), [vec![downgraded], vec![downgraded, unprotected]]);
 }
 
 /// A subscriber, its parent and its backup.
