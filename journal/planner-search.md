@@ -147,3 +147,15 @@ slow but alive frees no copy.
 In campaign seed 23079 the validator rejected a plan. A placement that names its parent skipped the capacity check, because the node had
 normally just left that parent. But a relay node, added to replace an unreachable backup, had taken the node's edge in between. Now only an
 edge that the node holds at that moment is exempt. 14,000 random histories with single lost links did not find this case.
+
+Longer random runs found a second case. A backup assigned early in a run lost its reserve to a later orphan, but only until a retirement, so the
+check of the settled loads kept it. Such backups are now withdrawn.
+
+## Capacity for a missing backup
+
+The planner used to move load away from any possible backup and withhold that capacity, also where the backup then failed for another
+reason. In one random history seven of nine hosts withheld capacity indefinitely. It now searches for the complete result as if all routes had retired,
+and withholds capacity only while one is retiring.
+
+Two such preparations can still undo each other's first step. In 2 of about 15,000 random histories, both with several collapsed uplinks,
+one route kept changing between two valid trees.

@@ -80,9 +80,11 @@ pub struct Draft<'a> {
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
     pub min_relayed_subscriber_count: usize,
     /// The host, target load and mode of each failed `release_capacity`; none is tried twice.
-    pub failed_releases: BTreeSet<(HostIndex, i64, Release)>,
+    pub failed_releases: BTreeSet<(HostIndex, i64, Release, bool)>,
     /// Set during a search whose result is reverted: placements then check only the settled loads.
     pub ignores_transitions: bool,
+    /// Whether budgets are lowered for an edit that waits for a retirement.
+    pub has_prepared_edit: bool,
     /// Set in overload while a placement must use an existing reserve.
     pub forbids_new_reserve: bool,
     /// The trees as they were before the open transactions edited them.
@@ -105,6 +107,7 @@ impl<'a> Draft<'a> {
             streams: Vec::with_capacity(input.manifest.tracks.len()),
             failed_releases: BTreeSet::new(),
             ignores_transitions: false,
+            has_prepared_edit: false,
             forbids_new_reserve: false,
             undo_log: Vec::new(),
             transaction_start: None,

@@ -30,14 +30,7 @@ impl Draft<'_> {
         if !self.can_insert(stream, &node) {
             return false;
         }
-        let mut suppliers = self.list_linked_hosts(stream, node.host);
-        // The parent or backup may be a relay node, which then needs suppliers of its own.
-        for relay in self.list_unused_relays(stream, &node) {
-            let mut relay_suppliers = self.list_linked_hosts(stream, relay.host);
-            relay_suppliers.retain(|supplier| !suppliers.contains(supplier));
-            suppliers.push(relay.host);
-            suppliers.extend(relay_suppliers);
-        }
+        let suppliers = self.list_possible_suppliers(stream, &node);
         let insert = |draft: &mut Self| draft.insert_leaf(stream, node, Guarantee::Protected);
         let release_copy = |draft: &mut Self, host| draft.release_capacity(host, stream, release);
         self.retry_with_releases(stream, &suppliers, release, &insert)
@@ -50,6 +43,19 @@ impl Draft<'_> {
                     draft.rebuild_tree(stream, &new_nodes, InsertionOrder::MostHeadroom)
                 }))
             || self.release_relay_path(stream, node.host, &release_copy, &insert)
+    }
+
+    /// Returns the hosts whose capacity a placement of `node` may need.
+    pub fn list_possible_suppliers(&self, stream: StreamIndex, node: &Node) -> Vec<HostIndex> {
+        let mut suppliers = self.list_linked_hosts(stream, node.host);
+        // The parent or backup may be a relay node, which then needs suppliers of its own.
+        for relay in self.list_unused_relays(stream, node) {
+            let mut relay_suppliers = self.list_linked_hosts(stream, relay.host);
+            relay_suppliers.retain(|supplier| !suppliers.contains(supplier));
+            suppliers.push(relay.host);
+            suppliers.extend(relay_suppliers);
+        }
+        suppliers
     }
 
     fn can_insert(&self, stream: StreamIndex, node: &Node) -> bool {

@@ -1,4 +1,4 @@
-//! Prepares for a subscription that fits only after a chain of moves over several retirements.
+//! Prepares for a subscription or a backup that fits only after moves and their retirements.
 
 use super::draft::{Draft, StreamIndex};
 use super::network::HostIndex;
@@ -6,24 +6,52 @@ use super::release::Release;
 use super::tree::Node;
 
 impl Draft<'_> {
-    /// Searches for trees that serve `host` once all routes have retired, and returns whether they
-    /// exist. Adopts those that fit already, and withholds the capacity that the others will need.
+    /// Returns whether `host` is now in the tree, or will fit after a retirement.
     pub fn prepare_insertion(&mut self, stream: StreamIndex, host: HostIndex) -> bool {
+        let node = Node::new_detached(host, true, false);
+        let search = |draft: &mut Self| {
+            draft.failed_releases.clear();
+            let mut releases = (0..=1).map(|depth| Release { depth, ..Release::STAGED });
+            releases.any(|release| draft.insert_by_moving_edges(stream, node, release))
+                || draft.insert_without_rationing(stream, node)
+        };
+        self.prepare_edit(search, |draft| draft.insert_subscriber(stream, host, true))
+    }
+
+    /// Makes room for a backup of `host`, which this run or a later one assigns.
+    pub fn prepare_backup(&mut self, stream: StreamIndex, host: HostIndex) {
+        let Some(node) = self.streams[stream].tree.find_node(host) else { return };
+        let protect = |draft: &mut Self| draft.protect_node(stream, host);
+        let release =
+            |draft: &mut Self, supplier| draft.release_capacity(supplier, stream, Release::STAGED);
+        let mut suppliers = self.list_possible_suppliers(stream, &node);
+        let is_dependent = self.streams[stream].tree.mark_dependents(host);
+        suppliers.retain(|supplier| !is_dependent[*supplier]);
+        let search = |draft: &mut Self| {
+            draft.retry_with_releases(stream, &suppliers, Release::STAGED, &protect)
+                || draft.release_relay_path(stream, host, &release, &protect)
+        };
+        self.prepare_edit(search, protect);
+    }
+
+    /// Runs `search` as if all routes had retired, and adopts those of its trees that fit already.
+    /// Unless `complete` then succeeds, withholds the capacity that the others will need. Returns
+    /// whether the edit is complete or has a retirement to wait for.
+    fn prepare_edit(
+        &mut self,
+        search: impl FnOnce(&mut Self) -> bool,
+        complete: impl FnOnce(&mut Self) -> bool,
+    ) -> bool {
         let (mut trees, mut peak_loads_bps) = (Vec::new(), Vec::new());
-        let failed_releases = std::mem::take(&mut self.failed_releases);
         self.ignores_transitions = true;
         self.run_transaction(|draft| {
-            let node = Node::new_detached(host, true, false);
-            let mut releases = (0..=1).map(|depth| Release { depth, ..Release::STAGED });
-            if releases.any(|release| draft.insert_by_moving_edges(stream, node, release))
-                || draft.insert_without_rationing(stream, node)
-            {
+            if search(draft) {
                 trees = draft.copy_edited_trees();
                 peak_loads_bps = draft.ledger.settled.list_peak_loads_bps();
             }
             false
         });
-        (self.ignores_transitions, self.failed_releases) = (false, failed_releases);
+        self.ignores_transitions = false;
         if trees.is_empty() {
             return false;
         }
@@ -32,15 +60,17 @@ impl Draft<'_> {
         {
             trees.swap_remove(index);
         }
-        if !trees.is_empty() && !self.insert_subscriber(stream, host, true) {
-            if !self.has_transition() {
-                return false;
-            }
-            for (host, peak_bps) in peak_loads_bps.into_iter().enumerate() {
-                self.network.hosts[host].budget_bps -=
-                    (peak_bps - self.ledger.settled.get_peak_load_bps(host)).max(0);
-            }
+        if trees.is_empty() || complete(self) {
+            return true;
         }
+        if !self.has_transition() {
+            return false;
+        }
+        for (host, peak_bps) in peak_loads_bps.into_iter().enumerate() {
+            self.network.hosts[host].budget_bps -=
+                (peak_bps - self.ledger.settled.get_peak_load_bps(host)).max(0);
+        }
+        self.has_prepared_edit = true;
         true
     }
 

@@ -22,7 +22,7 @@ mod reservation;
 mod tree;
 
 use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::plan::{DegradationCause, PlanDelta};
+use trackmesh_protocol::plan::PlanDelta;
 
 use crate::PlanInput;
 use draft::Draft;
@@ -38,10 +38,8 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     draft.restore_reservations(None);
     let has_waiting_reservation = draft.activate_staged_nodes();
     let unserved = draft.admit_subscriptions();
-    let has_prepared_insertion =
-        unserved.iter().any(|entry| entry.cause == DegradationCause::RouteTransition);
     // A moved edge could make a staged subscription wait for another retirement.
-    if !has_waiting_reservation && !has_prepared_insertion {
+    if !has_waiting_reservation && !draft.has_prepared_edit {
         draft.optimize_trees();
     }
     draft.ledger.release_held_capacity();

@@ -53,7 +53,7 @@ impl Draft<'_> {
             return true;
         }
         let limit_bps = self.network.hosts[host].budget_bps - self.streams[stream].usage.copy_bps;
-        if self.failed_releases.contains(&(host, limit_bps, release)) {
+        if self.failed_releases.contains(&(host, limit_bps, release, self.ignores_transitions)) {
             return false;
         }
         let mut children = self.list_children(host);
@@ -73,7 +73,7 @@ impl Draft<'_> {
                 || move_children(draft, other_parent)
         });
         if !is_released {
-            self.failed_releases.insert((host, limit_bps, release));
+            self.failed_releases.insert((host, limit_bps, release, self.ignores_transitions));
         }
         is_released
     }

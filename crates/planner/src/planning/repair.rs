@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use super::draft::{Draft, StreamIndex};
 use super::network::HostIndex;
 use super::placement::{Constraints, Guarantee};
-use super::release::{MAX_RELEASE_ATTEMPTS, Release};
+use super::release::MAX_RELEASE_ATTEMPTS;
 use super::tree::{DELAY_CEILING_MS, Node};
 
 impl Draft<'_> {
@@ -165,6 +165,29 @@ impl Draft<'_> {
             while let Some((stream, node)) = self.find_excess_backup(host, ceiling_bps) {
                 self.replace_node(stream, Node { backup: None, ..node });
             }
+            if self.ledger.transitional.get_peak_load_bps(host) > ceiling_bps {
+                self.withdraw_new_backups(host, ceiling_bps);
+            }
+        }
+    }
+
+    /// Clears the backups that this run put on `host` before an orphan took their reserve.
+    fn withdraw_new_backups(&mut self, host: HostIndex, limit_bps: i64) {
+        for stream in 0..self.streams.len() {
+            let (state, loads) = (&self.streams[stream], &self.ledger.transitional);
+            let excess_hosts = state.tree.select_hosts(|node| {
+                node.backup == Some(host)
+                    && state.find_committed_node(node.host) != Some(node)
+                    && node
+                        .parent
+                        .is_some_and(|parent| loads.get_failure_load_bps(host, parent) > limit_bps)
+            });
+            self.update_nodes(stream, |node| {
+                Some(Node {
+                    backup: node.backup.filter(|_| !excess_hosts.contains(&node.host)),
+                    ..node
+                })
+            });
         }
     }
 
@@ -268,68 +291,31 @@ impl Draft<'_> {
         }
         for stream in 0..self.streams.len() {
             for host in self.list_hosts_without_backup(stream) {
-                self.release_backup_capacity(stream, host);
+                self.prepare_backup(stream, host);
             }
         }
     }
 
     pub fn assign_missing_backups(&mut self, stream: StreamIndex) {
         for host in self.list_hosts_without_backup(stream) {
-            let Some(node) = self.streams[stream].tree.find_node(host) else { continue };
-            let same_parent =
-                Constraints { required_parent: node.parent, ..Constraints::PROTECTED };
-            if !self.reattach_node(stream, host, same_parent) {
-                self.reattach_using_relays(stream, host, Constraints::PROTECTED);
-            }
+            self.protect_node(stream, host);
         }
+    }
+
+    /// Gives `host` a backup or the publisher as its parent. Changes nothing if that fails.
+    pub fn protect_node(&mut self, stream: StreamIndex, host: HostIndex) -> bool {
+        let Some(node) = self.streams[stream].tree.find_node(host) else { return false };
+        let same_parent = Constraints { required_parent: node.parent, ..Constraints::PROTECTED };
+        self.run_transaction(|draft| {
+            // Below a relay node that is on every path, a placement succeeds without a backup.
+            (draft.reattach_node(stream, host, same_parent)
+                || draft.reattach_using_relays(stream, host, Constraints::PROTECTED))
+                && !draft.list_hosts_without_backup(stream).contains(&host)
+        })
     }
 
     fn list_hosts_without_backup(&self, stream: StreamIndex) -> Vec<HostIndex> {
         let tree = &self.streams[stream].tree;
         tree.select_hosts(|node| node.backup.is_none() && node.parent != Some(tree.nodes()[0].host))
-    }
-
-    /// Moves load away from one possible backup of `host`. If the capacity becomes available only
-    /// after a retirement, withholds it from admission, so that a later run can assign the backup.
-    fn release_backup_capacity(&mut self, stream: StreamIndex, host: HostIndex) {
-        let copy_bps = self.streams[stream].usage.copy_bps;
-        for backup in self.list_possible_backups(stream, host) {
-            if self.release_capacity(backup, stream, Release::STAGED) {
-                if !self.reattach_node(stream, host, Constraints::PROTECTED) {
-                    self.network.hosts[backup].budget_bps -= copy_bps;
-                }
-                return;
-            }
-        }
-        // A relay node outside the tree also needs capacity at a parent and a backup of its own.
-        for relay in self.list_unused_relays(stream, &Node::new_detached(host, true, true)) {
-            let is_added = self.run_transaction(|draft| {
-                draft.release_capacity(relay.host, stream, Release::STAGED)
-                    && draft.attach_outside_subtree(stream, host, |draft| {
-                        draft.attach_leaf(stream, relay, Constraints::PROTECTED)
-                            || draft.insert_by_moving_edges(stream, relay, Release::STAGED)
-                    })
-                    && draft.streams[stream].tree.find_index(relay.host).is_some()
-            });
-            if is_added && let Some(node) = self.streams[stream].tree.find_node(relay.host) {
-                for host in [Some(node.host), node.parent, node.backup].into_iter().flatten() {
-                    self.network.hosts[host].budget_bps -= copy_bps;
-                }
-                return self.prune_relays(stream);
-            }
-        }
-    }
-
-    /// Returns the hosts that could be the backup of `host` if they had the capacity.
-    fn list_possible_backups(&self, stream: StreamIndex, host: HostIndex) -> Vec<HostIndex> {
-        let tree = &self.streams[stream].tree;
-        let (candidates, dependents) = tree.partition_by_dependency(host);
-        let mut backups = self.list_linked_hosts(stream, host);
-        backups.retain(|backup| {
-            Some(*backup) != dependents[0].parent
-                && candidates.iter().any(|node| node.host == *backup)
-                && tree.get_path(*backup).unprotected_count == 0
-        });
-        backups
     }
 }
