@@ -31,6 +31,19 @@ frame fills it exactly, about 1 time in 184, so we end the frame there. The stan
 elsewhere too: a muxer that does so loses one group of pictures, and then gets the slow rule.
 `docs/performance.md` has the resulting delay.
 
+A picture may also span several PES packets, and nothing in the first says so. Only decoding the slices would show
+that it is incomplete.
+
+| Rule | Cost |
+|---|---|
+| Always wait for the next picture | One frame of delay for every encoder |
+| Wait once a split has been seen | The first split picture is published truncated |
+| Also wait while the muxer could be about to split (chosen) | One frame of delay up to the first keyframe, and for each new largest picture whose packet has a length |
+
+A muxer that splits at slices does so in its first keyframe. One that splits by size writes a length, and its first
+split part is larger than every whole picture before it, unless one had exactly that size. ffmpeg writes no length, so
+only its first keyframe waits. A timer releases a held picture after 50 to 100 ms, because a slide may have no successor.
+
 ## Crates
 
 `mpeg2ts` writes the output but does not read the input: its PMT parser calls `split_at` with an

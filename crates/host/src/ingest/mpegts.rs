@@ -5,8 +5,9 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use trackmesh_media::ingest::TrackMapping;
-use trackmesh_media::mpegts::{Demuxer, Framing};
+use tokio::time::{Interval, MissedTickBehavior, interval};
+use trackmesh_media::ingest::{IngestError, SourceEvent, TrackMapping};
+use trackmesh_media::mpegts::{Demuxer, FLUSH_INTERVAL, Framing};
 use trackmesh_protocol::api::Problem;
 
 use super::session::{IngestSession, convert_ingest_error};
@@ -24,14 +25,34 @@ impl MpegTsIngest {
 
     /// An error ends the connection, and is recorded in its status.
     pub async fn handle_input(&mut self, bytes: &[u8]) -> Result<(), Problem> {
+        let events = self.demuxer.handle_input(bytes);
+        self.publish_events(events).await
+    }
+
+    /// Call it at each tick of [`create_flush_timer`]. An error ends the connection.
+    pub async fn handle_timeout(&mut self) -> Result<(), Problem> {
+        let events = self.demuxer.handle_timeout();
+        self.publish_events(Ok(events)).await
+    }
+
+    async fn publish_events(
+        &mut self,
+        events: Result<Vec<SourceEvent>, IngestError>,
+    ) -> Result<(), Problem> {
         let publish_frames = async {
-            for event in self.demuxer.handle_input(bytes).map_err(convert_ingest_error)? {
+            for event in events.map_err(convert_ingest_error)? {
                 self.session.handle_event(event).await?;
             }
             Ok(())
         };
         publish_frames.await.inspect_err(|problem| self.session.record.record_error(problem))
     }
+}
+
+pub fn create_flush_timer() -> Interval {
+    let mut timer = interval(FLUSH_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    timer
 }
 
 /// Publishes the transport stream in `chunks` until it ends.
@@ -45,11 +66,21 @@ pub async fn receive_byte_stream(
     let mut ingest = MpegTsIngest::new(session, Framing::ByteStream);
     // An encoder on a pipe starts together with the host and cannot reconnect.
     pin!(host.watch_manifests().await?).next().await;
-    while let Some(chunk) = chunks.next().await {
+    let mut flush_timer = create_flush_timer();
+    loop {
+        let chunk = tokio::select! {
+            chunk = chunks.next() => chunk,
+            _ = flush_timer.tick() => {
+                ingest.handle_timeout().await?;
+                continue;
+            }
+        };
+        let Some(chunk) = chunk else { break };
         let chunk = chunk
             .map_err(|error| Problem::new(400, "invalid_body", error))
             .inspect_err(|problem| ingest.session.record.record_error(problem))?;
         ingest.handle_input(&chunk).await?;
     }
-    Ok(())
+    let events = ingest.demuxer.finish_input();
+    ingest.publish_events(Ok(events)).await
 }

@@ -9,7 +9,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_media::mpegts::Framing;
 
-use super::mpegts::MpegTsIngest;
+use super::mpegts::{MpegTsIngest, create_flush_timer};
 use super::session::IngestSession;
 use crate::handle::HostHandle;
 
@@ -27,6 +27,12 @@ enum SourceState {
     Replaced,
 }
 
+impl SourceState {
+    fn from_failed(ingest: &MpegTsIngest) -> Self {
+        if ingest.session.is_replaced() { Self::Replaced } else { Self::Refused }
+    }
+}
+
 struct Source {
     state: SourceState,
     idle_intervals: u32,
@@ -37,6 +43,7 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
     let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
     let mut expiry_timer = interval(EXPIRY_INTERVAL);
     expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut flush_timer = create_flush_timer();
     loop {
         tokio::select! {
             result = socket.recv_from(&mut buffer) => {
@@ -48,6 +55,11 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                     source.handle_datagram(&buffer[..length]).await;
                 } else {
                     tracing::debug!(?result, source_count = sources.len(), "datagram discarded");
+                }
+            }
+            _ = flush_timer.tick(), if !sources.is_empty() => {
+                for source in sources.values_mut() {
+                    source.handle_timeout().await;
                 }
             }
             _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|_, source| {
@@ -74,8 +86,15 @@ impl Source {
         if let SourceState::Connected(ingest) = &mut self.state
             && ingest.handle_input(datagram).await.is_err()
         {
-            let is_replaced = ingest.session.is_replaced();
-            self.state = if is_replaced { SourceState::Replaced } else { SourceState::Refused };
+            self.state = SourceState::from_failed(ingest);
+        }
+    }
+
+    async fn handle_timeout(&mut self) {
+        if let SourceState::Connected(ingest) = &mut self.state
+            && ingest.handle_timeout().await.is_err()
+        {
+            self.state = SourceState::from_failed(ingest);
         }
     }
 }

@@ -37,6 +37,19 @@ fn get_unit_type(unit: &[u8]) -> Option<UnitType> {
     Some(NalHeader::new(*unit.first()?).ok()?.nal_unit_type())
 }
 
+/// Returns whether `bytes` starts at a NAL unit.
+pub fn has_start_code(bytes: &[u8]) -> bool {
+    let zero_count = bytes.iter().take_while(|byte| **byte == 0).count();
+    zero_count >= 2 && bytes.get(zero_count) == Some(&1)
+}
+
+/// Returns the offset of the start code of the first access unit delimiter.
+pub fn find_delimiter(bytes: &[u8]) -> Option<usize> {
+    let pattern = [0, 0, 1, ACCESS_UNIT_DELIMITER[0]];
+    let offset = bytes.windows(pattern.len()).position(|window| window == pattern)?;
+    Some(offset - usize::from(bytes[..offset].ends_with(&[0])))
+}
+
 impl AccessUnit {
     /// Omits invalid units, delimiters, and the filler with which encoders pad a constant bitrate.
     pub fn parse(bytes: &[u8]) -> Self {

@@ -1,15 +1,20 @@
 //! Splits a transport stream into frames.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use mpeg2ts_reader::packet::Packet;
 
 use super::pes::{DataLoss, PesAssembler, PesPacket};
+use super::picture::{Picture, PictureAssembler};
 use super::program::{Program, ProgramReader};
 use super::{TICK_MODULUS, convert_to_microseconds, opus};
 use crate::codec::Codec;
 use crate::codec::audio::parse_adts_frame;
 use crate::ingest::{IngestError, SourceEvent, SourceFrame};
 
+/// The time between two calls of [`Demuxer::handle_timeout`].
+pub const FLUSH_INTERVAL: Duration = Duration::from_millis(50);
 /// Datagram input is refused once this many bytes were skipped without a valid PMT.
 const MAX_SKIPPED_BYTES: usize = 64 << 10;
 
@@ -25,6 +30,7 @@ pub enum Framing {
 #[derive(Default)]
 struct ElementaryStream {
     assembler: PesAssembler,
+    pictures: PictureAssembler,
     previous_decode_ticks: Option<i64>,
 }
 
@@ -84,6 +90,29 @@ impl Demuxer {
         Ok(std::mem::take(&mut self.events))
     }
 
+    /// Returns the pictures that have waited a whole [`FLUSH_INTERVAL`] for a further part.
+    pub fn handle_timeout(&mut self) -> Vec<SourceEvent> {
+        self.collect_pictures(PictureAssembler::handle_timeout)
+    }
+
+    /// Returns the pictures that the end of the input completes.
+    pub fn finish_input(&mut self) -> Vec<SourceEvent> {
+        self.collect_pictures(PictureAssembler::flush_picture)
+    }
+
+    /// Skips a stream within a PES packet, which may continue its picture.
+    fn collect_pictures(
+        &mut self,
+        take_picture: fn(&mut PictureAssembler) -> Option<Picture>,
+    ) -> Vec<SourceEvent> {
+        (self.streams.iter_mut().enumerate())
+            .filter(|(_, stream)| !stream.assembler.is_reading())
+            .filter_map(|(index, stream)| {
+                Some(build_event(index, take_picture(&mut stream.pictures)?))
+            })
+            .collect()
+    }
+
     fn handle_packet(&mut self, packet: &Packet) -> Result<(), IngestError> {
         if let Some(program) = self.program_reader.handle_packet(packet)? {
             self.skipped_bytes = 0;
@@ -98,6 +127,7 @@ impl Demuxer {
             self.streams[stream_index].assembler.handle_packet(packet, &mut results);
             for result in results {
                 if result.and_then(|pes| self.emit_frames(stream_index, codec, &pes)).is_err() {
+                    self.streams[stream_index].pictures.discard_picture();
                     self.events.push(SourceEvent::DataLoss { stream_index });
                 }
             }
@@ -114,17 +144,20 @@ impl Demuxer {
         }
     }
 
-    /// Returns the decode time and the presentation time of `pes` in microseconds.
-    fn extend_times(&mut self, stream_index: usize, pes: &PesPacket) -> [i64; 2] {
-        let decode_ticks = extend_ticks(pes.decode_ticks, self.reference_ticks);
+    /// Converts a decode time and a presentation time to microseconds.
+    fn extend_times(&mut self, stream_index: usize, ticks: [u64; 2]) -> [i64; 2] {
+        let [decode_ticks, presentation_ticks] = ticks;
+        let decode_ticks = extend_ticks(decode_ticks, self.reference_ticks);
         self.reference_ticks = decode_ticks;
         if Some(decode_ticks) < self.streams[stream_index].previous_decode_ticks {
-            self.streams.iter_mut().for_each(|stream| stream.previous_decode_ticks = None);
+            for stream in &mut self.streams {
+                stream.previous_decode_ticks = None;
+                stream.pictures = PictureAssembler::default();
+            }
             self.events.push(SourceEvent::Discontinuity);
         }
         self.streams[stream_index].previous_decode_ticks = Some(decode_ticks);
-        [decode_ticks, extend_ticks(pes.presentation_ticks, decode_ticks)]
-            .map(convert_to_microseconds)
+        [decode_ticks, extend_ticks(presentation_ticks, decode_ticks)].map(convert_to_microseconds)
     }
 
     fn emit_frames(
@@ -133,10 +166,23 @@ impl Demuxer {
         codec: Codec,
         pes: &PesPacket,
     ) -> Result<(), DataLoss> {
-        let [mut decode_time_us, mut presentation_time_us] = self.extend_times(stream_index, pes);
+        let times_us = pes.ticks.map(|ticks| self.extend_times(stream_index, ticks));
+        let read_frame = match codec {
+            Codec::Aac => read_adts_frame,
+            Codec::Opus => opus::read_access_unit,
+            Codec::H264 => {
+                let mut pictures = Vec::new();
+                let result =
+                    self.streams[stream_index].pictures.handle_packet(pes, times_us, &mut pictures);
+                self.events
+                    .extend(pictures.into_iter().map(|picture| build_event(stream_index, picture)));
+                return result;
+            }
+        };
+        let [mut decode_time_us, mut presentation_time_us] = times_us.ok_or(DataLoss)?;
         let mut input = &pes.payload[..];
         while !input.is_empty() {
-            let (frame, duration_us) = read_frame(codec, &mut input).ok_or(DataLoss)?;
+            let (frame, duration_us) = read_frame(&mut input).ok_or(DataLoss)?;
             let payload = Bytes::slice_ref(&pes.payload, frame);
             let frame = SourceFrame { stream_index, presentation_time_us, decode_time_us, payload };
             self.events.push(SourceEvent::Frame(frame));
@@ -147,13 +193,14 @@ impl Demuxer {
     }
 }
 
+fn build_event(stream_index: usize, picture: Picture) -> SourceEvent {
+    let Picture { times_us: [decode_time_us, presentation_time_us], payload } = picture;
+    SourceEvent::Frame(SourceFrame { stream_index, presentation_time_us, decode_time_us, payload })
+}
+
 /// Removes a frame from `input`. Returns it and the microseconds until the next one in `input`.
-fn read_frame<'a>(codec: Codec, input: &mut &'a [u8]) -> Option<(&'a [u8], i64)> {
-    match codec {
-        Codec::H264 => Some((std::mem::take(input), 0)),
-        Codec::Aac => parse_adts_frame(input).inspect(|(frame, _)| *input = &input[frame.len()..]),
-        Codec::Opus => opus::read_access_unit(input),
-    }
+fn read_adts_frame<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], i64)> {
+    parse_adts_frame(input).inspect(|(frame, _)| *input = &input[frame.len()..])
 }
 
 /// Returns the value nearest to `reference_ticks` whose low 33 bits are `ticks`.

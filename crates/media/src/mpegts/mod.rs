@@ -4,9 +4,10 @@ mod demuxer;
 mod muxer;
 mod opus;
 mod pes;
+mod picture;
 mod program;
 
-pub use demuxer::{Demuxer, Framing};
+pub use demuxer::{Demuxer, FLUSH_INTERVAL, Framing};
 pub use muxer::{MAX_STREAM_COUNT, Muxer};
 
 /// PTS, DTS and the base of the PCR count 90 kHz ticks in 33 bits, and wrap after 26.5 hours.

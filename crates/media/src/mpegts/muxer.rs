@@ -75,8 +75,9 @@ impl Muxer {
         self.write_packet(PMT_PID, None, Some(TsPayload::Pmt(map_table)), output);
     }
 
-    pub fn write_clock(&mut self, time_us: i64, output: &mut Vec<u8>) {
-        let field = build_adaptation_field(false, Some(build_timestamp(time_us).into()));
+    pub fn write_clock(&mut self, time_us: i64, is_discontinuous: bool, output: &mut Vec<u8>) {
+        let mut field = build_adaptation_field(false, Some(build_timestamp(time_us).into()));
+        field.discontinuity_indicator = is_discontinuous;
         self.write_packet(PCR_PID, Some(field), None, output);
     }
 

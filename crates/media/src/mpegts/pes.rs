@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use mpeg2ts_reader::packet::{ContinuityCounter, Packet};
-use mpeg2ts_reader::pes::{PesContents, PesHeader, PesLength, PtsDts};
+use mpeg2ts_reader::pes::{PesContents, PesError, PesHeader, PesLength, PtsDts};
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 
 use super::PES_PREFIX_BYTES;
@@ -14,8 +14,9 @@ const PCR_FLAG: u8 = 0x10;
 const OTHER_FIELD_FLAGS: u8 = 0x0f;
 
 pub(super) struct PesPacket {
-    pub presentation_ticks: u64,
-    pub decode_ticks: u64,
+    /// The decode time and the presentation time.
+    pub ticks: Option<[u64; 2]>,
+    pub has_length: bool,
     pub payload: Bytes,
 }
 
@@ -68,6 +69,10 @@ impl PesAssembler {
             self.finish_packet(State::Reading(Vec::new()), results);
         }
         self.append_payload(payload, has_stuffing(packet, payload), results);
+    }
+
+    pub fn is_reading(&self) -> bool {
+        matches!(self.state, State::Reading(_))
     }
 
     fn append_payload(&mut self, payload: &[u8], has_stuffing: bool, results: &mut Vec<PesResult>) {
@@ -124,14 +129,15 @@ fn parse_packet(bytes: &Bytes) -> Option<PesPacket> {
     let length = parse_length(bytes).unwrap_or(bytes.len());
     let header = PesHeader::from_bytes(bytes.get(..length)?)?;
     let PesContents::Parsed(Some(contents)) = header.contents() else { return None };
-    let (presentation, decode) = match contents.pts_dts().ok()? {
-        PtsDts::PtsOnly(Ok(pts)) => (pts, pts),
-        PtsDts::Both { pts: Ok(pts), dts: Ok(dts) } => (pts, dts),
+    let times = match contents.pts_dts() {
+        Ok(PtsDts::PtsOnly(Ok(pts))) => Some([pts, pts]),
+        Ok(PtsDts::Both { pts: Ok(pts), dts: Ok(dts) }) => Some([dts, pts]),
+        Err(PesError::FieldNotPresent) => None,
         _ => return None,
     };
     Some(PesPacket {
-        presentation_ticks: presentation.value(),
-        decode_ticks: decode.value(),
+        ticks: times.map(|times| times.map(|time| time.value())),
+        has_length: parse_length(bytes).is_some(),
         payload: bytes.slice_ref(contents.payload()),
     })
 }

@@ -1,3 +1,5 @@
+mod split_pictures;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
@@ -35,16 +37,27 @@ fn build_frames(body_sizes: impl IntoIterator<Item = usize>) -> Vec<SourceFrame>
 
 fn demux_input(framing: Framing, input: &[u8]) -> Vec<SourceEvent> {
     let mut demuxer = Demuxer::new(framing);
-    input.chunks(1472).flat_map(|chunk| demuxer.handle_input(chunk).unwrap()).collect()
+    let mut events: Vec<_> =
+        input.chunks(1472).flat_map(|chunk| demuxer.handle_input(chunk).unwrap()).collect();
+    events.extend(demuxer.finish_input());
+    events
+}
+
+/// Returns the frames in the order of `build_frames`. Audio overtakes a held picture.
+fn sort_frames(events: Vec<SourceEvent>) -> Vec<SourceFrame> {
+    let mut frames = select_frames(events);
+    frames.sort_by_key(|frame| (frame.decode_time_us, frame.stream_index));
+    frames
 }
 
 #[test]
 fn frames_of_every_size_round_trip() {
     let frames = build_frames(0..800);
     for framing in [Framing::ByteStream, Framing::Datagrams] {
-        let mut expected = vec![SourceEvent::Streams(CODECS.map(Into::into).into())];
-        expected.extend(frames.iter().cloned().map(SourceEvent::Frame));
-        assert_eq!(demux_input(framing, &mux_frames(&CODECS, &frames)), expected);
+        let events = demux_input(framing, &mux_frames(&CODECS, &frames));
+        assert_eq!(events[0], SourceEvent::Streams(CODECS.map(Into::into).into()));
+        assert_eq!(events.len(), 1 + frames.len());
+        assert_eq!(sort_frames(events), frames);
     }
 }
 
@@ -53,15 +66,6 @@ fn largest_program_fits_one_table_packet() {
     let codecs = [Codec::Opus; MAX_STREAM_COUNT];
     let events = demux_input(Framing::ByteStream, &mux_frames(&codecs, &[]));
     assert_eq!(events, [SourceEvent::Streams(codecs.map(Into::into).into())]);
-}
-
-#[test]
-fn video_frame_without_length_ends_before_the_next_one_starts() {
-    let frames = [build_frame(0, 0, build_payload(Codec::H264, 70_000))];
-    assert_eq!(
-        select_frames(demux_input(Framing::ByteStream, &mux_frames(&CODECS, &frames))),
-        frames
-    );
 }
 
 #[test]
@@ -79,7 +83,7 @@ fn lost_datagram_costs_only_its_frame() {
     input.drain(1472..2 * 1472);
     let events = demux_input(Framing::Datagrams, &input);
     assert!(events.contains(&VIDEO_LOSS));
-    assert_eq!(select_frames(events), frames[1..]);
+    assert_eq!(sort_frames(events), frames[1..]);
 }
 
 #[test]
@@ -128,10 +132,9 @@ fn corrupt_input_never_panics_and_the_demuxer_recovers() {
         }
         repair_table_checksum(&mut input);
         let events = demux_input(Framing::Datagrams, &input);
-        let expected = SourceEvent::Frame(frames[frames.len() - 1].clone());
-        let get_payload =
-            |event: &SourceEvent| select_frames(vec![event.clone()]).remove(0).payload;
-        assert_eq!(get_payload(events.last().unwrap()), get_payload(&expected), "seed={seed}");
+        let last_frame =
+            select_frames(events.clone()).into_iter().rfind(|frame| frame.stream_index == 2);
+        assert_eq!(last_frame.unwrap().payload, frames[frames.len() - 1].payload, "seed={seed}");
         let mut pipeline = IngestPipeline::default();
         for event in events {
             match event {

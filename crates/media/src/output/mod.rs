@@ -26,6 +26,9 @@ pub const PRESENTATION_DELAY_US: i64 = 500_000;
 /// Keeps PCRs within the 100 ms that MPEG-TS allows between two of them.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const CLOCK_INTERVAL_US: u64 = 30_000;
+/// A greater change of the clock between two PCRs starts a new time base. A smaller decrease only
+/// pauses the PCR.
+const MAX_CLOCK_JUMP_US: u64 = 1_000_000;
 const TABLE_INTERVAL_US: u64 = 100_000;
 /// Readers expect all streams in the first PMT, and ffmpeg fails on one that stays empty. Only a
 /// frame shows that a track has an encoder, and which codec that uses.
@@ -46,7 +49,7 @@ pub struct MpegTsOutput {
     /// The packets that follow the next tables.
     packets: Vec<u8>,
     first_frame_at: Option<SessionTimestamp>,
-    next_clock_at: SessionTimestamp,
+    last_clock_at: Option<SessionTimestamp>,
     next_tables_at: SessionTimestamp,
 }
 
@@ -64,7 +67,7 @@ impl MpegTsOutput {
             muxer: Muxer::default(),
             packets: Vec::new(),
             first_frame_at: None,
-            next_clock_at: SessionTimestamp(0),
+            last_clock_at: None,
             next_tables_at: SessionTimestamp(0),
         })
     }
@@ -95,9 +98,14 @@ impl MpegTsOutput {
     }
 
     fn write_clock_if_due(&mut self, now: SessionTimestamp) {
-        if now >= self.next_clock_at {
-            self.next_clock_at = SessionTimestamp(now.0 + CLOCK_INTERVAL_US);
-            self.muxer.write_clock(now.0.cast_signed(), &mut self.packets);
+        let has_jumped =
+            self.last_clock_at.is_some_and(|last| now.0.abs_diff(last.0) > MAX_CLOCK_JUMP_US);
+        if has_jumped {
+            self.next_tables_at = SessionTimestamp(0);
+        }
+        if has_jumped || self.last_clock_at.is_none_or(|last| now.0 >= last.0 + CLOCK_INTERVAL_US) {
+            self.last_clock_at = Some(now);
+            self.muxer.write_clock(now.0.cast_signed(), has_jumped, &mut self.packets);
         }
     }
 
@@ -112,7 +120,7 @@ impl MpegTsOutput {
         let mut output = Vec::new();
         let Some(first_frame_at) = self.first_frame_at else { return output };
         self.write_clock_if_due(now);
-        let wait_us = now.0.saturating_sub(first_frame_at.0);
+        let wait_us = now.0.abs_diff(first_frame_at.0);
         if self.muxer.stream_count() < self.streams.len() && wait_us < CODEC_DETECTION_TIMEOUT_US {
             return output;
         }

@@ -28,7 +28,8 @@ fn build_metadata(frame_index: u64) -> FrameMetadata {
 
 fn demux_output(output: &mut MpegTsOutput, now_us: u64) -> Vec<SourceEvent> {
     let packets = output.take_output(SessionTimestamp(now_us));
-    Demuxer::new(Framing::ByteStream).handle_input(&packets).unwrap()
+    let mut demuxer = Demuxer::new(Framing::ByteStream);
+    [demuxer.handle_input(&packets).unwrap(), demuxer.finish_input()].concat()
 }
 
 /// Sends frames written as a type (`I`, `P`, `B`, `A` for audio or `X` for an empty payload), a
@@ -136,4 +137,21 @@ fn clock_references_are_at_most_100_ms_apart_without_frames() {
     let times_ms: Vec<_> = bytes.chunks(Packet::SIZE).filter_map(read_clock_ms).collect();
     assert_eq!((times_ms.first(), times_ms.last()), (Some(&0), Some(&1000)));
     assert!(times_ms.windows(2).all(|pair| pair[1] - pair[0] <= 100), "times_ms={times_ms:?}");
+}
+
+#[test]
+fn only_the_first_clock_reference_after_a_step_is_flagged_as_discontinuous() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Video]).unwrap();
+    let payload = build_payload(Codec::H264, 10);
+    output.handle_frame(SessionTimestamp(0), 0, &build_metadata(0), &payload).unwrap();
+    let expected =
+        [(0, false), (50, false), (6_000, true), (6_050, false), (100, true), (150, false)];
+    let bytes =
+        expected.map(|(now_ms, _)| output.take_output(SessionTimestamp(now_ms * 1000))).concat();
+    let read_clock = |bytes| {
+        let packet = Packet::new(bytes);
+        let field = packet.adaptation_field()?;
+        Some((field.pcr().ok()?.base() / 90, field.discontinuity_indicator()))
+    };
+    assert_eq!(Vec::from_iter(bytes.chunks(Packet::SIZE).filter_map(read_clock)), expected);
 }

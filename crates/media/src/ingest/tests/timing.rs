@@ -1,5 +1,7 @@
 //! A simulated encoder sends MPEG-TS through the demuxer and the pipeline.
 
+use std::collections::VecDeque;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -85,6 +87,7 @@ impl Receiver {
         muxer.set_codec(0, CODECS[0]);
         muxer.set_codec(1, CODECS[1]);
         muxer.write_tables(&mut packets);
+        let mut pending = [VecDeque::new(), VecDeque::new()];
         for (arrival_us, index, stream_index) in run.schedule_frames() {
             let is_reordered = run.has_b_frames && stream_index == 0;
             let capture_index = index + i64::from(is_reordered) * [2, -1, -1][index as usize % 3];
@@ -97,10 +100,14 @@ impl Receiver {
             if events.contains(&SourceEvent::Discontinuity) {
                 self.pipeline.handle_discontinuity();
             }
-            let frame = self.pipeline.handle_frame(now, select_frames(events).remove(0))?.unwrap();
             let capture_us = run.start_us + capture_index * FRAME_INTERVAL_US;
-            let timestamp_us = frame.timestamp.0.cast_signed() - SESSION_START_US;
-            self.samples[stream_index].push(Sample { capture_us, arrival_us, timestamp_us });
+            pending[stream_index].push_back((capture_us, arrival_us));
+            for frame in select_frames(events) {
+                let (capture_us, arrival_us) = pending[stream_index].pop_front().unwrap();
+                let frame = self.pipeline.handle_frame(now, frame)?.unwrap();
+                let timestamp_us = frame.timestamp.0.cast_signed() - SESSION_START_US;
+                self.samples[stream_index].push(Sample { capture_us, arrival_us, timestamp_us });
+            }
         }
         Ok(())
     }

@@ -1,0 +1,130 @@
+use super::*;
+
+const PAYLOAD_BYTES: usize = 184;
+const VIDEO_PID: u8 = 0x40;
+
+/// Sends arbitrary video PES packets to a demuxer.
+struct Source {
+    demuxer: Demuxer,
+    packet_count: usize,
+}
+
+impl Source {
+    fn new() -> Self {
+        let mut demuxer = Demuxer::new(Framing::ByteStream);
+        demuxer.handle_input(&mux_frames(&[Codec::H264], &[])).unwrap();
+        Self { demuxer, packet_count: 0 }
+    }
+
+    fn send_part(&mut self, time_us: Option<i64>, payload: &[u8]) -> Vec<SourceEvent> {
+        let mut body = vec![0x80, 0, 0];
+        if let Some(ticks) = time_us.map(convert_to_ticks) {
+            let field = 0x21_0001_0001 | (ticks >> 15) << 17 | (ticks & 0x7fff) << 1;
+            body = [&[0x80, 0x80, 5], &field.to_be_bytes()[3..]].concat();
+        }
+        body.extend(payload);
+        let length = u16::try_from(body.len()).unwrap_or(0).to_be_bytes();
+        let pes = [&[0, 0, 1, 0xe0][..], &length, &body].concat();
+        let mut input = Vec::new();
+        for (index, chunk) in pes.chunks(PAYLOAD_BYTES).enumerate() {
+            let field_bytes = PAYLOAD_BYTES - chunk.len();
+            let control = if field_bytes == 0 { 0x10 } else { 0x30 } | self.packet_count as u8 & 15;
+            input.extend([0x47, u8::from(index == 0) << 6, VIDEO_PID, control]);
+            let field = [(field_bytes as u8).wrapping_sub(1), 0];
+            input.extend(field.into_iter().chain(std::iter::repeat(0xff)).take(field_bytes));
+            input.extend(chunk);
+            self.packet_count += 1;
+        }
+        self.demuxer.handle_input(&input).unwrap()
+    }
+
+    /// Only the first part has a PTS.
+    fn send_picture(&mut self, frame: &SourceFrame, part_bytes: usize) -> Vec<SourceEvent> {
+        let mut time_us = Some(frame.decode_time_us);
+        frame
+            .payload
+            .chunks(part_bytes)
+            .flat_map(|part| self.send_part(time_us.take(), part))
+            .collect()
+    }
+}
+
+fn build_pictures(body_sizes: &[usize]) -> Vec<SourceFrame> {
+    let payloads = body_sizes.iter().map(|size| build_payload(Codec::H264, *size));
+    payloads.zip(0..).map(|(payload, index)| build_frame(0, index * 20_000, payload)).collect()
+}
+
+fn to_events(frames: &[SourceFrame]) -> Vec<SourceEvent> {
+    frames.iter().cloned().map(SourceEvent::Frame).collect()
+}
+
+#[test]
+fn pictures_split_by_size_are_joined_also_after_many_that_were_not() {
+    let frames = build_pictures(&[3_000, 100, 200, 2_000, 150_000, 100, 70_000, 100]);
+    for part_bytes in [50, 1_000, 4_000, 65_000] {
+        let mut source = Source::new();
+        let events = frames.iter().flat_map(|frame| source.send_picture(frame, part_bytes));
+        assert!(Vec::from_iter(events) == to_events(&frames[..7]), "part_bytes={part_bytes}");
+        assert_eq!(source.demuxer.finish_input(), [], "the last picture may lack a part");
+    }
+}
+
+#[test]
+fn pictures_split_at_slices_are_joined_and_a_lost_part_costs_the_whole_picture() {
+    let parts = [join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]), join_units(&[IDR_SLICE])];
+    for repeats_time in [false, true] {
+        let (mut source, mut events) = (Source::new(), Vec::new());
+        for number in 0..16 {
+            let time_us = (number % 2 == 0 || repeats_time).then_some(number / 2 * 20_000);
+            if [3, 10].contains(&number) {
+                source.packet_count += 1;
+            } else {
+                events.extend(source.send_part(time_us, &parts[number as usize % 2]));
+            }
+        }
+        assert!(events.contains(&VIDEO_LOSS));
+        // Part 10 could also have been a third part of picture 4.
+        let expected =
+            [0, 2, 3, 6].map(|index| build_frame(0, index * 20_000, parts.concat().into()));
+        assert_eq!(select_frames(events), expected, "repeats_time={repeats_time}");
+    }
+}
+
+#[test]
+fn a_packet_may_end_one_picture_and_start_the_next() {
+    let (frames, mut source) = (build_pictures(&[500; 4]), Source::new());
+    let (mut remainder, mut events) = (&[][..], Vec::new());
+    for frame in &frames {
+        let payload = [remainder, &frame.payload[..200]].concat();
+        events.extend(source.send_part(Some(frame.decode_time_us), &payload));
+        remainder = &frame.payload[200..];
+    }
+    assert_eq!(events, to_events(&frames[..3]));
+}
+
+#[test]
+fn whole_pictures_after_the_first_keyframe_end_before_the_next_one_starts() {
+    // The packet of 70 kB has no length.
+    let (frames, mut source) =
+        (build_pictures(&[9_000, 500, 9_000, 70_000, 30_000]), Source::new());
+    assert_eq!(source.send_picture(&frames[0], usize::MAX), []);
+    assert_eq!(source.send_picture(&frames[1], usize::MAX), to_events(&frames[..2]));
+    for frame in frames[2..].chunks(1) {
+        assert_eq!(source.send_picture(&frame[0], usize::MAX), to_events(frame));
+    }
+}
+
+#[test]
+fn a_still_picture_is_released_after_one_whole_interval() {
+    let (frames, mut source) = (build_pictures(&[500]), Source::new());
+    assert_eq!(source.send_picture(&frames[0], usize::MAX), []);
+    assert_eq!(source.demuxer.handle_timeout(), []);
+    assert_eq!(source.demuxer.handle_timeout(), to_events(&frames));
+}
+
+#[test]
+fn parts_beyond_the_frame_limit_are_discarded() {
+    let (frames, mut source) = (build_pictures(&[MAX_FRAME_BYTES, 10, 10]), Source::new());
+    let events = frames.iter().flat_map(|frame| source.send_picture(frame, 60_000));
+    assert_eq!(Vec::from_iter(events), [VIDEO_LOSS, SourceEvent::Frame(frames[1].clone())]);
+}
