@@ -20,6 +20,9 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SUSPECTED_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
 /// The host with the greater ID waits twice as long, so normally only one end rekeys.
 const REKEY_INTERVAL: Duration = Duration::from_secs(120);
+/// If a responsive peer answers none of this many initiations, which take about 2 min, the keys are
+/// discarded. A count, unlike an age, does not close every link after a clock step or a long pause.
+const MAX_REKEY_ATTEMPTS: u32 = 128;
 /// Beyond this count the peer could not expand truncated packet numbers.
 const MAX_UNACKNOWLEDGED_PACKETS: i64 = 1 << (COUNTER_BITS - 2);
 
@@ -35,6 +38,7 @@ pub struct Link {
     retry_at: MonotonicTime,
     rekey_at: MonotonicTime,
     attempt_count: u32,
+    rekey_attempt_count: u32,
 }
 
 impl Link {
@@ -56,6 +60,7 @@ impl Link {
             retry_at: now,
             rekey_at: MonotonicTime::MAX,
             attempt_count: 0,
+            rekey_attempt_count: 0,
         }
     }
 
@@ -143,8 +148,12 @@ impl Link {
         self.keys.remove_expired(now);
         if let Some(connection) = &mut self.connection {
             connection.handle_timeout(now);
+            self.rekey_attempt_count +=
+                u32::from(now >= self.rekey_at && !connection.liveness.is_suspected());
             let sent = &connection.sent;
-            if sent.next_number - sent.acknowledged_number > MAX_UNACKNOWLEDGED_PACKETS {
+            if sent.next_number - sent.acknowledged_number > MAX_UNACKNOWLEDGED_PACKETS
+                || self.rekey_attempt_count > MAX_REKEY_ATTEMPTS
+            {
                 self.keys.reset_identity(context);
                 self.close_connection(now, context);
             }
@@ -213,6 +222,7 @@ impl Link {
                 context.events.push_back(TransportEvent::LinkEstablished { peer, incarnation });
             }
         }
+        self.rekey_attempt_count = 0;
         self.rekey_at = now + REKEY_INTERVAL * if context.config.host < self.host { 1 } else { 2 };
         self.report_suspicion(now, context);
         self.reset_retry_timer(now);

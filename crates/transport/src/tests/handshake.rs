@@ -130,6 +130,24 @@ fn rekeying_loses_no_packet() {
 }
 
 #[test]
+fn keys_are_discarded_if_rekeying_fails_while_data_passes() {
+    let mut network = Network::create_connected(2);
+    (network.step_us, network.drops_handshakes) = (2000, true);
+    network.advance_ms(230_000);
+    network.assert_pair_communicates();
+    network.advance_ms(15_000);
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        network.nodes[receiver].messages.clear();
+        network.send_message(sender, receiver as u32, MessageClass::Audio, vec![1]);
+        network.advance_ms(1000);
+        assert!(network.nodes[receiver].messages.is_empty(), "sender={sender}");
+    }
+    network.drops_handshakes = false;
+    network.advance_ms(2000);
+    network.assert_pair_communicates();
+}
+
+#[test]
 fn link_follows_an_address_change() {
     let mut network = Network::create_connected(2);
     network.set_fast_heartbeats(0, 1, true);

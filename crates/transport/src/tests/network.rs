@@ -11,6 +11,7 @@ use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::packet::Header;
 use crate::{
     Endpoint, EndpointConfig, InboundMessage, LinkStatus, MessageClass, OutboundMessage,
     TransportCounters, TransportEvent,
@@ -102,6 +103,7 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The number of further datagrams to drop from the first node to the second.
     pub loss_bursts: BTreeMap<(usize, usize), u32>,
+    pub drops_handshakes: bool,
     /// Every datagram sent, if recording is enabled.
     pub capture: Option<Vec<Datagram>>,
     pub rng: ChaCha8Rng,
@@ -120,6 +122,7 @@ impl Network {
             loss_probability: 0.0,
             cuts: BTreeSet::new(),
             loss_bursts: BTreeMap::new(),
+            drops_handshakes: false,
             capture: None,
             rng: ChaCha8Rng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
@@ -288,6 +291,8 @@ impl Network {
                 self.nodes.iter().position(|node| node.address == datagram.destination)
             && !self.cuts.contains(&(sender, receiver))
             && !self.consume_loss_burst(sender, receiver)
+            && (!self.drops_handshakes
+                || matches!(Header::decode(&datagram.payload), Ok((Header::Data { .. }, _))))
             && !self.rng.random_bool(self.loss_probability)
         {
             let jitter_us = (-self.jitter_us * (1.0 - self.rng.random::<f64>()).ln()) as i64;
