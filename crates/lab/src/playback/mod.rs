@@ -5,6 +5,7 @@ mod clock_filter;
 mod edits;
 mod host;
 mod observation;
+mod poll_schedule;
 mod publisher;
 
 use std::sync::Arc;

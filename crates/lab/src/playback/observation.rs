@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::Deserialize;
 use trackmesh_checker::{
@@ -12,49 +11,36 @@ use trackmesh_client::DirectorClient;
 use trackmesh_protocol::api::{DegradedSubscription, PlanView, RouteView};
 
 use super::Playback;
+use super::poll_schedule::PollSchedule;
 use crate::workload::{Session, Workload};
-
-const PLAN_POLL_INTERVAL: Duration = Duration::from_millis(200);
-const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Limits each kind of request to 100 a second over all sessions.
-const MIN_REQUEST_SPACING: Duration = Duration::from_millis(10);
-
-/// Staggers the sessions, and lengthens `period` if there are many.
-fn create_poll_timer(
-    workload: &Workload,
-    session: SessionIndex,
-    period: Duration,
-) -> tokio::time::Interval {
-    let period = period.max(MIN_REQUEST_SPACING * workload.sessions.len() as u32);
-    let start = tokio::time::Instant::now() + MIN_REQUEST_SPACING * session;
-    let mut timer = tokio::time::interval_at(start, period);
-    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
-    timer
-}
 
 pub(super) async fn poll_manifest(
     playback: Arc<Playback>,
     client: DirectorClient,
     index: SessionIndex,
 ) {
-    let Playback { workload, recorder, .. } = &*playback;
-    let session = &workload.sessions[index as usize];
-    let mut timer = create_poll_timer(workload, index, MANIFEST_POLL_INTERVAL);
+    let schedule = PollSchedule::for_manifest(&playback.workload, index);
     loop {
-        timer.tick().await;
-        let requested_at_us = recorder.clock.now_us();
-        let Ok(manifest) = client.get_manifest(&session.name).await else { continue };
-        let replied_at_us = recorder.clock.now_us();
-        let subscriptions = (manifest.subscriptions.iter())
-            .filter_map(|entry| session.find_subscription(&entry.host, &entry.track));
-        let read = ManifestRead {
-            session: index,
-            latency_us: (replied_at_us - requested_at_us) as u32,
-            version: manifest.version,
-            subscriptions: subscriptions.collect(),
-        };
-        recorder.record_event_at(replied_at_us, Event::ManifestRead(Box::new(read)));
+        playback.sleep_until(schedule.find_next_time_us(playback.get_workload_time_us())).await;
+        observe_manifest(&playback, &client, index).await;
     }
+}
+
+async fn observe_manifest(playback: &Playback, client: &DirectorClient, index: SessionIndex) {
+    let Playback { workload, recorder, .. } = playback;
+    let session = &workload.sessions[index as usize];
+    let requested_at_us = recorder.clock.now_us();
+    let Ok(manifest) = client.get_manifest(&session.name).await else { return };
+    let replied_at_us = recorder.clock.now_us();
+    let subscriptions = (manifest.subscriptions.iter())
+        .filter_map(|entry| session.find_subscription(&entry.host, &entry.track));
+    let read = ManifestRead {
+        session: index,
+        latency_us: (replied_at_us - requested_at_us) as u32,
+        version: manifest.version,
+        subscriptions: subscriptions.collect(),
+    };
+    recorder.record_event_at(replied_at_us, Event::ManifestRead(Box::new(read)));
 }
 
 pub(super) async fn poll_plan(
@@ -62,9 +48,9 @@ pub(super) async fn poll_plan(
     client: DirectorClient,
     session: SessionIndex,
 ) {
-    let mut timer = create_poll_timer(&playback.workload, session, PLAN_POLL_INTERVAL);
+    let schedule = PollSchedule::for_plan(&playback.workload, session);
     loop {
-        timer.tick().await;
+        playback.sleep_until(schedule.find_next_time_us(playback.get_workload_time_us())).await;
         observe_plan(&playback, &client, session).await;
     }
 }
