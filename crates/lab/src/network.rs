@@ -3,6 +3,8 @@
 //! A datagram passes its sender's [`Uplink`], which yields arrival times, and at each of those
 //! its receiver's [`Downlink`]. No state is shared, so each host's pair may live on any thread.
 
+pub mod tcp;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -14,7 +14,8 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 const LIMIT_FACTOR: f64 = 0.997;
 
 pub struct RateWindow {
-    free_bytes: usize,
+    limit_bytes: usize,
+    used_bytes: usize,
     /// The time at which bytes leave the window, and their count.
     entries: VecDeque<(MonotonicTime, usize)>,
 }
@@ -22,18 +23,21 @@ pub struct RateWindow {
 impl RateWindow {
     pub fn new(limit_bps: u64) -> Self {
         let limit_bytes = (limit_bps as f64 / 8.0 * LIMIT_FACTOR) as usize;
-        Self { free_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES), entries: VecDeque::new() }
+        Self {
+            limit_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES),
+            used_bytes: 0,
+            entries: VecDeque::new(),
+        }
     }
 
     pub fn remove_expired(&mut self, now: MonotonicTime) {
         while let Some((_, ip_bytes)) = self.entries.pop_front_if(|entry| entry.0 <= now) {
-            self.free_bytes += ip_bytes;
+            self.used_bytes -= ip_bytes;
         }
     }
 
-    /// `now` must not precede [`Self::get_next_send_time`].
     pub fn record_packet(&mut self, now: MonotonicTime, ip_bytes: usize) {
-        self.free_bytes -= ip_bytes;
+        self.used_bytes += ip_bytes;
         match self.entries.back_mut() {
             Some((expires_at, total)) if *expires_at > now + WINDOW => *total += ip_bytes,
             _ => self.entries.push_back((now + WINDOW + RESOLUTION, ip_bytes)),
@@ -42,12 +46,12 @@ impl RateWindow {
 
     /// Returns the time from which a packet of any size fits.
     pub fn get_next_send_time(&self) -> MonotonicTime {
-        let (mut time, mut free_bytes) = (MonotonicTime::MIN, self.free_bytes);
+        let (mut time, mut used_bytes) = (MonotonicTime::MIN, self.used_bytes);
         let mut entries = self.entries.iter();
-        while free_bytes < MAX_IP_PACKET_BYTES
+        while used_bytes + MAX_IP_PACKET_BYTES > self.limit_bytes
             && let Some(&(expires_at, ip_bytes)) = entries.next()
         {
-            (time, free_bytes) = (expires_at, free_bytes + ip_bytes);
+            (time, used_bytes) = (expires_at, used_bytes - ip_bytes);
         }
         time
     }

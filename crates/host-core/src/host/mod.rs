@@ -8,6 +8,7 @@ mod traversal;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, HostMessage, Rejection};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
@@ -24,6 +25,12 @@ use crate::status::HostStatus;
 /// A stalled replica can commit the join of a previous process after that of its successor. A
 /// process that is fenced within this time of its start therefore joins again, once.
 const REJOIN_PERIOD: Duration = Duration::from_secs(120);
+/// The director connection's IPv6 and TCP headers, with the timestamp option.
+const TCP_HEADER_BYTES: usize = 72;
+/// At the least MTU of IPv6.
+const TCP_SEGMENT_BYTES: usize = 1280 - TCP_HEADER_BYTES;
+/// A masked WebSocket frame header and a TLS 1.3 record.
+const MESSAGE_FRAMING_BYTES: usize = 8 + 22;
 
 #[derive(Clone, Debug)]
 pub struct HostConfig {
@@ -90,6 +97,8 @@ impl HostCore {
 
     pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
         self.outputs.director.record_message(now);
+        // TCP acknowledges the message.
+        self.charge_director_bytes(TCP_HEADER_BYTES);
         match message {
             DirectorMessage::Welcome { host, incarnation, timestamp } => {
                 self.outputs.director.handle_welcome(now);
@@ -137,8 +146,19 @@ impl HostCore {
         HostEvent::DirectorUnresponsive
     }
 
+    /// The message counts toward the uplink limit, but never waits for the pacer.
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
-        self.outputs.director.poll_message()
+        let message = self.outputs.director.poll_message()?;
+        let stream_bytes = encode_wire(&message).len() + MESSAGE_FRAMING_BYTES;
+        let header_bytes = stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES;
+        self.charge_director_bytes(stream_bytes + header_bytes);
+        Some(message)
+    }
+
+    fn charge_director_bytes(&mut self, ip_bytes: usize) {
+        if let Some(member) = &mut self.member {
+            member.endpoint.charge_external_bytes(ip_bytes);
+        }
     }
 
     /// Returns an error, and changes nothing, if `datagram` is malformed or not authentic.

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use trackmesh_host_core::{HostEvent, PublishError};
+use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
@@ -232,4 +233,29 @@ fn timestamps_increase_when_the_publisher_and_the_subscriber_both_restart() {
     network.set_route(&[(1, 0, None), (2, 0, None)]);
     network.publish_frames(45);
     assert!(network.hosts[1].frames[0].metadata.timestamp_us > old_timestamp);
+}
+
+#[test]
+fn media_yields_to_the_director_connection_within_the_uplink_limit() {
+    const LIMIT_BPS: usize = 2_000_000;
+    // IPv4, TCP, TLS and WebSocket.
+    const REPORT_HEADER_BYTES: usize = 20 + 32 + 22 + 6;
+    let mut network = Network::with_uplink(2, LIMIT_BPS as u64);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(30);
+    let (sender, datagram_sizes) = std::sync::mpsc::channel();
+    network.drop_rule =
+        Box::new(move |source, _, length| source == 0 && sender.send(length + 28).is_err());
+    network.hosts[0].reports.clear();
+    for elapsed_ms in 0..1000 {
+        if elapsed_ms % 33 == 0 {
+            network.publish_frame(None, false, &[0; crate::network::PAYLOAD_BYTES]).unwrap();
+        }
+        network.hosts[0].core.request_report(network.now);
+        network.advance_time(1);
+    }
+    let reports = network.hosts[0].reports.iter();
+    let report_sizes = reports.map(|report| encode_wire(report).len() + REPORT_HEADER_BYTES);
+    let sent_bits = 8 * datagram_sizes.try_iter().chain(report_sizes).sum::<usize>();
+    assert!((LIMIT_BPS * 3 / 4..=LIMIT_BPS).contains(&sent_bits), "sent_bits={sent_bits}");
 }

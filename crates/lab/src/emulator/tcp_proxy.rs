@@ -12,6 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::network::tcp;
+
 const CHUNK_BYTES: usize = 16 << 10;
 /// Chunks in flight in one direction. A full queue stops reading, as a full TCP window would.
 const QUEUE_CAPACITY: usize = 4096;
@@ -31,10 +33,12 @@ pub struct TcpProxy {
 }
 
 impl TcpProxy {
-    /// `watch_condition` receives the client address of each new connection.
+    /// `watch_condition` receives the client address of each new connection, and
+    /// `count_client_bytes` the IP bytes that clients send, acknowledgements included.
     pub fn start(
         server_address: SocketAddr,
         watch_condition: impl Fn(SocketAddr) -> watch::Receiver<LinkCondition> + Send + 'static,
+        count_client_bytes: impl Fn(u64) + Clone + Send + Sync + 'static,
     ) -> anyhow::Result<Self> {
         let listener = trackmesh_support::bind_tcp_listener((Ipv4Addr::LOCALHOST, 0).into())?;
         let address = listener.local_addr()?;
@@ -46,7 +50,12 @@ impl TcpProxy {
                     Err(error) => return tracing::error!(%address, %error, "TCP proxy stopped"),
                 };
                 let condition = watch_condition(client_address);
-                connections.spawn(forward_connection(client, server_address, condition));
+                connections.spawn(forward_connection(
+                    client,
+                    server_address,
+                    condition,
+                    count_client_bytes.clone(),
+                ));
                 while connections.try_join_next().is_some() {}
             }
         });
@@ -58,16 +67,27 @@ async fn forward_connection(
     mut client: TcpStream,
     server_address: SocketAddr,
     condition: watch::Receiver<LinkCondition>,
+    count_client_bytes: impl Fn(u64),
 ) -> io::Result<()> {
     let mut server = TcpStream::connect(server_address).await?;
     server.set_nodelay(true)?;
     let (client_reader, client_writer) = client.split();
     let (server_reader, server_writer) = server.split();
-    tokio::try_join!(
-        forward_bytes(client_reader, server_writer, condition.clone(), |link| link.delay_to_server),
-        forward_bytes(server_reader, client_writer, condition, |link| link.delay_to_client),
-    )?;
-    Ok(())
+    let to_server = forward_bytes(
+        client_reader,
+        server_writer,
+        condition.clone(),
+        |link| link.delay_to_server,
+        |length| count_client_bytes(tcp::compute_segment_bytes(length)),
+    );
+    let to_client = forward_bytes(
+        server_reader,
+        client_writer,
+        condition,
+        |link| link.delay_to_client,
+        |length| count_client_bytes(tcp::compute_acknowledgement_bytes(length)),
+    );
+    tokio::try_join!(to_server, to_client).map(drop)
 }
 
 async fn forward_bytes(
@@ -75,6 +95,7 @@ async fn forward_bytes(
     mut writer: WriteHalf<'_>,
     mut condition: watch::Receiver<LinkCondition>,
     get_delay: fn(&LinkCondition) -> Duration,
+    on_read: impl Fn(usize),
 ) -> io::Result<()> {
     let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
     let read_condition = condition.clone();
@@ -82,6 +103,7 @@ async fn forward_bytes(
         let mut buffer = vec![0; CHUNK_BYTES];
         // A reset ends the stream after the bytes that preceded it.
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+            on_read(length);
             let due_at = Instant::now() + get_delay(&read_condition.borrow());
             sender.send((due_at, buffer[..length].to_vec())).await.map_err(io::Error::other)?;
         }

@@ -9,15 +9,15 @@ use tokio::sync::watch;
 use trackmesh_director_core::PLAN_REJECTION_MESSAGE;
 
 use super::control_shards::ControlShards;
+use super::count_emulator_threads;
 use super::faults::{needs_emulated_host, needs_emulated_replicas};
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
-use super::{HOSTS_PER_EMULATOR_THREAD, count_worker_threads};
 use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
 use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
 use crate::fault::FaultKind;
 use crate::playback::create_sessions;
-use crate::recorder::Recorder;
+use crate::recorder::{HarnessClock, Recorder};
 use crate::workload::Workload;
 
 /// A plan that has not changed for this long counts as converged.
@@ -69,7 +69,7 @@ impl Deployment {
             &host_addresses,
             count_faults(FaultKind::AddressChange),
             media_network.clone(),
-            count_worker_threads(workload, HOSTS_PER_EMULATOR_THREAD),
+            count_emulator_threads(workload),
         )?;
         let mut deployment = Self {
             hosts: Vec::new(),
@@ -89,7 +89,11 @@ impl Deployment {
                 invitation,
                 media_port,
                 advertised_address: deployment.udp_proxy.addresses[index],
-                director_urls: deployment.start_director_proxies(workload, index)?,
+                director_urls: deployment.start_director_proxies(
+                    workload,
+                    index,
+                    recorder.clock,
+                )?,
                 uplink_limit_bps: workload.hosts[index].uplink_limit_bps,
                 trace,
             };
@@ -109,6 +113,7 @@ impl Deployment {
         &mut self,
         workload: &Workload,
         host: usize,
+        clock: HarnessClock,
     ) -> anyhow::Result<Vec<String>> {
         let site = workload.network.access_links[host].site;
         let delays_us = &workload.network.site_delays_us;
@@ -121,7 +126,11 @@ impl Deployment {
         let mut urls = Vec::new();
         for replica in &self.directors.replicas {
             let condition = link.subscribe();
-            let proxy = TcpProxy::start(replica.port.address, move |_| condition.clone())?;
+            let network = self.media_network.clone();
+            let count_bytes =
+                move |ip_bytes| network.add_sent_bytes(host, clock.now_us(), ip_bytes);
+            let proxy =
+                TcpProxy::start(replica.port.address, move |_| condition.clone(), count_bytes)?;
             urls.push(format!("http://{}", proxy.address));
             self.director_proxies.push(proxy);
         }

@@ -22,6 +22,16 @@ struct Sender {
     sent_bytes: Vec<u64>,
 }
 
+impl Sender {
+    fn add_sent_bytes(&mut self, time_us: i64, ip_bytes: u64) {
+        let bucket = (time_us.max(0) / BUCKET_US) as usize;
+        if self.sent_bytes.len() <= bucket {
+            self.sent_bytes.resize(bucket + 1, 0);
+        }
+        self.sent_bytes[bucket] += ip_bytes;
+    }
+}
+
 pub struct MediaNetwork {
     senders: Vec<Mutex<Sender>>,
     downlinks: Vec<Mutex<Downlink>>,
@@ -51,6 +61,11 @@ impl MediaNetwork {
         self.downlinks.iter().for_each(|downlink| downlink.lock().end_fault(index));
     }
 
+    /// Counts bytes that `host` sent outside the UDP proxy.
+    pub fn add_sent_bytes(&self, host: usize, time_us: i64, ip_bytes: u64) {
+        self.senders[host].lock().add_sent_bytes(time_us, ip_bytes);
+    }
+
     pub fn count_recent_bytes(&self, now_us: i64) -> Vec<u64> {
         let first_bucket = ((now_us - RECENT_INTERVAL_US).max(0) / BUCKET_US) as usize;
         self.senders
@@ -72,11 +87,8 @@ impl MediaNetwork {
 impl DatagramModel for MediaNetwork {
     fn schedule_arrivals(&self, datagram: SentDatagram) -> SmallVec<[i64; 2]> {
         let sender = &mut *self.senders[datagram.source].lock();
-        let bucket = (datagram.sent_at_us.max(0) / BUCKET_US) as usize;
-        if sender.sent_bytes.len() <= bucket {
-            sender.sent_bytes.resize(bucket + 1, 0);
-        }
-        sender.sent_bytes[bucket] += (datagram.payload_bytes + IP_HEADER_BYTES) as u64;
+        sender
+            .add_sent_bytes(datagram.sent_at_us, (datagram.payload_bytes + IP_HEADER_BYTES) as u64);
         // Several threads read one sender's datagrams, and the model's time must not decrease.
         sender.latest_sent_at_us = sender.latest_sent_at_us.max(datagram.sent_at_us);
         let destination = datagram.destination as u32;

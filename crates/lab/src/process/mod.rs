@@ -34,6 +34,9 @@ const START_DELAY_US: i64 = 500_000;
 pub const HOSTS_PER_CLIENT_THREAD: usize = 10;
 /// Keeps a thread's CPU demand near a host's, so that a fair scheduler does not starve it.
 pub const HOSTS_PER_EMULATOR_THREAD: usize = 4;
+/// Small runs get one emulator thread per host, up to this count, because a busy machine starves a
+/// thread that serves several.
+const MAX_DEDICATED_EMULATOR_THREADS: usize = 10;
 
 pub struct ProcessOptions {
     /// The `trackmesh` binary.
@@ -138,6 +141,11 @@ async fn continue_unrecorded(
         recorder.take_recording();
     }
     Ok(recording)
+}
+
+fn count_emulator_threads(workload: &Workload) -> usize {
+    let dedicated_count = count_worker_threads(workload, 1).min(MAX_DEDICATED_EMULATOR_THREADS);
+    count_worker_threads(workload, HOSTS_PER_EMULATOR_THREAD).max(dedicated_count)
 }
 
 pub fn count_worker_threads(workload: &Workload, hosts_per_thread: usize) -> usize {

@@ -51,7 +51,7 @@ impl ReplicaNetwork {
         address: SocketAddr,
     ) -> anyhow::Result<SocketAddr> {
         let state = self.state.clone();
-        let proxy = TcpProxy::start(address, move |client_address| {
+        let watch_condition = move |client_address: SocketAddr| {
             let (condition, receiver) = watch::channel(LinkCondition::default());
             let mut state = state.lock();
             state.connections.push(Connection {
@@ -61,7 +61,8 @@ impl ReplicaNetwork {
             });
             state.update_conditions();
             receiver
-        })?;
+        };
+        let proxy = TcpProxy::start(address, watch_condition, drop)?;
         let advertised_address = proxy.address;
         self.proxies.push(proxy);
         Ok(advertised_address)

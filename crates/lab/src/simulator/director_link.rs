@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use trackmesh_checker::HostIndex;
 use trackmesh_host_core::{HostCore, ReconnectPolicy};
+use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::control::{DirectorMessage, HostMessage};
 use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
 
@@ -12,10 +13,13 @@ use super::group::GroupInput;
 use super::host::HostInput;
 use super::replica::ReplicaInput;
 use super::world::{Input, World};
+use crate::network::tcp;
 use crate::random::{Random, derive_random};
 
 /// A process takes up to this long from its start to its first attempt.
 const MAX_STARTUP_US: i64 = 50_000;
+/// Of a masked frame with a 16-bit length.
+const WEBSOCKET_HEADER_BYTES: usize = 8;
 /// All replicas are at this site.
 const DIRECTOR_SITE: usize = 0;
 
@@ -81,6 +85,8 @@ pub(super) struct DirectorLink {
     /// Stream data that waits for `delay_us`, with its arrival time.
     delayed_inputs: VecDeque<(i64, Box<LinkInput>)>,
     random: Random,
+    /// IP bytes of messages and acknowledgements since the last sample.
+    pub unrecorded_ip_bytes: u64,
 }
 
 impl DirectorLink {
@@ -95,6 +101,7 @@ impl DirectorLink {
             delay_us: world.workload.hosts[host as usize].director_delay_us,
             delayed_inputs: VecDeque::new(),
             random,
+            unrecorded_ip_bytes: 0,
         }
     }
 
@@ -121,8 +128,10 @@ impl DirectorLink {
         }
     }
 
-    pub fn send_message(&self, world: &mut World, message: HostMessage) {
+    pub fn send_message(&mut self, world: &mut World, message: HostMessage) {
         if let Some(connection) = self.connection {
+            let frame_bytes = encode_wire(&message).len() + WEBSOCKET_HEADER_BYTES;
+            self.unrecorded_ip_bytes += tcp::compute_segment_bytes(frame_bytes);
             connection.send_to_replica(world, ReplicaInput::Message(message));
         }
     }
@@ -133,6 +142,10 @@ impl DirectorLink {
         world: &mut World,
         input: Box<LinkInput>,
     ) -> Option<Box<LinkInput>> {
+        if let LinkInput::Connection(_, ConnectionInput::Message(message)) = &*input {
+            self.unrecorded_ip_bytes +=
+                tcp::compute_acknowledgement_bytes(encode_wire(message).len());
+        }
         match *input {
             LinkInput::Connection(_, ConnectionInput::ConnectTimeout) => Some(input),
             LinkInput::Connection(..) => {

@@ -338,7 +338,8 @@ impl SimulatedHost {
 
     pub fn record_sent_bytes(&mut self, world: &mut World) {
         let total_bytes = self.uplink.counters().sent_ip_bytes;
-        let ip_bytes = total_bytes - self.sent_byte_samples[RECENT_SAMPLE_COUNT - 1];
+        let ip_bytes = total_bytes - self.sent_byte_samples[RECENT_SAMPLE_COUNT - 1]
+            + std::mem::take(&mut self.director.unrecorded_ip_bytes);
         self.sent_byte_samples.pop_front();
         self.sent_byte_samples.push_back(total_bytes);
         if ip_bytes > 0 {

@@ -67,3 +67,23 @@ fn repair_does_not_overload_downlinks_with_little_headroom() {
     assert!(report.passed, "{report}");
     assert!(report.metrics.missed_frames * 1000 < report.metrics.expected_frames, "{report}");
 }
+
+#[test]
+fn wire_bytes_include_the_director_connection() {
+    let text = r#"
+        duration = "3s"
+        faults = [{ at = "0s", kind = "pause", victim.host = "host-00" }]
+        sessions = [{ generator = { host_count = 3, change_interval = "200ms" } }]
+    "#;
+    let scenario = Scenario::parse_toml("pause", text).unwrap();
+    let workload = scenario.expand(1, &Overrides::default()).unwrap();
+    // A paused host sends no datagram, but its kernel acknowledges the manifest changes.
+    let is_acknowledgement = |record: &trackmesh_checker::Record| {
+        record.time_us > workload.warm_up_us + 2 * SAMPLE_INTERVAL_US
+            && matches!(
+                record.event,
+                trackmesh_checker::Event::WireSent { host: 0, ip_bytes: 52, .. }
+            )
+    };
+    assert!(simulate(&workload, None).unwrap().records.iter().any(is_acknowledgement));
+}

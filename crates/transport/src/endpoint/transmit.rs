@@ -34,6 +34,12 @@ impl Endpoint {
         transmit
     }
 
+    /// Counts bytes that another socket of the host sends toward the uplink limit, at the time of
+    /// the last `poll_transmit`. Later datagrams wait for them.
+    pub fn charge_external_bytes(&mut self, ip_bytes: usize) {
+        self.pacer.consume_tokens(ip_bytes);
+    }
+
     fn write_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         while self.pacer.can_send() {
             if self.scheduler.peek_signaling().is_none()

@@ -10,7 +10,7 @@ async fn connect_through_proxy(
 ) -> (TcpProxy, TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy =
-        TcpProxy::start(listener.local_addr().unwrap(), move |_| condition.clone()).unwrap();
+        TcpProxy::start(listener.local_addr().unwrap(), move |_| condition.clone(), drop).unwrap();
     let client = TcpStream::connect(proxy.address).await.unwrap();
     (proxy, client, listener.accept().await.unwrap().0)
 }
@@ -39,4 +39,25 @@ async fn blocked_link_holds_bytes_until_it_is_unblocked() {
     assert!(tokio::time::timeout(DELAY, server.read_u8()).await.is_err());
     sender.send_modify(|link| link.blocked = false);
     assert_eq!(server.read_u8().await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn client_segments_and_acknowledgements_are_counted_with_their_headers() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let condition = watch::Sender::new(LinkCondition::default());
+    let (sender, counts) = std::sync::mpsc::channel();
+    let count_bytes = move |ip_bytes| sender.send(ip_bytes).unwrap();
+    let proxy = TcpProxy::start(
+        listener.local_addr().unwrap(),
+        move |_| condition.subscribe(),
+        count_bytes,
+    )
+    .unwrap();
+    let mut client = TcpStream::connect(proxy.address).await.unwrap();
+    let mut server = listener.accept().await.unwrap().0;
+    client.write_u8(7).await.unwrap();
+    server.read_u8().await.unwrap();
+    server.write_u8(7).await.unwrap();
+    client.read_u8().await.unwrap();
+    assert_eq!(Vec::from_iter(counts.try_iter()), [53, 52]);
 }
