@@ -97,6 +97,21 @@ the 2 s steps of the fault campaign, which still exercises slewing.
 The first version of the proxy fix treated every status outside 2xx as an error. An existing browser test
 failed, because a refused edit has status 409.
 
+## Fixed after the reviews
+
+| Finding | Change |
+|---|---|
+| Of a picture in several PES packets, the first part was published | The parts are joined; see `encoder-ingest.md` |
+| The MPEG-TS output did not flag a clock step, and a step back stopped its PCR and tables | A PCR over 1 s from the last starts a new time base |
+| No test showed that a rejected edit or plan fails a run | Tests of `lab run`. No known input yields an invalid plan, so that test appends the line to a replica's log |
+| With 150 sessions, each plan was polled every 1.5 s, too rarely for the 1 s goal of `fleet-surges` | Every 200 ms for 2 s after a host fault in the session |
+| Wire bytes and P6 omitted the director connection, and so did the pacer | Both engines count it, and the pacer deducts each message. A fixed reserve would have to cover 25 reports a second while links change, against 0.5 normally |
+| A link key stayed in use if all handshakes were lost while data passed | It is discarded after 128 unanswered initiations. A limit on its age would close every link after a suspend or clock step. A suspected link still keeps its key |
+
+### The freeze in `version-skew` with 6 hosts
+
+FIGURES
+
 ## Not fixed
 
 Product:
@@ -109,15 +124,16 @@ Product:
   one type, `Draft`.
 - The uplink estimate never falls below 500 kbit/s. With one or two peers, a peer's slow downlink looks like a slow
   uplink. A decrease that is reverted for random loss leaves `is_loss_limited` set.
-- A link key has no hard lifetime: if all handshakes are lost while data passes, the old key stays in use.
-- MPEG-TS input needs a PTS and whole frames in each PES packet. Of a picture that spans several, the first part is
-  published before the loss is noticed. The output does not flag a step of the session clock as a discontinuity.
+- MPEG-TS input needs whole audio frames in each PES packet, and a PTS for each picture.
+- A publisher with a slow director connection applies the plan that marked it down after it has recovered. Keeping
+  its old routes instead would use capacity that this plan gave to others.
 - WHIP has no trickle ICE or ICE restart.
 
 Lab and checker:
 
-- Wire bytes and P6 omit the hosts' director connections.
-- The hosts themselves classify a duplicate as a repair, and a loop would show only as duplicates.
+- `disk-faults --hosts 6 --seed 2` reports P5 as broken, although no running media stops. A subscription is saved as all
+  replicas fail, so its plan waits for their restart. Only `recovery` criteria exclude that.
+- The hosts themselves classify a duplicate as a repair, and a loop would show only as duplicates. A cycle among the
+  suppliers of a frame is no test for loops: traces name frames, not fragments, and a parent may repair from its child.
 - The simulator's log is a model that cannot lose an entry, so its P1 and P7 say nothing about consensus or storage.
   Its frame reader repeats the daemon's expiry and gap logic.
-- With 150 sessions, each plan is polled every 1.5 s, too rarely for the 1 s protection goal of `fleet-surges`.
