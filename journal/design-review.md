@@ -104,13 +104,23 @@ failed, because a refused edit has status 409.
 | Of a picture in several PES packets, the first part was published | The parts are joined; see `encoder-ingest.md` |
 | The MPEG-TS output did not flag a clock step, and a step back stopped its PCR and tables | A PCR over 1 s from the last starts a new time base |
 | No test showed that a rejected edit or plan fails a run | Tests of `lab run`. No known input yields an invalid plan, so that test appends the line to a replica's log |
-| With 150 sessions, each plan was polled every 1.5 s, too rarely for the 1 s goal of `fleet-surges` | Every 200 ms for 2 s after a host fault in the session |
+| With 150 sessions, each plan was polled every 1.5 s, too rarely for the 1 s goal of `fleet-surges` | Every 200 ms for 2 s after a host fault in the session. One run then measured 569 ms |
 | Wire bytes and P6 omitted the director connection, and so did the pacer | Both engines count it, and the pacer deducts each message. A fixed reserve would have to cover 25 reports a second while links change, against 0.5 normally |
 | A link key stayed in use if all handshakes were lost while data passed | It is discarded after 128 unanswered initiations. A limit on its age would close every link after a suspend or clock step. A suspected link still keeps its key |
 
 ### The freeze in `version-skew` with 6 hosts
 
-FIGURES
+`lab run version-skew --hosts 6 --duration 15s` sometimes broke P3 on processes, with a load average of 100 on 32 cores.
+In the simulator, seeds 1 to 300 had no freeze. On processes, 2 of 14 runs failed, with freezes of 2.2 and 4.9 s.
+The emulator's p99 lateness was 358 and 377 ms in those, and at most 32 ms in the others.
+
+In both traces, only the three hosts that one of the two emulator threads served received late, and no host
+stopped for more than 150 ms. So the cause was a starved thread of the harness. The product lengthened the longer freeze:
+the director marked a host down, which heard so 5 s later and stopped publishing then (see below).
+
+Runs of up to 10 hosts now have one emulator thread per host, if there are that many cores. In 8 simultaneous pairs of
+runs, both versions passed the same 6. In the other two, p99 lateness fell from 112 and 338 ms to 84 and 51 ms, and missed
+frames from 26,298 and 6,021 to 2,708 and 3,319. An overloaded machine can still fail a run.
 
 ## Not fixed
 

@@ -28,6 +28,6 @@ leaves through its sender's own socket and an emulated uplink emits about one fu
 | `stampede` | 67 to 140 | 473 ms | 386,616 of 913,311 |
 
 Each proxy thread took half a core, more than twice a host's demand. The likely cause of the failures is that a fair
-scheduler starves those threads first. The proxy now runs one thread per 4 hosts on a 500 µs tick, and omits the receive
+scheduler starves those threads first. The proxy now runs one thread per 4 hosts (more in small runs; see `design-review.md`) on a 500 µs tick, and omits the receive
 call that only confirms an empty socket. With those changes, 32 cores and a raised priority, lateness p99 was 1.9 to
 10.9 ms in six runs at a load average above 100, and p50 0.4 to 0.6 ms. The changes were not measured separately.
