@@ -36,7 +36,7 @@ compared no batching with 4 ms: 11.2 against 8.0 CPU seconds, and a video p99 of
 
 We chose 2 ms. It gives most of the gain, and video delay had no slack against its goal of 140 ms.
 
-## What did not pay
+## What did not pay at first
 
 The flat user-space profile suggested cache misses, so we expected much from link-time optimization and
 from an allocator with huge pages. Same method:
@@ -48,13 +48,45 @@ from an allocator with huge pages. Same method:
 | Fat LTO | 8.17 (7.51-8.72) | not run | Twice the build time |
 | mimalloc | 8.39 (8.34-8.51) | 5.29 (5.28-5.33), with thin LTO | 15 MiB more RSS, 35 of the allowed 40 |
 
-None is in use.
+None was adopted then.
 
-## What remains
+## Cache misses
 
-Bare UDP with the same batching costs 3.4 to 3.7. Not tried, with their share of the batched profile:
-`malloc` and `free` (4%), the 10 ms maintenance pass over all streams (4%), and `sendmmsg` across
-destinations, which `quinn-udp` lacks and which would save only the system call entries of the 15% in UDP sends.
+With batching, user space was 57% of the profile: tokio 11%, transport 9%, host core 9%, encryption 5%,
+allocation 4% and WebSockets 3%. The changes that [sped up the simulator](simulator.md#cache-misses) apply here too.
+Two more are for hosts only: one clock read per `recvmmsg`, and no poll of a reader's WebSocket after each frame.
+A single code change gains less than runs vary, so we measured them together.
+
+`lab run steady --seed 2 --duration 6s` on an idle 32-core virtual machine; median and range of 4 alternating runs.
+
+| Build | CPU s/Gbit | Largest RSS, MiB |
+|---|---|---|
+| `d86b1f4` | 5.74 (5.56-5.92) | 20 |
+| `82fc73f` with glibc's allocator | 5.20 (4.96-5.45) | 22 |
+| **`82fc73f`: mimalloc, small pages after start-up** | 5.01 (4.83-5.15) | 28 |
+| The same with huge pages throughout | 4.83 (4.74-5.14) | 35 |
+| **Small pages, fat LTO and one code generation unit: the `dist` profile** | 4.65 (4.34-4.81) | 25 |
+
+- The gain of mimalloc is within the range for hosts. It is in use because the simulator, in the same binary, gains 22%.
+- Huge pages leave too little of the allowed 40 MiB, and raised a director from 42 to 104 MiB. While the lab
+  had them, 2 of 12 runs had an audio p99 of 82 and 90 ms instead of 59. We suspect page faults in the emulator, but
+  did not isolate the cause. Only simulations keep huge pages.
+- LTO took 542 s to build against 215 s, side by side, so only release archives use it.
+
+On `fe3e21d`, `benchmarks/compare` with `steady` and seeds 2, 4 and 6 gave:
+
+| System | CPU s/Gbit | Ratio |
+|---|---|---|
+| Bare UDP with the same batching | 3.5 (3.2-3.6) | 1 |
+| `d86b1f4` | 5.2 (4.8-5.3) | 1.5 |
+| `--release` | 4.8 (4.7-5.0) | 1.4 |
+| `--profile dist` | 4.3 (4.3-4.6) | 1.2 |
+
+Bare UDP is built without LTO and mimalloc, which favors the last two ratios.
+
+Not tried: `sendmmsg` across destinations, which `quinn-udp` lacks. UDP sends are 16% of the profile, but 14.7 of these
+points are work per message. WebSocket writes (7%) are already one per wake-up, so fewer would add delay. Fewer
+heartbeats would slow failure detection.
 
 ## Late wake-ups
 

@@ -21,8 +21,43 @@ run of `relay-failure --duration 5s` (9 s of media) on a loaded 32-core AMD EPYC
 |---|---|
 | One event queue in time order | 20.2, 20.4 |
 | One queue per host, each run for the shortest link delay (7 ms). Chosen | 13.3 |
-| Transparent huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`). Left to the user: it would apply to the daemons too | 16.6 |
+| Transparent huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 16.6 |
 
-The queue and network model are now under a tenth of the time and the checker about 2%, so neither was
-tuned further. The rest is the product: the 10 ms sweep over all streams (14%), allocation (9%), and
+The queue and network model were then under a tenth of the time and the checker about 2%, so neither was
+tuned further. The rest was the product: the 10 ms sweep over all streams (14%), allocation (9%), and
 about 1 s of handshakes. The windows would also allow one thread per host; seeds run in parallel instead.
+
+## Cache misses
+
+The remaining time was again in first accesses. A host touches a stream or a link about once per frame, and 39 other hosts
+evict it in between. Forwarding one fragment followed about ten pointers, one after the other.
+
+Each row compares two builds that ran at the same time on the loaded machine, in one to four pairs of runs with 8 or 12 s
+of media. Both builds of each row wrote identical reports for `relay-failure`.
+
+| Change | CPU time saved |
+|---|---|
+| Segments and route positions inline (`SmallMap`), frames in a ring indexed by number; mimalloc with small pages | 29% |
+| Huge pages | 7% |
+| Encryption in place, one buffer per published frame, an inlined link status, unsorted inputs per node with prefetching | 10% |
+| Reused datagram buffers, one allocation per delivered frame | 6% |
+| Arrays instead of B-trees for link timers, streams and delivered tracks | 2.5% |
+
+Two runs of one build differed by up to 9% on different cores. For the last row, both builds were therefore pinned to one
+core with `taskset`, and four pairs agreed within 1.5 points.
+
+`lab run steady --engine sim` plays 34 s. These are its CPU seconds, checks included, on two idle 32-core virtual machines:
+the median and range of 4 and of 3 runs. The new commits also contain protocol changes.
+
+| Build | `82fc73f` | `fe3e21d` |
+|---|---|---|
+| Before: `d86b1f4` | 24.3 (22.0-24.8) | 18.7 (17.9-19.6) |
+| With glibc's allocator | 19.4 (17.1-19.8) | not run |
+| **`--release`** | 15.2 (14.2-15.8) | 13.4 (12.8-13.5) |
+| `--profile dist` | 13.5 (12.8-14.7) | 12.2 (11.4-12.7) |
+
+That is 2.2 to 2.5 times real time. We aimed to halve the CPU time, and reached a factor of 1.4 to 1.6 on idle machines
+and about 1.75 on the loaded one, where other processes evict the shared cache.
+
+No function is over 5% now. Encryption takes 10%, the handshakes 3% (over 10% of a run of 12 s) and the checker 2%.
+The 10 ms pass over all streams stays, at about 6%: a deadline per stream would have to repeat every rule of repair.
