@@ -30,7 +30,13 @@ therefore waits for the next sync, which the lab provokes, and stores none, half
 | Clock steps | They showed the [wrong edit offsets](edit-offsets.md) in both engines |
 
 With 40 hosts, `disk-faults` (seed 204), `late-edits` and `director-outage` (seeds 202 and 203) missed no frame. The disk
-faults revealed no product bug. Control hosts still have exact clocks, and the report says so.
+faults revealed no product bug. Control hosts, and the hosts of scenarios without a clock fault, have exact clocks, and
+the report says so. At first all generated hosts ran under `lab run-node`, but the reference runs should measure the
+production command.
+
+Simulator seed 2 of `disk-faults` first failed P5: a subscription was saved 8 ms before all replicas stopped, and started
+after their return. That is a documented limit, which the checker applies only with `criteria.recovery`. The scenario
+now sets it, which also adds the recovery rule, and runs 2 s longer for that rule.
 
 ## A failed run of `director-outage`
 
