@@ -76,6 +76,10 @@ the mean of 3 to 9 seeds with two scene changes, under the cost function of the 
 
 The last stays. Fewer reserves leave less room for orphans, and removing one orphan used to interrupt its whole subtree.
 
+In the simulator 3 of 20 seeds still missed the goal, with 18 reserves. Most arose while the hosts were joining, before the session counted as
+overloaded. Placement now avoids reserves as soon as the full manifest will not fit. On the 7 worst seeds, that alone raised the on-time payload
+from 77.0-79.6% to 78.3-81.1%.
+
 ## Keyframe queues
 
 `lab explain` attributed 176 of the 255 ms of the slowest delta frames in `heavy` to queues, and 114 of 167 ms in `relay-failure`. The cost

@@ -40,9 +40,8 @@ impl Draft<'_> {
         let is_overloaded = self.is_overloaded;
         // In overload, the runs for the retirements of one change leave the search to the last of them.
         let defers_search = is_overloaded
-            && self.input.plan.manifest_version == self.input.manifest.version
             && self.has_staged_node()
-            && !requests.iter().any(|request| self.is_running(request));
+            && requests.iter().all(|request| self.is_shed(request));
         let mut failure_counts =
             vec![u8::from(defers_search) * MAX_FAILED_SEARCHES; self.streams.len()];
         for same_rank in requests.chunk_by(|left, right| left.rank == right.rank) {
@@ -51,16 +50,14 @@ impl Draft<'_> {
                 continue;
             }
             let mut pending = Vec::from_iter(same_rank);
-            if self.has_excess_reserve() {
-                self.forbids_new_reserve = true;
-                pending = self.admit_fairly(&pending, &mut failure_counts);
-                self.forbids_new_reserve = false;
+            if is_overloaded {
+                pending = self.admit_fairly(&pending, true, &mut failure_counts);
                 self.failed_releases.clear();
                 failure_counts
                     .iter_mut()
                     .for_each(|count| *count = count.saturating_sub(u8::from(!defers_search)));
             }
-            pending = self.admit_fairly(&pending, &mut failure_counts);
+            pending = self.admit_fairly(&pending, defers_search, &mut failure_counts);
             // Subscribers that were admitted later may provide the missing link or capacity.
             pending.retain(|request| !self.admit_request(request, false, &mut failure_counts));
             for request in pending {
@@ -73,6 +70,7 @@ impl Draft<'_> {
                 }
             }
         }
+        self.forbids_new_reserve = false;
         self.upgrade_renditions(&requests);
         self.add_preempted_entries(&mut unserved);
         unserved
@@ -129,6 +127,7 @@ impl Draft<'_> {
     fn admit_fairly<'r>(
         &mut self,
         requests: &[&'r Request],
+        limits_reserve: bool,
         failure_counts: &mut [u8],
     ) -> Vec<&'r Request> {
         let Some(first) = requests.first() else { return Vec::new() };
@@ -148,6 +147,7 @@ impl Draft<'_> {
         let mut failed = Vec::new();
         while let Some(Reverse((is_new, queued_count, index))) = queue.pop() {
             let request = requests[index];
+            self.forbids_new_reserve = limits_reserve && self.has_excess_reserve();
             let track_count = &mut track_counts[request.host];
             if queued_count < *track_count {
                 queue.push(Reverse((is_new, *track_count, index)));
@@ -159,6 +159,15 @@ impl Draft<'_> {
         }
         failed.sort_by_key(|request| track_counts[request.host]);
         failed
+    }
+
+    /// Returns whether the committed plan reports `request` as shed.
+    fn is_shed(&self, request: &Request) -> bool {
+        let key =
+            (self.streams[request.renditions.start].id.track, self.network.hosts[request.host].id);
+        let entries = &self.input.plan.degradations;
+        (entries.binary_search_by_key(&key, |entry| (entry.track, entry.host)))
+            .is_ok_and(|index| entries[index].state == DegradationState::Shed)
     }
 
     /// Returns whether the committed plan serves `request` with any rendition.

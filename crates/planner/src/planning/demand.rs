@@ -25,6 +25,9 @@ impl Draft<'_> {
         let budget_bps: f64 = self.network.hosts.iter().map(|host| host.budget_bps as f64).sum();
         self.is_overloaded = demand_bps > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
         self.is_lightly_loaded = demand_bps <= budget_bps * MAX_LIGHT_DEMAND_RATIO;
+        let joined_share = self.network.hosts.len() as f64 / self.input.manifest.hosts.len() as f64;
+        let full_demand_bps: f64 = self.iter_primary_streams().map(compute_demand_bps).sum();
+        self.is_reserve_scarce = self.is_overloaded || full_demand_bps * joined_share > budget_bps;
         let tracks = self.streams.chunk_by(|left, right| left.id.track == right.id.track);
         let lowest_renditions = tracks.filter_map(|renditions| renditions.last());
         let min_demand_bps: f64 =
@@ -40,8 +43,7 @@ impl Draft<'_> {
         let reserves_bps =
             (0..hosts.len()).map(|host| loads.get_peak_load_bps(host) - loads.get_load_bps(host));
         let largest_bps = hosts.iter().map(|host| host.budget_bps).max().unwrap_or(0);
-        self.is_overloaded
-            && reserves_bps.sum::<i64>() as f64 > largest_bps as f64 * MAX_RESERVE_RATIO
+        reserves_bps.sum::<i64>() as f64 > largest_bps as f64 * MAX_RESERVE_RATIO
     }
 
     fn iter_primary_streams(&self) -> impl Iterator<Item = &Stream<'_>> {
@@ -62,10 +64,10 @@ impl Draft<'_> {
         let relays = self.network.relays.iter();
         let relay_budgets_bps = relays.map(|relay| self.network.hosts[*relay].budget_bps);
         let largest_bps = relay_budgets_bps.clone().max()?;
-        let mut demands = Vec::from_iter(self.iter_primary_streams().map(|stream| {
-            let subscriber_count = stream.count_subscriptions();
-            (subscriber_count, subscriber_count as f64 * stream.usage.copy_bps as f64)
-        }));
+        let mut demands = Vec::from_iter(
+            self.iter_primary_streams()
+                .map(|stream| (stream.count_subscriptions(), compute_demand_bps(stream))),
+        );
         let demand_bps: f64 = demands.iter().map(|(_, demand_bps)| demand_bps).sum();
         if demand_bps <= (budget_bps - largest_bps as f64) * MAX_UNRATIONED_DEMAND_RATIO {
             return None;
@@ -79,4 +81,8 @@ impl Draft<'_> {
         });
         last_relayed.map(|(subscriber_count, _)| subscriber_count)
     }
+}
+
+fn compute_demand_bps(stream: &Stream) -> f64 {
+    stream.count_subscriptions() as f64 * stream.usage.copy_bps as f64
 }

@@ -73,6 +73,8 @@ pub struct Draft<'a> {
     pub ledger: Ledger,
     /// Whether full-quality demand exceeds what the uplinks can be expected to carry.
     pub is_overloaded: bool,
+    /// Whether the session is overloaded, or will be once its other hosts have joined.
+    pub is_reserve_scarce: bool,
     /// Whether demand leaves enough capacity to replace a backup.
     pub is_lightly_loaded: bool,
     /// How many more calls of `prepare_insertion` may fail.
@@ -101,6 +103,7 @@ impl<'a> Draft<'a> {
             ledger: Ledger::new(network.hosts.len()),
             network,
             is_overloaded: false,
+            is_reserve_scarce: false,
             is_lightly_loaded: false,
             remaining_lookaheads: 0,
             min_relayed_subscriber_count: 0,

@@ -129,7 +129,7 @@ impl Draft<'_> {
         let cheapest = *placements.peek()?;
         // In overload each reserve displaces a subscription, so a slower parent without one is better.
         placements
-            .find(|node| !(self.is_overloaded && self.needs_new_reserve(stream, node)))
+            .find(|node| !(self.is_reserve_scarce && self.needs_new_reserve(stream, node)))
             .or((!self.forbids_new_reserve).then_some(cheapest))
     }
 
