@@ -85,4 +85,5 @@ between attempts, and the daemon's 1 s. Both now run `ReconnectPolicy`. Seeds 41
 | `indeterminate` does not wait for subscribers | 2 (P4) |
 | No repair lease is ever requested | 2 (freeze); with a director, replanning meets the 2 s limit by itself |
 | Retries carry no idempotency key | 1 (recovery) |
-| The pacer runs 10% too fast | 0; the campaign is a weak test of P6 |
+| The pacer runs 10% too fast | 0. Repeated with the 1 s window that also limits the rate: no host exceeded its limit in any second |
+| The pacer and that window both allow 10% more | 0, although 19 seeds exceeded the limit by up to 4%: admission keeps saturation too short to fill the 100 ms bucket of the P6 check. The campaign now also gates `max_uplink_utilization` at 1 |

@@ -79,6 +79,8 @@ impl ScheduleGenerator {
             "faults": self.faults,
             "criteria": {
                 "exclude_shed": allow_shedding,
+                // Admission keeps saturation too short for the 100 ms of excess that P6 tolerates.
+                "gates": [{ "metric": "max_uplink_utilization", "max": 1.0 }],
                 "min_demand_ratio_after_shedding": MIN_DEMAND_RATIO_AFTER_SHEDDING,
                 "clock_offset_error_ms": self.compute_clock_offset_error_ms(),
                 "recovery": {
