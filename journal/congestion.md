@@ -44,9 +44,44 @@ frames as before, and the uplink runs above keep their on-time share.
 The cost appears when all uplinks of 16 hosts fall from 26 to 19.5 Mbps for 3 of every 4 s. Video that is not shed is then 99.5-99.8%
 on time instead of 99.8-99.9%. Less is shed, so slightly more frames arrive in total.
 
-## Not changed
+## Shedding for a slow downlink
 
-- A downlink below the demand still has no explicit shedding. At 15 Mbps (seed 1), video on time rose only from 66% to 82%.
-  Hosts would have to report a downlink estimate to the planner.
-- The estimate is 90% of the capacity, and the planner uses 85% of a lowered estimate. At 19.5 Mbps (seed 1) that sheds 19% of the video
-  frames, of a load that arrives in full when the limit is 19.5 Mbps. Smaller margins were not tried.
+The receiver sees the delay of every packet, so it needs no feedback. A saturated link delivers at a constant rate, which separates
+it from random loss and from a longer path. Probing would need padding from peers; it was not built, because keyframes already exceed the
+mean rate. Seeds 1 and 2; a cap on some hosts lasts 11 s.
+
+| Downlink | Longest freeze before, s | First version, s | After the three fixes below, s |
+|---|---|---|---|
+| 15 Mbps on all hosts | 18.8 | 3.5 | 0.7 |
+| 15 Mbps on two | 10.5 | 0.8 | 0.6 |
+| 10 Mbps on two | 11.0 | 1.8 | 1.5 |
+| 3 Mbps on one | 11.0 | 1.6 | 1.6 |
+| 12 Mbps on two, 20 ms queue | 11.0 | 1.4 | 1.2 |
+| 12 Mbps on two, 600 ms queue | 10.3 | 7.2 | 1.1 |
+
+The fixes were measured together:
+
+- With all downlinks slow, every sender saw delay on all links and lowered its uplink estimate, some to 8 Mbps. A receiver now
+  withholds arrival times while its own queue is occupied.
+- A lease was released only once the parent was on time, which the lease's own copy prevented.
+- A headroom of 10% takes seconds to drain a long queue, so half the estimate is reported meanwhile.
+
+With 40 hosts (`slow-downlink`, seeds 401-405), the overload outlasted the shedding, and freezes reached 3.7 s. Reporting 75% until
+it ends, and at once instead of within 250 ms, gave 0.9-2.0 s. It sheds about two more videos per host briefly.
+
+## Margins of a lowered uplink
+
+On-time payload as a share of the 25 Mbps limits, seeds 1 and 2. The whole load is 0.61.
+
+| Estimate after a probe | Planner's budget | Uplinks of 19.5 Mbps | 17 Mbps | Longest freeze, s |
+|---|---|---|---|---|
+| 90% | 85% | 0.50 | 0.41-0.43 | 0.8 |
+| 90% | 92% | 0.54 | 0.46-0.47 | 0.5 |
+| 90% | 95.5% | 0.55-0.56 | 0.49 | 0.9 |
+| 95% (chosen) | 92% | 0.57 | 0.49-0.50 | 0.6 |
+
+In the last three rows, hosts admit 97% of a confirmed estimate instead of 90%. A probe counts a part of any cross traffic as capacity: at
+95%, the median queue beside a 6 Mbps flow was 34 ms. After a second decrease, probes therefore use 90% and ignore gains under an eighth.
+
+A 25 ms queue at 19.5 Mbps stayed below the thresholds for both delay and loss, and froze video for up to 2.8 s. Accepting 15 ms of delay with
+5% loss reduced that to 0.07 s.

@@ -132,8 +132,7 @@ Product:
 - A scheduled `clear` cannot be brought forward. A second `clear` would do it, but is such a change of rules.
 - The planner withholds capacity by lowering `budget_bps` during a run, in four places. Most of its modules extend
   one type, `Draft`.
-- The uplink estimate never falls below 500 kbit/s. With one or two peers, a peer's slow downlink looks like a slow
-  uplink. A decrease that is reverted for random loss leaves `is_loss_limited` set.
+- With a single peer, that peer's slow downlink looks like a slow uplink.
 - MPEG-TS input needs whole audio frames in each PES packet, and a PTS for each picture.
 - A publisher with a slow director connection applies the plan that marked it down after it has recovered. Keeping
   its old routes instead would use capacity that this plan gave to others.

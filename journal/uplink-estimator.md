@@ -65,3 +65,45 @@ now follows every report of delay with a report of the empty queue. The estimate
 A false decrease also lasted long, because the first probe came 1.2 s later. If the queue empties within 200 ms of a decrease, the host now
 probes at once, at twice the estimate. After a bottleneck that ends when it is detected, the estimate is back at the limit in 763 ms. A
 window of twice the measured delay was tried first; recovery then still took 2,321 ms.
+
+## Stalls of the host's own machine
+
+A machine holds the packets that it sent just before a stall. Two consecutive stalls then look like one growing queue, and the send rate across
+them is tiny. The fault `machine_stalls` reproduced the failure of [the run on 1,000 machines](many-machines.md): an estimate of 3.6 Mbps
+and 7 shed subscriptions. The simulated runs have 16 hosts, 10 s of stalls of 25-160 ms, a relay hang, and seeds 1 to 3.
+
+| Version | Two hosts lose 33%: shed, longest freeze | All lose 15%: longest freeze, wire ratio |
+|---|---|---|
+| Before | 0-7, 2.6 s | 3.2 s, 1.25-1.32 |
+| Delay that a local stall explains is ignored; a decrease is reported after 800 ms | 0, 2.7 s | 7.0 s, 1.24-1.34 |
+| Relayed copies beyond the remaining capacity are sent last | 0, 0.5 s | 1.8 s, 1.21-1.22 |
+| They are also declined, and such leases refused (chosen) | 0, 0.5 s | 1.4 s, 1.18 |
+
+The guess that only the estimate was wrong failed. The pacer makes up for 26 ms of a stall, so the rest is lost capacity, and the host's own
+tracks waited behind relayed ones. A stall of about 110 ms can also make the director declare the host down, so votes against a host that reports
+stalls wait 250 ms.
+
+Twelve real hosts on three cores beside six busy loops, with the first fault, shed 11 subscriptions and froze for 2.2 s before. Afterwards they shed
+none and froze for 0.7 s (one run each). Probes that follow each other at once restore a false decrease in 384 ms instead of 763 ms.
+
+## Confirming a decrease
+
+`lossy`, shortened to 6 s, on seeds 401-430. The rows also differ by unrelated changes to the planner and to loss recovery.
+
+| Version | Missed frames | Freezes over 500 ms |
+|---|---|---|
+| The director acts on every decrease | 130 | 0 |
+| It hears of a decrease after 800 ms | 210 | 3 |
+| Meanwhile the host admits 75% instead of 90% | 129 | 1 |
+| Also a reserve of 25% for 2 s, and siblings supply a declined child | 273 | 1 |
+| Also, an unconfirmed decrease moves load but sheds none | 110 | 0 |
+| The same without the reserve (chosen) | 160 | 1 |
+
+The reserve starved a relayed track in the fourth row, and the last two rows differ by one seed. In that seed a publisher with many direct
+children queues its own tracks for 340 ms.
+
+## Estimates that did not recover
+
+In campaign seed 23697, small forward clock steps of a host's only two peers added delay that decays by 1 ms a second. Each probe counted it as
+its own queue. A probe now ignores delay that stood before it. Seeds 28818 and 9216 no longer failed when they were replayed, so their cause is unknown.
+In seed 32663, loss that had already ended lowered the estimate; it must now last into the final 200 ms of the window.

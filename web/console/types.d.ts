@@ -49,6 +49,7 @@ export interface HostStatus {
   measurement: {
     uplink_limit_bps: number;
     uplink_estimate_bps: number;
+    downlink_estimate_bps: number | null;
     send_rate_bps: number;
     links: Link[];
     tracks_over_bitrate: string[];

@@ -151,6 +151,11 @@ impl Links<'_> {
         status.is_some_and(|link| link.inbound_queue_delay >= CONGESTED_QUEUE_DELAY)
     }
 
+    /// Returns whether packets from `peer` wait at this host's downlink, as any repair would.
+    pub fn is_downlink_congested(&self, peer: HostId) -> bool {
+        self.endpoint.downlink_estimate_bps().is_some() && self.is_inbound_congested(peer)
+    }
+
     /// Returns whether packets to `peer` meet a queue in the network or at its socket.
     pub fn is_outbound_congested(&self, peer: HostId) -> bool {
         let status = self.endpoint.get_link_status(peer);

@@ -34,6 +34,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "global",
     "lossy",
     "stalls",
+    "slow-downlink",
     "heavy",
     "overload",
     "overload-renditions",

@@ -28,6 +28,27 @@ pub struct HostMeasurement {
     /// Whether the host process recently stalled, so that a short silence is probably no failure.
     #[serde(default)]
     pub has_stalled: bool,
+    /// The capacity of the downlink, if it has recently been a bottleneck.
+    #[serde(default)]
+    pub downlink_estimate_bps: Option<u64>,
+    /// A recent, lower uplink estimate. It may prove brief, so it moves load but sheds none.
+    #[serde(default)]
+    pub unconfirmed_uplink_bps: Option<u64>,
+}
+
+impl HostMeasurement {
+    pub fn get_latest_uplink_bps(&self) -> u64 {
+        self.unconfirmed_uplink_bps.unwrap_or(self.uplink_estimate_bps)
+    }
+
+    /// Returns the confirmed uplink, the latest uplink and the downlink.
+    pub fn get_capacities_bps(&self) -> [u64; 3] {
+        [
+            self.uplink_estimate_bps,
+            self.get_latest_uplink_bps(),
+            self.downlink_estimate_bps.unwrap_or(u64::MAX),
+        ]
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

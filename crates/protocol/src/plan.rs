@@ -103,6 +103,7 @@ pub enum DegradationCause {
     RouteTransition,
     PublisherDown,
     SubscriberDown,
+    DownlinkCapacity,
 }
 
 /// The result of one planner run.

@@ -8,8 +8,9 @@ use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::clock::{LinkClock, StandingDelay, TICK_MICROSECONDS, to_ticks};
+use crate::downlink::InboundPacket;
 use crate::endpoint::Context;
-use crate::estimator::DelayReport;
+use crate::estimator::{DelayReport, QUEUE_THRESHOLD};
 use crate::frame::{
     FEEDBACK_BYTES, Feedback, Fragment, Frame, MAX_FRAGMENT_BYTES, MessageFrame, NACK_ACK_BYTES,
     Preamble, decode_plaintext, get_free_bytes,
@@ -17,7 +18,7 @@ use crate::frame::{
 use crate::handshake::Identity;
 use crate::liveness::{Arrival, Liveness};
 use crate::loss_detector::LossDetector;
-use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, expand_truncated};
+use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, compute_ip_bytes, expand_truncated};
 use crate::reassembly::Reassembler;
 use crate::receive_history::ReceiveHistory;
 use crate::retransmission::{ResendTarget, RetransmissionCache};
@@ -155,12 +156,23 @@ impl Connection {
     ) -> Result<bool, DatagramError> {
         let (preamble, frames) = decode_plaintext(plaintext)?;
         let expected_number = self.received.next_number;
-        if !self.received.insert_packet(now, number, plaintext.len() + DATA_OVERHEAD_BYTES) {
+        let datagram_bytes = plaintext.len() + DATA_OVERHEAD_BYTES;
+        if !self.received.insert_packet(now, number, datagram_bytes) {
             return Err(DatagramError::Replayed { host: self.peer });
         }
         let peer_time = self.clock.expand_timestamp(now, preamble.timestamp);
         let queue_delay = self.clock.record_inbound(now, peer_time);
-        if context.stalls.explains_delay(now - queue_delay, queue_delay) {
+        let packet = InboundPacket {
+            peer: self.peer,
+            ip_bytes: compute_ip_bytes(self.address, datagram_bytes),
+            queue_delay,
+            lost_count: (number - expected_number).max(-1),
+        };
+        context.downlink.record_packet(now, &packet, &context.stalls);
+        // The peer would attribute either delay to its uplink.
+        if context.stalls.explains_delay(now - queue_delay, queue_delay)
+            || (context.downlink.is_queue_occupied && queue_delay >= QUEUE_THRESHOLD)
+        {
             self.received.discard_arrival_time();
         } else {
             self.received.record_queue_delay(now, queue_delay);
@@ -245,6 +257,11 @@ impl Connection {
             let delay_increase = self.outbound_standing_delay.record_sample(now, queue_delay);
             let report = DelayReport { peer: self.peer, queue_delay, delay_increase, interval };
             context.estimator.handle_report(now, report, &context.stalls);
+        }
+        if feedback.hold_ticks == u16::MAX {
+            // The packet waited at the peer, so further copies would only add to its backlog.
+            self.clock.outbound_queue_delay = CONGESTED_QUEUE_DELAY;
+            return;
         }
         let silence =
             Duration::from_micros(u64::from(feedback.hold_ticks) * TICK_MICROSECONDS as u64);

@@ -17,6 +17,7 @@ use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::connection::Connection;
+use crate::downlink::DownlinkEstimator;
 use crate::estimator::{Evaluation, PROBE_PEER_COUNT, UplinkEstimator};
 use crate::link::Link;
 use crate::pacer::Pacer;
@@ -44,6 +45,7 @@ pub(crate) struct Context {
     pub events: VecDeque<TransportEvent>,
     pub counters: TransportCounters,
     pub estimator: UplinkEstimator,
+    pub downlink: DownlinkEstimator,
     pub stalls: StallHistory,
     /// The packet under construction.
     pub plaintext: Vec<u8>,
@@ -90,6 +92,7 @@ impl Endpoint {
                 events: VecDeque::new(),
                 counters: TransportCounters::default(),
                 estimator: UplinkEstimator::new(config.uplink_limit_bps),
+                downlink: DownlinkEstimator::new(now),
                 stalls: StallHistory::default(),
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
@@ -221,12 +224,21 @@ impl Endpoint {
 
     /// Returns the IP rate that the uplink sustains: the configured limit, or less if measured.
     pub fn uplink_estimate_bps(&self) -> u64 {
-        self.context.estimator.estimate_bps
+        self.context.estimator.estimate.current_bps
+    }
+
+    pub fn is_uplink_below_limit(&self) -> bool {
+        self.uplink_estimate_bps() < self.context.config.uplink_limit_bps
     }
 
     /// Returns the estimate without a recent decrease, which may still prove brief.
     pub fn confirmed_uplink_estimate_bps(&self) -> u64 {
-        self.context.estimator.get_confirmed_estimate_bps(self.now)
+        self.context.estimator.estimate.get_confirmed_bps(self.now)
+    }
+
+    /// Returns the IP rate that the downlink sustains, if it has recently been a bottleneck.
+    pub fn downlink_estimate_bps(&self) -> Option<u64> {
+        self.context.downlink.get_usable_bps()
     }
 
     /// Returns the share of the uplink that stalls of this process cost in the last 2 s.

@@ -6,8 +6,10 @@
 //! left the queue divided by the time in which they left is its capacity.
 
 mod episode;
+mod estimate;
 mod loss_monitor;
 mod probe;
+mod prober;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,15 +18,18 @@ use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
 use self::episode::{EpisodeMeasurement, find_last_interruption, measure_episode};
+use self::estimate::Estimate;
 use self::loss_monitor::{LossMonitor, LossVerdict};
-use self::probe::CapacityProbe;
+use self::prober::Prober;
 use crate::send_history::DeliveryInterval;
 use crate::stall_history::StallHistory;
 
 /// A smaller queueing delay counts as an empty queue.
 pub const QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
-/// The estimate decreases only if the newer half of an episode met at least this delay.
-const DECREASE_THRESHOLD: Duration = Duration::from_millis(30);
+/// The estimate decreases if the newer half of an episode met at least this delay.
+pub const DECREASE_THRESHOLD: Duration = Duration::from_millis(30);
+/// A shorter queue suffices if it loses this share of the packets.
+const OVERFLOW_LOSS_RATIO: f64 = 0.05;
 const MIN_EPISODE_DURATION: Duration = Duration::from_millis(45);
 const MIN_EPISODE_REPORTS: usize = 4;
 const MAX_EPISODE_REPORTS: usize = 1024;
@@ -33,21 +38,11 @@ const MAX_EPISODE_DURATION: Duration = Duration::from_millis(800);
 /// An episode needs reports of this many peers, if that many are reachable.
 pub const PEER_QUORUM: usize = 3;
 const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
-/// The estimate as a share of the measured capacity.
-const TARGET_UTILIZATION: f64 = 0.9;
 /// After a decrease, the pacing rate is lower by one part in this many until the queue is empty.
 const DRAIN_DIVISOR: u32 = 5;
-/// The queue of a real bottleneck usually takes longer to drain at the reduced rate.
-const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(700);
-/// A decrease is confirmed once it has lasted this long without a large increase.
-const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
-const MIN_ESTIMATE_BPS: u64 = 500_000;
-
 /// The nearest peers, which receive padding and feedback requests.
 pub const PROBE_PEER_COUNT: usize = PEER_QUORUM + 1;
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One feedback frame, interpreted.
 pub struct DelayReport {
@@ -85,11 +80,7 @@ enum QueueHistory {
 }
 
 pub struct UplinkEstimator {
-    limit_bps: u64,
-    pub estimate_bps: u64,
-    /// The estimate before the decreases that are unconfirmed until `confirm_at`.
-    previous_estimate_bps: u64,
-    confirm_at: MonotonicTime,
+    pub estimate: Estimate,
     /// Sorted by send time.
     episode: VecDeque<DelayReport>,
     /// Packets sent until this time belong to no episode.
@@ -99,66 +90,40 @@ pub struct UplinkEstimator {
     /// Delay on all links that does not respond to the sending rate.
     base_delay: Duration,
     drain_until: MonotonicTime,
-    /// The time of a decrease for delay, until the queue is empty or a probe starts.
-    draining_since: Option<MonotonicTime>,
-    probe: Option<CapacityProbe>,
-    probe_at: MonotonicTime,
-    probe_interval: Duration,
+    prober: Prober,
     loss_monitor: LossMonitor,
-    /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
-    is_loss_limited: bool,
-    /// Whether the next probe is faster: after an increase by a quarter, or a queue that emptied early.
-    is_increasing: bool,
 }
 
 impl UplinkEstimator {
     pub fn new(limit_bps: u64) -> Self {
         Self {
-            limit_bps,
-            estimate_bps: limit_bps,
-            previous_estimate_bps: limit_bps,
-            confirm_at: MonotonicTime::MIN,
+            estimate: Estimate::new(limit_bps),
             episode: VecDeque::new(),
             episode_start: MonotonicTime::MIN,
             evaluate_at: MonotonicTime::MAX,
             queue_history: QueueHistory::Abrupt,
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
-            draining_since: None,
-            probe: None,
-            probe_at: MonotonicTime::MAX,
-            probe_interval: MIN_PROBE_INTERVAL,
+            prober: Prober::new(),
             loss_monitor: LossMonitor::new(),
-            is_loss_limited: false,
-            is_increasing: false,
         }
     }
 
     pub fn get_pacing_rate_bps(&self, now: MonotonicTime) -> u64 {
-        match &self.probe {
-            Some(probe) if probe.sending => probe.rate_bps,
-            _ if now < self.drain_until => {
-                self.estimate_bps - self.estimate_bps / u64::from(DRAIN_DIVISOR)
-            }
-            _ => self.estimate_bps,
-        }
+        let estimate_bps = self.estimate.current_bps;
+        let drain_bps =
+            if now < self.drain_until { estimate_bps / u64::from(DRAIN_DIVISOR) } else { 0 };
+        self.prober.get_sending_rate_bps().unwrap_or(estimate_bps - drain_bps)
     }
 
     pub fn needs_padding(&self) -> bool {
-        self.probe.as_ref().is_some_and(|probe| probe.sending)
-    }
-
-    pub fn get_confirmed_estimate_bps(&self, now: MonotonicTime) -> u64 {
-        self.estimate_bps.max(if now < self.confirm_at { self.previous_estimate_bps } else { 0 })
+        self.prober.get_sending_rate_bps().is_some()
     }
 
     /// Repeats a probe that was interrupted by the local stall that ended at `now`.
     pub fn handle_stall(&mut self, now: MonotonicTime, uplink_bytes: u64) {
-        if let Some(probe) = &mut self.probe
-            && probe.try_restart(now, uplink_bytes)
-        {
-            self.probe_at = probe.get_end_time();
-            self.restart_episode(self.probe_at);
+        if self.prober.try_restart_probe(now, uplink_bytes) {
+            self.restart_episode(self.prober.timeout);
         }
     }
 
@@ -175,16 +140,17 @@ impl UplinkEstimator {
         if stalls.explains_delay(sent_at, report.queue_delay) {
             return;
         }
-        self.measure_probe(now, &report);
+        if let Some(added_delay) = self.prober.handle_report(now, &report, &mut self.estimate)
+            && sent_at >= self.episode_start
+        {
+            self.drain_until = now + MAX_DRAIN_DURATION.min(added_delay * DRAIN_DIVISOR);
+        }
         if sent_at <= self.episode_start {
             return;
         }
         let index = self.episode.partition_point(|other| other.get_send_time() <= sent_at);
         if report.queue_delay < QUEUE_THRESHOLD {
-            if let Some(decreased_at) = self.draining_since.take() {
-                self.is_increasing = sent_at - decreased_at < MIN_DRAIN_DURATION;
-                self.probe_at = now;
-            }
+            self.prober.handle_empty_queue(now, sent_at);
             self.episode_start = sent_at;
             self.drain_until = MonotonicTime::MIN;
             self.queue_history = QueueHistory::Abrupt;
@@ -205,7 +171,7 @@ impl UplinkEstimator {
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        self.evaluate_at.min(self.probe_at).min(self.loss_monitor.evaluate_at)
+        self.evaluate_at.min(self.prober.timeout).min(self.loss_monitor.evaluate_at)
     }
 
     /// `uplink_bytes` is the total of IP bytes sent; `peer_count` excludes suspected peers.
@@ -222,81 +188,25 @@ impl UplinkEstimator {
         if now >= self.loss_monitor.evaluate_at {
             return self.evaluate_loss(now, peer_count);
         }
-        if let Some(probe) = self.probe.as_mut().filter(|probe| probe.sending) {
-            probe.sending = false;
-            self.probe_at = now + MIN_PROBE_INTERVAL;
+        if self.prober.try_stop_sending(now) {
             return Evaluation::FeedbackNeeded;
         }
-        if let Some(probe) = self.probe.take() {
-            if let Some(capacity_bps) = probe.capacity_bps.filter(|_| !probe.has_excessive_loss()) {
-                self.increase_estimate(now, capacity_bps);
-            }
-            if !self.is_increasing {
-                self.probe_at = probe.get_end_time() + self.probe_interval;
-                if probe.capacity_bps.is_some() || self.is_loss_limited {
-                    self.probe_interval = MAX_PROBE_INTERVAL.min(self.probe_interval * 2);
-                }
-                return Evaluation::Unchanged;
-            }
+        self.prober.finish_probe(now, &mut self.estimate);
+        if now < self.prober.timeout {
+            return Evaluation::Unchanged;
         }
-        self.start_probe(now, uplink_bytes, peer_count);
+        if self.estimate.current_bps == self.estimate.limit_bps {
+            self.prober = Prober::new();
+        } else if peer_count == 0
+            || self.is_queue_occupied()
+            || self.loss_monitor.is_measuring_trial()
+        {
+            self.prober.postpone_probe(now);
+        } else {
+            self.prober.start_probe(now, uplink_bytes, &self.estimate);
+            self.restart_episode(self.prober.timeout);
+        }
         Evaluation::Unchanged
-    }
-
-    fn start_probe(&mut self, now: MonotonicTime, uplink_bytes: u64, peer_count: usize) {
-        if self.estimate_bps == self.limit_bps {
-            self.probe_at = MonotonicTime::MAX;
-        } else if peer_count == 0 || self.is_queue_occupied() {
-            self.probe_at = now + MIN_PROBE_INTERVAL;
-        } else {
-            let rate_bps = self.limit_bps.min(match std::mem::take(&mut self.is_increasing) {
-                false => self.estimate_bps + self.estimate_bps / 2,
-                // The loss has probably ended, and its cause has no queue that a probe could fill.
-                true if self.is_loss_limited => self.limit_bps,
-                true => 2 * self.estimate_bps,
-            });
-            self.draining_since = None;
-            let probe = CapacityProbe::new(now, uplink_bytes, rate_bps, self.estimate_bps);
-            self.probe_at = self.probe.insert(probe).get_end_time();
-            self.restart_episode(self.probe_at);
-        }
-    }
-
-    /// Raises the estimate if `report` shows how fast the bytes of the last probe left the queue.
-    fn measure_probe(&mut self, now: MonotonicTime, report: &DelayReport) {
-        let Some(probe) = &mut self.probe else { return };
-        let Some(added_delay) = probe.handle_report(report) else { return };
-        let end_time = probe.get_end_time();
-        if let Some(capacity_bps) = probe.capacity_bps.filter(|_| !self.is_loss_limited) {
-            self.increase_estimate(now, capacity_bps);
-        }
-        if added_delay < QUEUE_THRESHOLD {
-            if self.is_increasing {
-                self.probe_at = now.max(end_time);
-            }
-        } else if report.get_send_time() >= self.episode_start {
-            self.drain_until = now + MAX_DRAIN_DURATION.min(added_delay * DRAIN_DIVISOR);
-        }
-    }
-
-    fn increase_estimate(&mut self, now: MonotonicTime, capacity_bps: f64) {
-        let estimate_bps = if capacity_bps >= 0.96 * self.limit_bps as f64 {
-            self.limit_bps
-        } else {
-            (capacity_bps * TARGET_UTILIZATION) as u64
-        };
-        // A smaller increase is measurement noise, and would only cause replanning.
-        if estimate_bps < self.limit_bps.min(self.estimate_bps + self.estimate_bps / 16) {
-            return;
-        }
-        self.is_increasing |= estimate_bps >= self.estimate_bps + self.estimate_bps / 4;
-        self.estimate_bps = estimate_bps;
-        self.probe_interval = MIN_PROBE_INTERVAL;
-        if estimate_bps >= self.previous_estimate_bps {
-            self.confirm_at = MonotonicTime::MIN;
-        } else if self.is_increasing && now < self.confirm_at {
-            self.confirm_at = now + CONFIRMATION_DELAY;
-        }
     }
 
     fn evaluate_episode(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
@@ -314,7 +224,9 @@ impl UplinkEstimator {
         // A longer episode has less noise, so a smaller deficit is significant.
         let min_deficit = (0.012 / duration.as_secs_f64()).max(0.03);
         let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
-        if is_long_queue && measurement.delivery_ratio < 1.0 - min_deficit {
+        let is_overflowing =
+            measurement.loss_ratio >= OVERFLOW_LOSS_RATIO && self.is_queue_occupied();
+        if (is_long_queue || is_overflowing) && measurement.delivery_ratio < 1.0 - min_deficit {
             return self.apply_measurement(now, &measurement);
         }
         if measurement.delivery_ratio > 1.0 + 2.0 * min_deficit
@@ -345,13 +257,15 @@ impl UplinkEstimator {
     }
 
     fn evaluate_loss(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
-        match self.loss_monitor.evaluate_window(now, self.estimate_bps, peer_count) {
+        match self.loss_monitor.evaluate_window(now, self.estimate.current_bps, peer_count) {
             Some(LossVerdict::Bottleneck { capacity_bps }) => {
-                self.is_loss_limited = true;
+                self.prober = Prober::after_loss(now);
                 return self.decrease_estimate(now, capacity_bps);
             }
             Some(LossVerdict::Random { previous_estimate_bps }) => {
-                self.estimate_bps = previous_estimate_bps
+                self.estimate.revert_decrease(previous_estimate_bps);
+                self.drain_until = MonotonicTime::MIN;
+                self.queue_history = QueueHistory::Abrupt;
             }
             None => {}
         }
@@ -364,8 +278,9 @@ impl UplinkEstimator {
         measurement: &EpisodeMeasurement,
     ) -> Evaluation {
         self.loss_monitor.ignore_packets_until(now);
-        self.is_loss_limited = false;
-        self.draining_since = Some(now);
+        let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
+        self.prober =
+            if is_long_queue { Prober::after_delay(now) } else { Prober::after_loss(now) };
         self.decrease_estimate(
             now,
             measurement.send_rate_bps * measurement.delivery_ratio.max(0.25),
@@ -373,18 +288,9 @@ impl UplinkEstimator {
     }
 
     fn decrease_estimate(&mut self, now: MonotonicTime, capacity_bps: f64) -> Evaluation {
-        let estimate_bps = ((capacity_bps * TARGET_UTILIZATION) as u64).max(MIN_ESTIMATE_BPS);
-        if now >= self.confirm_at {
-            self.previous_estimate_bps = self.estimate_bps;
-            self.confirm_at = now + CONFIRMATION_DELAY;
-        }
-        self.estimate_bps = self.estimate_bps.min(estimate_bps);
+        self.estimate.decrease_to(now, capacity_bps);
         self.drain_until = now + MAX_DRAIN_DURATION;
-        self.probe = None;
-        self.is_increasing = false;
         self.queue_history = QueueHistory::Decreased;
-        self.probe_interval = MIN_PROBE_INTERVAL;
-        self.probe_at = self.drain_until + MIN_PROBE_INTERVAL;
         self.restart_episode(now);
         Evaluation::Decreased
     }

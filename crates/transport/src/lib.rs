@@ -7,6 +7,7 @@
 mod cipher;
 mod clock;
 mod connection;
+mod downlink;
 mod endpoint;
 mod estimator;
 mod frame;

@@ -23,7 +23,7 @@ pub struct ReceiveHistory {
     /// A ring of bits, indexed by packet number.
     window: [u64; WINDOW_WORDS],
     received_bytes: u32,
-    /// `None` if the packet waited in the socket during a stall.
+    /// `None` if the packet waited at the downlink, or in the socket during a stall.
     highest_received_at: Option<MonotonicTime>,
     /// Arrival of the first of the consecutive packets that met a queue.
     queued_since: Option<MonotonicTime>,

@@ -8,6 +8,7 @@ import { formatList } from "../format.js";
 /** @type {Record<string, string>} */
 const CAUSES = {
   uplink_capacity: "The uplinks are full",
+  downlink_capacity: "The subscriber's downlink is full",
   backup_capacity: "No uplink has room for a backup",
   delay_budget: "Every path is too slow",
   no_link: "The hosts cannot reach each other",

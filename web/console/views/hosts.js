@@ -95,6 +95,9 @@ function listProblems(measurement, upHosts) {
   if (measurement.uplink_estimate_bps < measurement.uplink_limit_bps) {
     problems.push(`uplink is below its limit of ${formatMbps(measurement.uplink_limit_bps)} Mbps`);
   }
+  if (measurement.downlink_estimate_bps) {
+    problems.push(`downlink carries only ${formatMbps(measurement.downlink_estimate_bps)} Mbps`);
+  }
   for (const link of measurement.links.filter(({ peer }) => upHosts.has(peer))) {
     if (!link.reachable) problems.push(`cannot reach ${link.peer}`);
     else if (link.loss_permille >= BAD_LOSS_PERMILLE)

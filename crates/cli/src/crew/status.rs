@@ -75,6 +75,11 @@ fn format_status(status: &SessionStatus, list_links: bool) -> String {
     for track in reports().flat_map(|(_, report)| &report.tracks_over_bitrate) {
         text += &format!("The encoder of {track} exceeds its declared bitrate.\n");
     }
+    for (host, report) in reports() {
+        if let Some(bitrate) = report.downlink_estimate_bps.map(Bitrate) {
+            text += &format!("The downlink of {host} carries only {bitrate:.1}.\n");
+        }
+    }
     text + &format_degradations(&status.degradations)
 }
 

@@ -23,7 +23,7 @@ const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(700);
 /// The wait for the first frame on a new route, and the forwarding time of a few hops.
 const DRAIN_MARGIN: Duration = Duration::from_millis(50);
 /// Smaller changes since the latest run do not start another.
-const UPLINK_CHANGE_PERCENT: u64 = 5;
+const CAPACITY_CHANGE_PERCENT: u64 = 4;
 const ROUND_TRIP_CHANGE_US: u32 = 20_000;
 const LOSS_CHANGE_PERMILLE: u16 = 30;
 
@@ -188,15 +188,17 @@ pub(super) fn has_additional_link(first: &HostMeasurement, second: &HostMeasurem
     first.links.iter().any(|(peer, link)| link.reachable && is_missing(peer))
 }
 
-/// Compares the uplink and link quality with the values that the planner last saw.
+/// Compares the capacities and link quality with the values that the planner last saw.
 pub(super) fn find_quality_change(
     planned: &HostMeasurement,
     current: &HostMeasurement,
 ) -> Option<PlanCause> {
-    let (old_bps, new_bps) = (planned.uplink_estimate_bps, current.uplink_estimate_bps);
-    let has_recovered = old_bps != new_bps && new_bps == current.uplink_limit_bps;
-    if has_recovered || old_bps.abs_diff(new_bps) > old_bps / 100 * UPLINK_CHANGE_PERCENT {
-        return Some(PlanCause::UplinkChanged);
+    let differs = |(old_bps, new_bps): (u64, u64)| {
+        let has_recovered = old_bps != new_bps && new_bps == current.uplink_limit_bps;
+        has_recovered || old_bps.abs_diff(new_bps) > old_bps / 100 * CAPACITY_CHANGE_PERCENT
+    };
+    if std::iter::zip(planned.get_capacities_bps(), current.get_capacities_bps()).any(differs) {
+        return Some(PlanCause::CapacityChanged);
     }
     let has_changed = |(peer, new): (&HostId, &LinkMeasurement)| {
         planned.links.get(peer).is_some_and(|old| {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use trackmesh_planner::{PlanInput, PlanViolation, plan_session, validate_delta};
 use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::plan::{DegradationState, PlanDelta};
 
 use super::Measurements;
 use crate::{Action, Session, SessionId, Uplink};
@@ -30,16 +31,52 @@ impl PlanJob {
     }
 
     fn compute_proposal(&self) -> Result<Option<Action>, PlanViolation> {
+        let delta = match self.plan_for_unconfirmed_uplinks() {
+            Some(delta) => delta,
+            None => self.compute_delta(&self.measurements)?,
+        };
+        Ok(delta.map(|delta| Action::CommitPlan {
+            session: self.session.id,
+            delta,
+            uplinks: self.find_changed_uplinks(),
+        }))
+    }
+
+    /// Returns `None` if no uplink estimate is unconfirmed, or if planning for such estimates would
+    /// interrupt or downgrade a subscription.
+    fn plan_for_unconfirmed_uplinks(&self) -> Option<Option<PlanDelta>> {
+        self.measurements.values().find_map(|measurement| measurement.unconfirmed_uplink_bps)?;
+        let mut measurements = self.measurements.clone();
+        for measurement in measurements.values_mut() {
+            if let Some(uplink_bps) = measurement.unconfirmed_uplink_bps {
+                Arc::make_mut(measurement).uplink_estimate_bps = uplink_bps;
+            }
+        }
+        let delta = self.compute_delta(&measurements).ok()?;
+        let committed = &self.session.plan.degradations;
+        let is_harmless =
+            delta.iter().flat_map(|delta| &delta.degradations).flatten().all(|entry| {
+                let key = (entry.track, entry.host);
+                let index = committed.binary_search_by_key(&key, |old| (old.track, old.host));
+                matches!(entry.state, DegradationState::Unprotected | DegradationState::Inactive)
+                    || index.is_ok_and(|index| committed[index].state >= entry.state)
+            });
+        is_harmless.then_some(delta)
+    }
+
+    fn compute_delta(
+        &self,
+        measurements: &Measurements,
+    ) -> Result<Option<PlanDelta>, PlanViolation> {
         let input = PlanInput {
             manifest: &self.session.manifest,
             plan: &self.session.plan,
-            measurements: &self.measurements,
+            measurements,
             retirable: &self.retirable,
         };
         let Some(delta) = plan_session(&input) else { return Ok(None) };
         validate_delta(&input, &delta)?;
-        let uplinks = self.find_changed_uplinks();
-        Ok(Some(Action::CommitPlan { session: self.session.id, delta, uplinks }))
+        Ok(Some(delta))
     }
 
     fn find_changed_uplinks(&self) -> BTreeMap<HostId, Uplink> {

@@ -26,7 +26,7 @@ pub(super) enum PlanCause {
     /// A host came up and has opened its links.
     HostConnected,
     ManifestChanged,
-    UplinkChanged,
+    CapacityChanged,
     /// A link or retired route became available while subscriptions are degraded.
     CapacityReleased,
     RouteRetirable,
@@ -37,7 +37,7 @@ pub(super) enum PlanCause {
 impl PlanCause {
     fn get_priority_and_delay(self) -> (PlanPriority, Duration) {
         let (priority, delay_ms) = match self {
-            Self::HostStatusChanged | Self::UplinkChanged => (PlanPriority::Failure, 0),
+            Self::HostStatusChanged | Self::CapacityChanged => (PlanPriority::Failure, 0),
             Self::ManifestChanged | Self::HostConnected => (PlanPriority::Change, 0),
             // The reports of other hosts about the same event arrive within the delay.
             Self::CapacityReleased => (PlanPriority::Change, 20),

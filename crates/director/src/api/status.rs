@@ -72,6 +72,7 @@ fn describe_measurement(manifest: &Manifest, report: &HostMeasurement) -> Measur
     MeasurementView {
         uplink_limit_bps: report.uplink_limit_bps,
         uplink_estimate_bps: report.uplink_estimate_bps,
+        downlink_estimate_bps: report.downlink_estimate_bps,
         send_rate_bps: report.send_rate_bps,
         links: links.collect(),
         tracks_over_bitrate: tracks.map(|track| track.name.clone()).collect(),

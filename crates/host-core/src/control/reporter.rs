@@ -10,8 +10,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// Link changes within this time share one report, and a shorter suspicion causes none.
 const LINK_CHANGE_DELAY: Duration = Duration::from_millis(40);
-/// A change of the uplink estimate by more than 1/10 is reported at once.
-const ESTIMATE_CHANGE_DIVISOR: u64 = 10;
+/// A change of an estimate by more than 1/25 is reported at once.
+const ESTIMATE_CHANGE_DIVISOR: u64 = 25;
 /// A greater change of the clock's lead is reported at once, because edit offsets depend on it.
 const CLOCK_LEAD_CHANGE_US: u64 = 20_000;
 
@@ -21,11 +21,18 @@ pub(crate) struct Reporter {
     last_report: Option<HostMeasurement>,
     last_report_at: MonotonicTime,
     last_sent_ip_bytes: u64,
+    estimates_bps: [u64; 3],
 }
 
 impl Reporter {
     pub fn new(now: MonotonicTime) -> Self {
-        Self { next_review_at: now, last_report: None, last_report_at: now, last_sent_ip_bytes: 0 }
+        Self {
+            next_review_at: now,
+            last_report: None,
+            last_report_at: now,
+            last_sent_ip_bytes: 0,
+            estimates_bps: [0; 3],
+        }
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
@@ -39,6 +46,13 @@ impl Reporter {
 
     pub fn handle_link_change(&mut self, now: MonotonicTime) {
         self.next_review_at = self.next_review_at.min(now + LINK_CHANGE_DELAY);
+    }
+
+    /// Starts a review at once if one of `estimates_bps` differs from the previous call.
+    pub fn handle_estimates(&mut self, now: MonotonicTime, estimates_bps: [u64; 3]) {
+        if std::mem::replace(&mut self.estimates_bps, estimates_bps) != estimates_bps {
+            self.next_review_at = now;
+        }
     }
 
     /// Returns `measurement`, with its send rate filled in, if it is to be reported now.
@@ -69,8 +83,8 @@ fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
     let [last_links, current_links] = [last, current]
         .map(|measurement| measurement.links.iter().map(|(peer, link)| (*peer, link.reachable)));
     !last_links.eq(current_links)
-        || last.uplink_estimate_bps.abs_diff(current.uplink_estimate_bps)
-            > last.uplink_estimate_bps / ESTIMATE_CHANGE_DIVISOR
+        || std::iter::zip(last.get_capacities_bps(), current.get_capacities_bps())
+            .any(|(old_bps, new_bps)| old_bps.abs_diff(new_bps) > old_bps / ESTIMATE_CHANGE_DIVISOR)
         || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US
         || last.has_stalled != current.has_stalled
         || last.tracks_over_bitrate != current.tracks_over_bitrate

@@ -77,7 +77,7 @@ impl Member {
             peers: BTreeMap::new(),
             has_topology_change: false,
             endpoint: Endpoint::new(endpoint_config, now),
-            relay: Relay::new(config.uplink_limit_bps, now),
+            relay: Relay::new(now),
             restart_survey: RestartSurvey::new(incarnation, now),
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
@@ -218,6 +218,7 @@ impl Member {
         self.process_transport_events(outputs, now);
         let (mut links, relay, _) = self.split_media_path(outputs, now);
         relay.handle_timeout(&mut links);
+        self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());
         if now >= self.reporter.poll_timeout() {
             self.send_reports(outputs, now);
             self.query_inherited_edits(outputs, now);
@@ -295,16 +296,26 @@ impl Member {
         })
     }
 
-    fn take_measurement(&self, now: MonotonicTime) -> HostMeasurement {
+    fn measure_capacities(&self) -> HostMeasurement {
+        let confirmed_bps = self.endpoint.confirmed_uplink_estimate_bps();
+        let latest_bps = self.endpoint.uplink_estimate_bps();
         HostMeasurement {
             uplink_limit_bps: self.uplink_limit_bps,
-            uplink_estimate_bps: self.endpoint.confirmed_uplink_estimate_bps(),
+            uplink_estimate_bps: confirmed_bps,
+            unconfirmed_uplink_bps: (latest_bps < confirmed_bps).then_some(latest_bps),
+            downlink_estimate_bps: self.endpoint.downlink_estimate_bps(),
+            ..HostMeasurement::default()
+        }
+    }
+
+    fn take_measurement(&self, now: MonotonicTime) -> HostMeasurement {
+        HostMeasurement {
             links: self.iter_links().collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
             clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),
             has_stalled: self.endpoint.has_stalled(),
-            ..HostMeasurement::default()
+            ..self.measure_capacities()
         }
     }
 

@@ -17,8 +17,8 @@ use crate::message::{RepairCause, Signal};
 
 /// The share of the uplink that media may take; the rest carries feedback.
 const BUDGET_PERCENT: u64 = 97;
-/// The share under congestion, which lets the queue drain.
-const CONGESTED_BUDGET_PERCENT: u64 = 90;
+/// The share just after the estimate has decreased, which lets the queue drain.
+const CONGESTED_BUDGET_PERCENT: u64 = 75;
 /// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
 const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
@@ -30,7 +30,7 @@ const STALL_PEAK_FACTOR: f64 = 2.0;
 /// What happens to a copy that does not fit.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Restriction {
-    /// The copy fits only between stalls. It is declined, and sent after all others.
+    /// The copy fits only into the reserve for stalls. It is declined, and sent after all others.
     Deferred,
     Shed,
 }
@@ -76,10 +76,9 @@ struct Candidate {
 pub(super) fn admit_outputs(
     links: &mut Links,
     streams: &mut Streams,
-    uplink_limit_bps: u64,
     leaving: bool,
 ) -> BTreeSet<HostId> {
-    let restrictions = find_copies_over_budget(links, streams, uplink_limit_bps);
+    let restrictions = find_copies_over_budget(links, streams);
     let mut supplied_hosts = BTreeSet::new();
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
@@ -121,10 +120,9 @@ pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, ro
 fn find_copies_over_budget(
     links: &Links,
     streams: &Streams,
-    uplink_limit_bps: u64,
 ) -> BTreeMap<(StreamId, HostId), Restriction> {
     let estimate_bps = links.endpoint.uplink_estimate_bps();
-    let is_congested = estimate_bps < uplink_limit_bps;
+    let is_congested = links.endpoint.is_uplink_below_limit();
     let mut candidates = Vec::new();
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
@@ -152,10 +150,11 @@ fn find_copies_over_budget(
     }
     candidates.sort_unstable();
 
-    let percent = if is_congested { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
+    let has_decreased = estimate_bps < links.endpoint.confirmed_uplink_estimate_bps();
+    let percent = if has_decreased { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
     let mut remaining_bps = estimate_bps / 100 * percent;
     let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
-    let stall_reserve_bps = (remaining_bps as f64 * stall_share) as u64;
+    let reserve_bps = (remaining_bps as f64 * stall_share) as u64;
     let mut restrictions = BTreeMap::new();
     for candidate in candidates {
         let needs_headroom = matches!(candidate.precedence, Precedence::OtherLease(_))
@@ -163,7 +162,7 @@ fn find_copies_over_budget(
         let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
         let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
-            select_stall_restriction(&candidate).filter(|_| remaining_bps < stall_reserve_bps)
+            select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
         } else {
             Some(Restriction::Shed)
         };
@@ -172,8 +171,8 @@ fn find_copies_over_budget(
     restrictions
 }
 
-/// Stalls restrict only video whose receiver has another supplier.
-fn select_stall_restriction(candidate: &Candidate) -> Option<Restriction> {
+/// The reserve restricts only video whose receiver has another supplier.
+fn select_reserve_restriction(candidate: &Candidate) -> Option<Restriction> {
     match candidate.precedence {
         _ if candidate.kind == TrackKind::Audio => None,
         Precedence::FirstCopy

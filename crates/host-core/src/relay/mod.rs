@@ -38,7 +38,6 @@ pub(crate) struct Relay {
     pub delivery: Delivery,
     /// The peers to which this host sends media, and therefore fast heartbeats.
     supplied_hosts: BTreeSet<HostId>,
-    uplink_limit_bps: u64,
     leaving: bool,
     next_maintenance_at: MonotonicTime,
     next_admission_at: MonotonicTime,
@@ -46,12 +45,11 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn new(uplink_limit_bps: u64, now: MonotonicTime) -> Self {
+    pub fn new(now: MonotonicTime) -> Self {
         Self {
             streams: Streams::default(),
             delivery: Delivery::new(now),
             supplied_hosts: BTreeSet::new(),
-            uplink_limit_bps,
             leaving: false,
             next_maintenance_at: now,
             next_admission_at: now,
@@ -254,8 +252,7 @@ impl Relay {
 
     fn admit_outputs(&mut self, links: &mut Links) {
         self.next_admission_at = links.now + ADMISSION_INTERVAL;
-        let supplied_hosts =
-            admission::admit_outputs(links, &mut self.streams, self.uplink_limit_bps, self.leaving);
+        let supplied_hosts = admission::admit_outputs(links, &mut self.streams, self.leaving);
         for host in supplied_hosts.union(&self.supplied_hosts) {
             links.endpoint.set_fast_heartbeats(links.now, *host, supplied_hosts.contains(host));
         }

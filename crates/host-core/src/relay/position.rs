@@ -32,7 +32,7 @@ pub(crate) struct Output {
     pub sending: bool,
     /// Whether the receiver has been told to find another supplier.
     pub declined: bool,
-    /// Whether the copy is sent only after all others, because this host stalls.
+    /// Whether the copy is sent only after all others.
     pub is_deferred: bool,
     /// Of the link to `host`, as of the last admission.
     pub one_way_delay: Duration,

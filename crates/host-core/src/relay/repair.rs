@@ -185,7 +185,11 @@ impl Stream {
         // ahead of the peer now, or two starved hosts could wait for each other.
         let is_ahead =
             self.window.get_newest_frame().is_some_and(|(newest, _)| newest >= peer_end_frame);
-        if node.backup != Some(position.index) && !is_ahead {
+        // A declined peer still receives its parent's backlog, so nobody is ahead of it yet.
+        let is_independent = request.cause == RepairCause::Declined
+            && position.route.get_node(position.index).parent == node.parent
+            && position.upstream.as_ref().is_some_and(|upstream| upstream.is_supplied_by_parent());
+        if node.backup != Some(position.index) && !is_ahead && !is_independent {
             return RequestOutcome::Refused;
         }
         if let Some(parent) = node.parent.filter(|_| request.cause == RepairCause::Silence) {

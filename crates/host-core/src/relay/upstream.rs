@@ -155,6 +155,10 @@ impl Upstream {
         }
     }
 
+    pub fn is_supplied_by_parent(&self) -> bool {
+        self.lease.is_none() && !self.parent_declined
+    }
+
     pub fn handle_decline(&mut self, now: MonotonicTime, from: HostId) {
         self.parent_declined |= from == self.parent;
         self.lease.take_if(|lease| lease.supplier == from);
@@ -201,6 +205,7 @@ impl Upstream {
         let is_queued = links.now - self.parent_activity.latest < DELIVERY_DEADLINE
             && links.is_inbound_congested(supplier);
         !is_queued
+            && !links.is_downlink_congested(supplier)
             && age >= MIN_OVERDUE_AGE
             && links.now - missing.noticed_at >= MIN_MISSING_TIME
             && age + links.get_round_trip(supplier) + BACKFILL_MARGIN >= DELIVERY_DEADLINE
@@ -244,6 +249,8 @@ impl Upstream {
             self.exclude_host(now, supplier);
         } else if cause.is_none() && (parent_has_recovered || stream_idle_time > SEARCH_TIMEOUT) {
             self.lease_count += 1;
+        } else if cause.is_none() && links.is_downlink_congested(self.parent) {
+            // The second copy can itself be why the parent's is late.
         } else if now - lease.renewed_at >= LEASE_RENEWAL_INTERVAL || cause > Some(lease.cause) {
             lease.renewed_at = now;
             lease.cause = cause.unwrap_or(RepairCause::Lag);

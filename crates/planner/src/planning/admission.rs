@@ -76,21 +76,29 @@ impl Draft<'_> {
         unserved
     }
 
-    /// Returns the requests, and adds the inactive subscriptions to `inactive`.
-    fn collect_requests(&self, inactive: &mut Vec<Degradation>) -> Vec<Request> {
+    /// Returns the requests, and adds the subscriptions that no uplink could serve to `unserved`.
+    fn collect_requests(&self, unserved: &mut Vec<Degradation>) -> Vec<Request> {
         let mut requests = Vec::new();
         for (id, track) in &self.input.manifest.tracks {
             let renditions = self.find_renditions(*id, track);
             let primary = &self.streams[renditions.start].tree;
             for (host_id, subscription) in &track.subscriptions {
-                let cause = match self.network.find_host(*host_id) {
-                    _ if primary.nodes().is_empty() => DegradationCause::PublisherDown,
-                    None => DegradationCause::SubscriberDown,
+                let first =
+                    renditions.start + self.downlink_limits.get_first_rendition(*id, *host_id);
+                let (state, cause) = match self.network.find_host(*host_id) {
+                    _ if primary.nodes().is_empty() => {
+                        (DegradationState::Inactive, DegradationCause::PublisherDown)
+                    }
+                    None => (DegradationState::Inactive, DegradationCause::SubscriberDown),
+                    Some(_) if first == renditions.end => {
+                        (DegradationState::Shed, DegradationCause::DownlinkCapacity)
+                    }
                     Some(host) => {
-                        if !primary.find_node(host).is_some_and(|node| node.is_subscriber) {
+                        let tree = &self.streams[first].tree;
+                        if !tree.find_node(host).is_some_and(|node| node.is_subscriber) {
                             requests.push(Request {
                                 host,
-                                renditions: renditions.clone(),
+                                renditions: first..renditions.end,
                                 rank: Rank::new(track.kind, subscription),
                                 since_version: subscription.since_version,
                             });
@@ -98,8 +106,7 @@ impl Draft<'_> {
                         continue;
                     }
                 };
-                let state = DegradationState::Inactive;
-                inactive.push(Degradation {
+                unserved.push(Degradation {
                     track: *id,
                     host: *host_id,
                     state,

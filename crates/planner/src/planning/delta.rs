@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trackmesh_protocol::ids::RouteId;
+use trackmesh_protocol::ids::{RouteId, StreamId};
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -113,7 +113,7 @@ impl Draft<'_> {
             } else if path.is_interrupted {
                 (DegradationState::Shed, DegradationCause::NoLink)
             } else if stream.id.rendition > 0 {
-                (DegradationState::Downgraded, DegradationCause::UplinkCapacity)
+                (DegradationState::Downgraded, self.find_downgrade_cause(stream, node.host))
             } else if let Some(cause) = unprotected_cause {
                 (DegradationState::Unprotected, cause)
             } else {
@@ -130,6 +130,15 @@ impl Draft<'_> {
                 unprotected_cause: unprotected_cause
                     .filter(|_| state == DegradationState::Downgraded),
             });
+        }
+    }
+
+    fn find_downgrade_cause(&self, stream: &Stream, host: HostIndex) -> DegradationCause {
+        let better = StreamId { rendition: stream.id.rendition - 1, ..stream.id };
+        if self.downlink_limits.permits_stream(better, self.network.hosts[host].id) {
+            DegradationCause::UplinkCapacity
+        } else {
+            DegradationCause::DownlinkCapacity
         }
     }
 

@@ -7,6 +7,7 @@ use trackmesh_protocol::ids::{StreamId, TrackId};
 use trackmesh_protocol::manifest::{Subscription, Track, TrackKind};
 use trackmesh_protocol::plan::StreamRoutes;
 
+use super::downlink::DownlinkLimits;
 use super::ledger::{Ledger, StreamUsage};
 use super::network::{HostIndex, Network};
 use super::release::Release;
@@ -71,6 +72,7 @@ pub struct Draft<'a> {
     /// Sorted by ID.
     pub streams: Vec<Stream<'a>>,
     pub ledger: Ledger,
+    pub downlink_limits: DownlinkLimits,
     /// Whether full-quality demand exceeds what the uplinks can be expected to carry.
     pub is_overloaded: bool,
     /// Whether the session is overloaded, or will be once its other hosts have joined.
@@ -102,6 +104,7 @@ impl<'a> Draft<'a> {
             input: *input,
             ledger: Ledger::new(network.hosts.len()),
             network,
+            downlink_limits: DownlinkLimits::new(input),
             is_overloaded: false,
             is_reserve_scarce: false,
             is_lightly_loaded: false,

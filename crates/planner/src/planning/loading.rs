@@ -85,7 +85,8 @@ impl<'a> Draft<'a> {
         }
         for node in &mut nodes {
             let id = self.network.hosts[node.host].id;
-            node.is_subscriber &= stream.track.is_some_and(|t| t.subscriptions.contains_key(&id));
+            node.is_subscriber &= stream.track.is_some_and(|t| t.subscriptions.contains_key(&id))
+                && self.downlink_limits.permits_stream(stream.id, id);
         }
         self.streams.push(stream);
         self.set_nodes(self.streams.len() - 1, &nodes);

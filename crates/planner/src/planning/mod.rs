@@ -4,6 +4,7 @@ mod admission;
 mod cost;
 mod delta;
 mod demand;
+mod downlink;
 mod draft;
 mod handover;
 mod insertion;

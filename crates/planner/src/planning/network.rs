@@ -14,7 +14,7 @@ const MAX_BITRATE_BPS: u64 = 1 << 40;
 /// Hosts admit repairs up to 97% of the uplink estimate and spend 1.5% on feedback.
 const BUDGET_PERMILLE: i64 = 955;
 /// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
-const CONGESTED_BUDGET_PERMILLE: i64 = 850;
+const CONGESTED_BUDGET_PERMILLE: i64 = 920;
 const CEILING_PERMILLE: i64 = 960;
 /// Heartbeats and routes take a larger share of a slow uplink, within these bounds.
 const SIGNALING_PERCENT: i64 = 6;

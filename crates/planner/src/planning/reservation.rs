@@ -66,6 +66,9 @@ impl Draft<'_> {
         let track = (self.input.manifest.tracks.get(&entry.track))
             .filter(|track| track.subscriptions.contains_key(&entry.host))?;
         let stream = self.find_renditions(entry.track, track).nth(rendition.into())?;
+        if !self.downlink_limits.permits_stream(self.streams[stream].id, entry.host) {
+            return None;
+        }
         let subscriber = ReservedNode { host: entry.host, parent, backup };
         Some((stream, relays.into_iter().flatten().chain([subscriber])))
     }

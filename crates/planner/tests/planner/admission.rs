@@ -3,6 +3,7 @@
 use trackmesh_planner::preview_plan;
 use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::plan::DegradationCause::DownlinkCapacity;
 use trackmesh_protocol::plan::DegradationState::{Downgraded, Shed};
 
 use crate::create_settled_session;
@@ -129,4 +130,32 @@ fn preview_equals_the_settled_plan() {
     let preview = preview_plan(&session.get_input());
     assert!(session.settle_plan() > 2, "the change must need staging");
     assert_eq!(preview, session.plan);
+}
+
+#[test]
+fn slow_downlink_degrades_only_its_host_by_priority_until_capacity_returns() {
+    let host = HostId(3);
+    for (rendition_bps, expected_counts) in [(None, [5, 0]), (Some(500_000), [0, 8])] {
+        let mut session = create_settled_session(Parameters { rendition_bps, ..REFERENCE });
+        let (&preferred, _) = (session.manifest.tracks.iter())
+            .rfind(|(_, track)| {
+                track.kind == TrackKind::Video && track.subscriptions.contains_key(&host)
+            })
+            .unwrap();
+        session.add_subscription(host, preferred, 1);
+        session.get_measurement_mut(host).downlink_estimate_bps = Some(10_000_000);
+        session.settle_plan();
+        assert_eq!(
+            [Shed, Downgraded].map(|state| session.count_degradations(state)),
+            expected_counts
+        );
+        for entry in &session.plan.degradations {
+            assert_eq!((entry.host, entry.cause), (host, DownlinkCapacity));
+            assert_eq!(session.manifest.tracks[&entry.track].kind, TrackKind::Video);
+            assert_ne!(entry.track, preferred);
+        }
+        session.get_measurement_mut(host).downlink_estimate_bps = None;
+        session.settle_plan();
+        assert_eq!(session.plan.degradations, []);
+    }
 }

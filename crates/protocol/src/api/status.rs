@@ -57,6 +57,8 @@ pub struct HostStatusView {
 pub struct MeasurementView {
     pub uplink_limit_bps: u64,
     pub uplink_estimate_bps: u64,
+    /// `null` unless the downlink has recently been a bottleneck.
+    pub downlink_estimate_bps: Option<u64>,
     pub send_rate_bps: u64,
     pub links: Vec<LinkView>,
     /// The host's tracks whose encoder exceeds the declared bitrate.

@@ -10,6 +10,7 @@ pub struct EpisodeMeasurement {
     pub send_rate_bps: f64,
     /// The rate out of the queue divided by the rate into it.
     pub delivery_ratio: f64,
+    pub loss_ratio: f64,
     /// The smallest queueing delay in the newer half of the episode.
     pub queue_delay: Duration,
 }
@@ -57,6 +58,7 @@ pub fn measure_episode(episode: &VecDeque<DelayReport>) -> Option<EpisodeMeasure
     Some(EpisodeMeasurement {
         send_rate_bps: uplink_bytes * 8.0 / send_seconds,
         delivery_ratio: (1.0 - loss_ratio) * send_seconds / departure_seconds,
+        loss_ratio,
         queue_delay: newer.iter().map(|report| report.queue_delay).min()?,
     })
 }

@@ -14,6 +14,8 @@ const LOSS_THRESHOLD: f64 = 0.15;
 const MIN_INTERVAL_BYTES: i64 = 600;
 /// An outage appears in one report per link; a bottleneck appears in most.
 const MIN_LOSSY_REPORTS: u32 = 3;
+/// Loss that no report shows in this last part of the window has ended.
+const MAX_LOSS_AGE: Duration = Duration::from_millis(200);
 /// After a decrease that did not reduce the loss, loss is ignored for this long.
 const SUSPENSION: Duration = Duration::from_secs(30);
 
@@ -23,6 +25,7 @@ struct LinkLoss {
     lost_bytes: i64,
     duration: Duration,
     lossy_report_count: u32,
+    has_recent_loss: bool,
 }
 
 impl LinkLoss {
@@ -50,7 +53,6 @@ struct Trial {
 
 pub struct LossMonitor {
     links: BTreeMap<HostId, LinkLoss>,
-
     ignore_until: MonotonicTime,
     trial: Option<Trial>,
     /// `MonotonicTime::MAX` until a lossy report opens a window.
@@ -61,7 +63,6 @@ impl LossMonitor {
     pub fn new() -> Self {
         Self {
             links: BTreeMap::new(),
-
             ignore_until: MonotonicTime::MIN,
             trial: None,
             evaluate_at: MonotonicTime::MAX,
@@ -71,6 +72,11 @@ impl LossMonitor {
     /// Discards the window and ignores the packets sent before `time`.
     pub fn ignore_packets_until(&mut self, time: MonotonicTime) {
         *self = Self { ignore_until: self.ignore_until.max(time), ..Self::new() };
+    }
+
+    /// Returns whether loss has continued after a decrease, and is being compared with that before.
+    pub fn is_measuring_trial(&self) -> bool {
+        self.trial.is_some() && self.evaluate_at < MonotonicTime::MAX
     }
 
     pub fn handle_report(&mut self, now: MonotonicTime, report: &DelayReport) {
@@ -90,6 +96,7 @@ impl LossMonitor {
             link.lost_bytes += interval.lost_bytes.min(interval.sent_bytes);
             link.duration += report.get_send_time() - interval.started_at;
             link.lossy_report_count += u32::from(is_lossy);
+            link.has_recent_loss |= is_lossy && self.evaluate_at - now <= MAX_LOSS_AGE;
         }
     }
 
@@ -97,7 +104,6 @@ impl LossMonitor {
     pub fn evaluate_window(
         &mut self,
         now: MonotonicTime,
-
         estimate_bps: u64,
         peer_count: usize,
     ) -> Option<LossVerdict> {
@@ -120,8 +126,10 @@ impl LossMonitor {
     /// Returns the loss ratio if it exceeds the threshold and most links lose packets repeatedly.
     fn measure_shared_loss(&self, peer_count: usize) -> Option<f64> {
         let links = self.links.values();
-        let lossy_count =
-            links.clone().filter(|link| link.lossy_report_count >= MIN_LOSSY_REPORTS).count();
+        let lossy_count = links
+            .clone()
+            .filter(|link| link.lossy_report_count >= MIN_LOSSY_REPORTS && link.has_recent_loss)
+            .count();
         let is_shared =
             lossy_count >= PEER_QUORUM.min(peer_count) && 2 * lossy_count > links.clone().count();
         let lost_bytes: i64 = links.clone().map(|link| link.lost_bytes).sum();

@@ -21,8 +21,10 @@ const MAX_RESTART_COUNT: u8 = 3;
 pub struct CapacityProbe {
     pub rate_bps: u64,
     pub sending: bool,
-    /// The highest capacity that a report has shown.
-    pub capacity_bps: Option<f64>,
+    /// The highest rate that a report has shown, lost bytes included.
+    passed_bps: Option<f64>,
+    /// The smallest queueing delay that a report has attributed to the probe.
+    min_added_delay: Duration,
     started_at: MonotonicTime,
     duration: Duration,
     initial_uplink_bytes: u64,
@@ -37,7 +39,8 @@ impl CapacityProbe {
         Self {
             rate_bps,
             sending: true,
-            capacity_bps: None,
+            passed_bps: None,
+            min_added_delay: Duration::MAX,
             started_at: now,
             duration: TARGET_QUEUE_DELAY.div_f64(excess_ratio).clamp(MIN_DURATION, MAX_DURATION),
             initial_uplink_bytes: uplink_bytes,
@@ -75,17 +78,32 @@ impl CapacityProbe {
         if elapsed.abs_diff(self.duration) > END_TOLERANCE + 2 * packet_time {
             return None;
         }
-        let mut passed_bytes = report.interval.last_packet.uplink_bytes - self.initial_uplink_bytes;
-        if report.delay_increase >= QUEUE_THRESHOLD {
-            passed_bytes = passed_bytes.saturating_sub(self.lost_bytes.max(0) as u64);
-        }
-        let rate_bps = passed_bytes as f64 * 8.0 / (elapsed + report.delay_increase).as_secs_f64();
-        self.capacity_bps = Some(rate_bps.max(self.capacity_bps.unwrap_or(0.0)));
+        let passed_bytes = report.interval.last_packet.uplink_bytes - self.initial_uplink_bytes;
+        // If the probe met a bottleneck, the standing delay may be a queue that must drain too.
+        let has_met_queue = report.delay_increase >= QUEUE_THRESHOLD / 2;
+        let delay = if has_met_queue {
+            report.queue_delay.max(report.delay_increase)
+        } else {
+            report.delay_increase
+        };
+        let rate_bps = passed_bytes as f64 * 8.0 / (elapsed + delay).as_secs_f64();
+        self.passed_bps = Some(rate_bps.max(self.passed_bps.unwrap_or(0.0)));
+        self.min_added_delay = self.min_added_delay.min(report.delay_increase);
         Some(report.delay_increase)
     }
 
+    /// Loss without a queue may be random, and does not count.
+    pub fn compute_capacity_bps(&self) -> Option<f64> {
+        let has_queue = self.min_added_delay >= QUEUE_THRESHOLD;
+        Some(self.passed_bps? * if has_queue { 1.0 - self.compute_loss_ratio() } else { 1.0 })
+    }
+
     pub fn has_excessive_loss(&self) -> bool {
+        self.compute_loss_ratio() > MAX_LOSS_RATIO
+    }
+
+    fn compute_loss_ratio(&self) -> f64 {
         let sent_bytes = self.rate_bps as f64 / 8.0 * self.duration.as_secs_f64();
-        self.lost_bytes as f64 > MAX_LOSS_RATIO * sent_bytes
+        (self.lost_bytes as f64 / sent_bytes).clamp(0.0, 1.0)
     }
 }

@@ -23,6 +23,8 @@ struct ScriptedHost {
     connection: HostConnection,
     has_director_link: bool,
     has_stalled: bool,
+    uplink_estimate_bps: u64,
+    unconfirmed_uplink_bps: Option<u64>,
     /// Hosts reach each other if they are in the same partition.
     partition: Option<u8>,
     /// The answer to each `EditQuery`.
@@ -74,7 +76,8 @@ impl ScriptedHost {
         self.report_at = now + REPORT_INTERVAL;
         let measurement = HostReport::Measurement(HostMeasurement {
             uplink_limit_bps: 10_000_000,
-            uplink_estimate_bps: 10_000_000,
+            uplink_estimate_bps: self.uplink_estimate_bps,
+            unconfirmed_uplink_bps: self.unconfirmed_uplink_bps,
             links: self.links.clone(),
             has_stalled: self.has_stalled,
             ..HostMeasurement::default()
@@ -120,6 +123,8 @@ impl Cluster {
             connection: self.replica.connect_host(&create_join(index, self.now.0 as u64)).unwrap(),
             has_director_link: true,
             has_stalled: false,
+            uplink_estimate_bps: 10_000_000,
+            unconfirmed_uplink_bps: None,
             partition: Some(0),
             observed_verdict: Verdict::Pending,
             links: BTreeMap::new(),

@@ -155,3 +155,34 @@ fn joining_host_waits_for_a_connecting_relay_node_until_its_timeout() {
     cluster.advance_ms(200);
     assert_eq!(cluster.count_served_subscriptions(), 3);
 }
+
+#[test]
+fn unconfirmed_uplink_estimate_moves_load_but_sheds_nothing() {
+    let mut cluster = Cluster::new(8);
+    let find_relay = |cluster: &Cluster, required: Option<HostId>| {
+        let route = &cluster.replica.get_session().plan.streams.values().next().unwrap().current;
+        let mut parents = route
+            .nodes
+            .iter()
+            .filter_map(|node| node.parent.filter(|index| *index > 0))
+            .map(|index| route.get_node(index).host);
+        parents.find(|host| required.is_none_or(|other| other == *host))
+    };
+    cluster.get_host(0).unconfirmed_uplink_bps = Some(10_000);
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.count_served_subscriptions(), 7);
+
+    cluster.get_host(0).unconfirmed_uplink_bps = None;
+    cluster.advance_ms(3000);
+    let relay = find_relay(&cluster, None).unwrap();
+    cluster.get_host(relay.0).unconfirmed_uplink_bps = Some(10_000);
+    cluster.advance_ms(3000);
+    assert_eq!(
+        (find_relay(&cluster, Some(relay)), cluster.count_served_subscriptions()),
+        (None, 7)
+    );
+
+    cluster.get_host(0).uplink_estimate_bps = 10_000;
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.count_served_subscriptions(), 0);
+}

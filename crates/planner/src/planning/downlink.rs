@@ -1,0 +1,82 @@
+//! Selects the subscriptions and renditions that fit a host's measured downlink.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
+use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::route::estimate_wire_bitrate_bps;
+
+use super::draft::Rank;
+use crate::PlanInput;
+
+/// The rest of a downlink carries feedback and repairs, and drains the queue after a keyframe.
+const BUDGET_PERCENT: u64 = 90;
+
+/// The index of the best permitted rendition of each subscription at a host with a slow downlink.
+/// An index past the last rendition permits none.
+pub struct DownlinkLimits(BTreeMap<(TrackId, HostId), usize>);
+
+impl DownlinkLimits {
+    pub fn new(input: &PlanInput) -> Self {
+        let mut limits = Self(BTreeMap::new());
+        for (host, measurement) in input.measurements {
+            if let Some(estimate_bps) = measurement.downlink_estimate_bps {
+                limits.add_host(input, *host, estimate_bps / 100 * BUDGET_PERCENT);
+            }
+        }
+        limits
+    }
+
+    pub fn get_first_rendition(&self, track: TrackId, host: HostId) -> usize {
+        self.0.get(&(track, host)).copied().unwrap_or(0)
+    }
+
+    pub fn permits_stream(&self, stream: StreamId, host: HostId) -> bool {
+        usize::from(stream.rendition) >= self.get_first_rendition(stream.track, host)
+    }
+
+    /// Admits subscriptions at their lowest rendition, then upgrades them in the same order.
+    fn add_host(&mut self, input: &PlanInput, host: HostId, mut remaining_bps: u64) {
+        let mut admitted = Vec::new();
+        for (id, track) in list_tracks_by_rank(input, host) {
+            let bitrates_bps = list_wire_bitrates_bps(track);
+            let lowest_bps = bitrates_bps[track.renditions.len()];
+            if lowest_bps <= remaining_bps {
+                remaining_bps -= lowest_bps;
+                admitted.push((id, bitrates_bps, lowest_bps));
+            } else {
+                self.0.insert((id, host), bitrates_bps.len());
+            }
+        }
+        for (id, bitrates_bps, lowest_bps) in admitted {
+            remaining_bps += lowest_bps;
+            let rendition = bitrates_bps.iter().take_while(|bps| **bps > remaining_bps).count();
+            remaining_bps -= bitrates_bps[rendition];
+            self.0.insert((id, host), rendition);
+        }
+    }
+}
+
+/// Lists the active tracks to which `host` subscribes. Within a rank, running ones come first.
+fn list_tracks_by_rank<'a>(input: &PlanInput<'a>, host: HostId) -> Vec<(TrackId, &'a Track)> {
+    let mut tracks: Vec<_> = (input.manifest.tracks.iter().map(|(id, track)| (*id, track)))
+        .filter(|(_, track)| track.subscriptions.contains_key(&host))
+        .filter(|(_, track)| input.measurements.contains_key(&track.publisher))
+        .collect();
+    tracks.sort_by_cached_key(|&(id, track)| {
+        let subscription = &track.subscriptions[&host];
+        let renditions = StreamId::primary(id)..=StreamId { track: id, rendition: u8::MAX };
+        let is_running = (input.plan.streams.range(renditions))
+            .any(|(_, routes)| routes.current.find_index(host).is_some());
+        (Reverse(Rank::new(track.kind, subscription)), !is_running, subscription.since_version)
+    });
+    tracks
+}
+
+fn list_wire_bitrates_bps(track: &Track) -> Vec<u64> {
+    let lower_bitrates_bps = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
+    (std::iter::once(track.bitrate_bps).chain(lower_bitrates_bps))
+        .map(|bitrate_bps| estimate_wire_bitrate_bps(track.kind, bitrate_bps))
+        .collect()
+}

@@ -1,0 +1,99 @@
+//! The uplink estimate that the host uses, and the steadier one that it reports.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+/// The estimate as a share of the capacity that a decrease measured.
+const DECREASE_UTILIZATION: f64 = 0.9;
+/// The same for the capacity that a probe measured, which starts from an empty queue.
+const PROBE_UTILIZATION: f64 = 0.95;
+/// An increase by less than one part in this many is measurement noise.
+const MIN_INCREASE_DIVISOR: u64 = 24;
+const OVERSHOT_INCREASE_DIVISOR: u64 = 8;
+/// A probe that passes this share of the limit restores the limit.
+const RECOVERY_SHARE: f64 = 0.96;
+/// A decrease is confirmed once it has lasted this long without a large increase.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
+/// The estimate stays above this rate or above one part in `MIN_ESTIMATE_DIVISOR` of the limit.
+const MIN_ESTIMATE_BPS: u64 = 500_000;
+const MIN_ESTIMATE_DIVISOR: u64 = 4;
+/// Heartbeats and routes need about this rate.
+const MIN_UPLINK_BPS: u64 = 100_000;
+
+#[derive(PartialEq, Eq)]
+pub enum Increase {
+    Small,
+    /// By a quarter or more, so the capacity may be higher still.
+    Large,
+}
+
+pub struct Estimate {
+    pub limit_bps: u64,
+    pub current_bps: u64,
+    /// The estimate before the decreases that are unconfirmed until `confirm_at`.
+    previous_bps: u64,
+    confirm_at: MonotonicTime,
+    /// Whether the estimate had to decrease again below the limit. Probes then leave a larger
+    /// margin, because they count a part of any cross traffic as capacity.
+    has_overshot: bool,
+}
+
+impl Estimate {
+    pub fn new(limit_bps: u64) -> Self {
+        Self {
+            limit_bps,
+            current_bps: limit_bps,
+            previous_bps: limit_bps,
+            confirm_at: MonotonicTime::MIN,
+            has_overshot: false,
+        }
+    }
+
+    pub fn get_confirmed_bps(&self, now: MonotonicTime) -> u64 {
+        if now < self.confirm_at { self.previous_bps } else { self.current_bps }
+    }
+
+    pub fn decrease_to(&mut self, now: MonotonicTime, capacity_bps: f64) {
+        if now >= self.confirm_at {
+            self.has_overshot = self.current_bps < self.limit_bps;
+            self.previous_bps = self.current_bps;
+            self.confirm_at = now + CONFIRMATION_DELAY;
+        }
+        let min_bps =
+            (self.limit_bps / MIN_ESTIMATE_DIVISOR).clamp(MIN_UPLINK_BPS, MIN_ESTIMATE_BPS);
+        let estimate_bps = min_bps.max((capacity_bps * DECREASE_UTILIZATION) as u64);
+        self.current_bps = self.current_bps.min(estimate_bps);
+    }
+
+    /// Returns `None` if the increase is too small to be worth replanning.
+    pub fn increase_to(&mut self, now: MonotonicTime, capacity_bps: f64) -> Option<Increase> {
+        let old_bps = self.current_bps;
+        let (utilization, divisor) = if self.has_overshot {
+            (DECREASE_UTILIZATION, OVERSHOT_INCREASE_DIVISOR)
+        } else {
+            (PROBE_UTILIZATION, MIN_INCREASE_DIVISOR)
+        };
+        let estimate_bps = if capacity_bps >= RECOVERY_SHARE * self.limit_bps as f64 {
+            self.limit_bps
+        } else {
+            (capacity_bps * utilization) as u64
+        };
+        if estimate_bps < self.limit_bps.min(old_bps + old_bps / divisor) {
+            return None;
+        }
+        let is_large = estimate_bps >= old_bps + old_bps / 4;
+        if is_large && now < self.confirm_at {
+            self.confirm_at = now + CONFIRMATION_DELAY;
+        }
+        self.revert_decrease(estimate_bps);
+        Some(if is_large { Increase::Large } else { Increase::Small })
+    }
+
+    pub fn revert_decrease(&mut self, estimate_bps: u64) {
+        self.current_bps = estimate_bps;
+        if estimate_bps >= self.previous_bps {
+            self.confirm_at = MonotonicTime::MIN;
+        }
+    }
+}

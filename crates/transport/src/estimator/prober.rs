@@ -1,0 +1,145 @@
+//! Decides when and how fast a host below its limit probes for more capacity.
+
+use std::time::Duration;
+
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::estimate::{Estimate, Increase};
+use super::probe::CapacityProbe;
+use super::{DelayReport, MAX_DRAIN_DURATION, QUEUE_THRESHOLD};
+
+/// The queue of a real bottleneck usually takes longer to drain after a decrease.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
+/// Within this time after a decrease for loss, reports show whether the loss continues.
+const LOSS_OBSERVATION_TIME: Duration = Duration::from_millis(450);
+const MIN_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_INTERVAL: Duration = Duration::from_secs(2);
+const FEEDBACK_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Prober {
+    /// When the next probe starts, or the current one stops sending or waiting for feedback.
+    pub timeout: MonotonicTime,
+    probe: Option<CapacityProbe>,
+    interval: Duration,
+    /// The time of a decrease for delay, until the queue is empty or a probe starts.
+    draining_since: Option<MonotonicTime>,
+    /// Whether loss caused the last decrease. A probe then awaits the loss reports of all links.
+    is_loss_limited: bool,
+    /// Whether the next probe is faster: after a large increase, or a queue that emptied early.
+    is_increasing: bool,
+}
+
+impl Prober {
+    pub fn new() -> Self {
+        Self {
+            timeout: MonotonicTime::MAX,
+            probe: None,
+            interval: MIN_INTERVAL,
+            draining_since: None,
+            is_loss_limited: false,
+            is_increasing: false,
+        }
+    }
+
+    /// Returns the state after a decrease for delay at `now`.
+    pub fn after_delay(now: MonotonicTime) -> Self {
+        let timeout = now + MAX_DRAIN_DURATION + MIN_INTERVAL;
+        Self { timeout, draining_since: Some(now), ..Self::new() }
+    }
+
+    /// Returns the state after a decrease for loss at `now`.
+    pub fn after_loss(now: MonotonicTime) -> Self {
+        Self { timeout: now + LOSS_OBSERVATION_TIME, is_loss_limited: true, ..Self::new() }
+    }
+
+    pub fn get_sending_rate_bps(&self) -> Option<u64> {
+        self.probe.as_ref().filter(|probe| probe.sending).map(|probe| probe.rate_bps)
+    }
+
+    /// `sent_at` is the send time of a packet that met no queue.
+    pub fn handle_empty_queue(&mut self, now: MonotonicTime, sent_at: MonotonicTime) {
+        if let Some(decreased_at) = self.draining_since.take() {
+            self.is_increasing = sent_at - decreased_at < MIN_DRAIN_DURATION;
+            self.timeout = now;
+        }
+    }
+
+    pub fn postpone_probe(&mut self, now: MonotonicTime) {
+        self.timeout = now + MIN_INTERVAL;
+    }
+
+    /// `estimate` must be below its limit.
+    pub fn start_probe(&mut self, now: MonotonicTime, uplink_bytes: u64, estimate: &Estimate) {
+        let Estimate { limit_bps, current_bps, .. } = *estimate;
+        let rate_bps = limit_bps.min(match std::mem::take(&mut self.is_increasing) {
+            false => current_bps + current_bps / 2,
+            // The loss has probably ended, and its cause has no queue that a probe could fill.
+            true if self.is_loss_limited => limit_bps,
+            true => 2 * current_bps,
+        });
+        self.draining_since = None;
+        let probe = CapacityProbe::new(now, uplink_bytes, rate_bps, current_bps);
+        self.timeout = self.probe.insert(probe).get_end_time();
+    }
+
+    /// Returns whether a probe was sending and has started again.
+    pub fn try_restart_probe(&mut self, now: MonotonicTime, uplink_bytes: u64) -> bool {
+        let Some(probe) = &mut self.probe else { return false };
+        let is_restarted = probe.try_restart(now, uplink_bytes);
+        if is_restarted {
+            self.timeout = probe.get_end_time();
+        }
+        is_restarted
+    }
+
+    /// Returns whether a probe was sending.
+    pub fn try_stop_sending(&mut self, now: MonotonicTime) -> bool {
+        let Some(probe) = self.probe.as_mut().filter(|probe| probe.sending) else { return false };
+        probe.sending = false;
+        self.timeout = now + FEEDBACK_TIMEOUT;
+        true
+    }
+
+    /// Raises `estimate` if `report` shows how fast the bytes of the probe left the queue. Returns
+    /// the queueing delay that the probe left behind, if any.
+    pub fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        report: &DelayReport,
+        estimate: &mut Estimate,
+    ) -> Option<Duration> {
+        let probe = self.probe.as_mut()?;
+        let added_delay = probe.handle_report(report)?;
+        let end_time = probe.get_end_time();
+        if let Some(capacity_bps) = probe.compute_capacity_bps().filter(|_| !self.is_loss_limited) {
+            self.apply_capacity(now, capacity_bps, estimate);
+        }
+        if added_delay < QUEUE_THRESHOLD && self.is_increasing {
+            self.timeout = now.max(end_time);
+        }
+        (added_delay >= QUEUE_THRESHOLD).then_some(added_delay)
+    }
+
+    /// Evaluates the probe, if there is one, and schedules the next.
+    pub fn finish_probe(&mut self, now: MonotonicTime, estimate: &mut Estimate) {
+        let Some(probe) = self.probe.take() else { return };
+        if let Some(capacity_bps) =
+            probe.compute_capacity_bps().filter(|_| !probe.has_excessive_loss())
+        {
+            self.apply_capacity(now, capacity_bps, estimate);
+        }
+        if !self.is_increasing {
+            self.timeout = probe.get_end_time() + self.interval;
+            if probe.compute_capacity_bps().is_some() || self.is_loss_limited {
+                self.interval = MAX_INTERVAL.min(self.interval * 2);
+            }
+        }
+    }
+
+    fn apply_capacity(&mut self, now: MonotonicTime, capacity_bps: f64, estimate: &mut Estimate) {
+        if let Some(increase) = estimate.increase_to(now, capacity_bps) {
+            self.is_increasing |= increase == Increase::Large;
+            self.interval = MIN_INTERVAL;
+        }
+    }
+}
