@@ -42,6 +42,9 @@ pub struct HostCounters {
     /// Frames that were incomplete at their deadline.
     pub skipped_frames: u64,
     pub duplicate_fragments: u64,
+    /// Lost fragments that were computed from parity.
+    #[serde(default)]
+    pub reconstructed_fragments: u64,
     pub repair_requests: u64,
     pub declined_outputs: u64,
     /// Messages from authenticated peers that could not be decoded.

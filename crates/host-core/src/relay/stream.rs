@@ -278,6 +278,7 @@ impl Stream {
             && let Some(PeerMessage::Fragment(header)) = decode_message(&body)
             && header.index == index
         {
+            links.events.counters.reconstructed_fragments += 1;
             let message = InboundMessage { body, retransmitted: true, ..*message };
             self.handle_fragment(links, delivery, &header, &message);
         }
