@@ -9,18 +9,6 @@
 //!                            delivery -> HostEvent::Frame
 //! ```
 
-/// Reads the integer `TRACKMESH_EXPERIMENT_<name>` once. `journal/parity.md` lists the variants.
-macro_rules! read_experiment {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TRACKMESH_EXPERIMENT_", $name)).map_or($default, |value| {
-                Duration::from_millis(value.parse().expect("milliseconds"))
-            })
-        });
-        *VALUE
-    }};
-}
-
 mod control;
 mod delivery;
 mod edit_witness;

@@ -61,9 +61,7 @@ impl Links<'_> {
             expires_at,
             send_by: match urgency {
                 Urgency::Lead(lead) => captured_at - lead,
-                Urgency::Parity(lead) => {
-                    captured_at - lead + read_experiment!("PARITY_DELAY", PARITY_LAG)
-                }
+                Urgency::Parity(lead) => captured_at - lead + PARITY_LAG,
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
             retransmitted: matches!(urgency, Urgency::Repetition | Urgency::Parity(_)),

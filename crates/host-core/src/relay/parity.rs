@@ -47,7 +47,7 @@ impl ParitySender {
         let previous = std::mem::replace(self, Self { completed_at: links.now, fragment_count });
         if fragment_count < MIN_FRAGMENT_COUNT.max(previous.fragment_count * MIN_SIZE_RATIO)
             || frame.excess
-            || links.endpoint.queue_delay() > read_experiment!("PARITY_QUEUE", MAX_QUEUE_DELAY)
+            || links.endpoint.queue_delay() > MAX_QUEUE_DELAY
         {
             return;
         }
@@ -55,8 +55,8 @@ impl ParitySender {
         let mut messages = None;
         for output in position.iter_destinations(source) {
             let round_trip = output.one_way_delay * 2;
-            if round_trip >= read_experiment!("PARITY_RTT", MIN_ROUND_TRIP)
-                && lossless_gap + round_trip > read_experiment!("PARITY_GAP", MAX_UNPROTECTED_GAP)
+            if round_trip >= MIN_ROUND_TRIP
+                && lossless_gap + round_trip > MAX_UNPROTECTED_GAP
                 && !links.is_outbound_congested(output.host)
             {
                 let (kind, urgency) =

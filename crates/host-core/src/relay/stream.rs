@@ -370,13 +370,7 @@ fn forward_fragment(
         let urgency = if frame.excess || output.is_deferred {
             Urgency::Excess
         } else {
-            Urgency::Lead(
-                output.estimate_remaining_delay()
-                    + read_experiment!("SMALL", Duration::ZERO)
-                        * u32::from(frame.get_fragment_count() <= 8)
-                    + read_experiment!("LINK", Duration::ZERO)
-                        * output.one_way_delay.as_millis() as u32,
-            )
+            Urgency::Lead(output.estimate_remaining_delay())
         };
         links.send_fragment(output.host, kind, captured_at, urgency, body);
         repetitions.record_fragment(links.now, output, kind, captured_at, body);
