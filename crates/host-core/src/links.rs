@@ -18,6 +18,8 @@ pub(crate) const FRAME_LIFETIME: Duration =
     DELIVERY_DEADLINE.saturating_sub(Duration::from_millis(10));
 /// How long an advertisement waits for a datagram that it can share.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
+/// A working director has stopped planning with a host that has been silent for this long.
+const MAX_REPLANNING_DELAY: Duration = Duration::from_secs(1);
 /// Parity counts as this much younger than its frame, so that it delays fewer original fragments.
 const PARITY_LAG: Duration = Duration::from_millis(40);
 
@@ -138,6 +140,14 @@ impl Links<'_> {
         let status = self.endpoint.get_link_status(peer);
         status.is_none_or(|link| {
             link.suspected && self.now - link.last_received_at > DELIVERY_DEADLINE
+        })
+    }
+
+    /// Returns whether `peer` is suspected, but so recently that plans may still use it.
+    pub fn is_recently_suspected(&self, peer: HostId) -> bool {
+        let status = self.endpoint.get_link_status(peer);
+        status.is_some_and(|link| {
+            link.suspected && self.now - link.last_received_at < MAX_REPLANNING_DELAY
         })
     }
 

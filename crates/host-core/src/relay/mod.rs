@@ -89,6 +89,9 @@ impl Relay {
                 ) && stream.install_segment(links, &mut self.delivery, segment, message)
                 {
                     stream.review_upstreams(links);
+                    if !self.leaving {
+                        stream.verify_protected_parents(links);
+                    }
                     self.next_admission_at = links.now;
                 }
             }

@@ -203,6 +203,24 @@ impl Stream {
         self.lease_refusals.get(&peer).is_some_and(|time| now - *time < RETRY_WINDOW)
     }
 
+    /// A new route may have been planned before a parent in it failed. The orphans would notice only
+    /// after the route has reached them, so their backup checks that parent too.
+    pub fn verify_protected_parents(&mut self, links: &mut Links) {
+        let Some(position) = self.get_current_position() else { return };
+        let (route, index) = (position.route.clone(), position.index);
+        if self.segments.values().filter(|live| live.route_id == route.id).count() > 1 {
+            return;
+        }
+        let protected = route.nodes.iter().filter(|node| node.backup == Some(index));
+        for parent in protected.filter_map(|node| Some(route.get_node(node.parent?).host)) {
+            if links.is_recently_suspected(parent) {
+                self.push_repairs(links, parent);
+            } else {
+                links.verify_liveness(parent);
+            }
+        }
+    }
+
     /// Supplies the protected hosts whose parent is `suspect` before they ask, which saves them up
     /// to a round trip.
     pub fn push_repairs(&mut self, links: &mut Links, suspect: HostId) {

@@ -31,6 +31,26 @@ fn a_silent_relay_costs_no_frame_and_grandchildren_stay() {
     assert_eq!(network.get_counters(5).repair_requests, 0);
 }
 
+/// Host 2's own probe and request would deliver the first frame after 160 ms.
+#[test]
+fn a_backup_checks_the_parent_in_a_new_route() {
+    for (failure_age_ms, max_delay_us) in [(0, 130_000), (750, 30_000)] {
+        let mut network = Network::new(3);
+        network.isolate_hosts(&[1]);
+        network.advance_time(failure_age_ms);
+        network.set_route(&[(2, 0, None)]);
+        network.publish_frames(1);
+        network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+        network.publish_frames(20);
+        network.assert_all_delivered(&[2]);
+        let delay_us = network.hosts[2].frames.iter().map(|frame| frame.metadata.delay_us).max();
+        assert!(
+            delay_us < Some(max_delay_us),
+            "failure_age_ms={failure_age_ms}: delay_us={delay_us:?}"
+        );
+    }
+}
+
 /// The relay is never told. It either exits or continues to request the track.
 #[test]
 fn a_removed_relay_loses_its_media_and_its_children_lose_no_frame() {
