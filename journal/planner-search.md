@@ -141,7 +141,8 @@ The scenario is at the limit of what fits: on 10 more seeds, one subscription of
 
 A publisher that can send each track once but holds no reserve could serve only one subscriber of it: a second needs the publisher as
 its parent or backup. But the publisher stops sending to a child after 400 ms of silence, so that child's copy can repair one orphan. With this,
-`weak-publishers` shed 0, 4 and 7 subscriptions instead of 16, 21 and 15 (`stripes.md`).
+`weak-publishers` shed 0, 4 and 7 subscriptions instead of 16, 21 and 15 (`stripes.md`). In
+`examples/scenarios/weak-publisher-failure.toml`, that child hangs while the directors are down: 5 seeds froze for 700 to 767 ms.
 
 The same credit at every host would remove most reserves. It was not built: those repairs would lose frames, and a relay that is
 slow but alive frees no copy.
@@ -163,3 +164,16 @@ and withholds capacity only while one is retiring.
 
 Two such preparations can still undo each other's first step. In 2 of about 15,000 random histories, both with several collapsed uplinks,
 one route kept changing between two valid trees.
+
+## Results in the simulator
+
+All of the above together with the shorter retirement, and with the transport changes of the same period. Seeds are from 401, and some
+were used for diagnosis. `heavy` ran on `ad23eef`, the others on `cc39d20`, each before its last rebase.
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| `heavy` | 20 | Nothing shed. Video p99 187 ms in the median and at most 209. Subscribe latency p99 435 to 598 ms. One seed missed 11 frames. |
+| `overload` | 20 | On-time payload of 77.9% to 81.7%; one seed is below 78% |
+| `overload-relays` | 7 | One subscription shed on one seed |
+| `overload-renditions` | 7 | Nothing shed; freezes of at most 200 ms |
+| `relay-failure` | 7 | Video p99 112 ms and keyframe p99 155 ms in the median |

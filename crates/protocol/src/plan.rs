@@ -40,7 +40,7 @@ pub struct Degradation {
     pub host: HostId,
     pub state: DegradationState,
     pub cause: DegradationCause,
-    /// Present if `state` is `Staged`.
+    /// Present if `state` is `Staged`, unless the subscription first waits for other edges to move.
     #[serde(default)]
     pub reservation: Option<Reservation>,
     /// Present if `state` is `Downgraded` and the subscription is also unprotected.

@@ -8,7 +8,7 @@ use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
 use trackmesh_planner::{compute_host_loads, plan_session};
 use trackmesh_protocol::ids::{HostId, TrackId};
-use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::manifest::{HostRole, TrackKind};
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::DegradationState;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
@@ -81,10 +81,15 @@ fn assert_settled(session: &Session) {
     for (host, load) in compute_host_loads(&session.plan) {
         let limit_bps = session.measurements[&host].uplink_estimate_bps * 97 / 100;
         let tracks = session.manifest.tracks.values().filter(|track| track.publisher == host);
-        let own_bps: u64 =
-            tracks.map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps)).sum();
-        // A publisher that cannot send each track twice repairs with the failed child's copies.
-        let handover_bps = if own_bps * 5 / 2 > limit_bps { own_bps } else { 0 };
+        let copies_bps = (tracks.filter(|track| !track.subscriptions.is_empty())).map(|track| {
+            let copy_count = if track.kind == TrackKind::Audio { 2 } else { 1 };
+            copy_count * estimate_wire_bitrate_bps(track.kind, track.bitrate_bps)
+        });
+        let (own_bps, largest_bps) =
+            (copies_bps.clone().sum::<u64>(), copies_bps.max().unwrap_or(0));
+        // A publisher without room for a reserve repairs with the failed child's copies.
+        let is_weak = own_bps + largest_bps > limit_bps * 85 / 97;
+        let handover_bps = if is_weak { own_bps } else { 0 };
         let reserve_bps = load.reserve_bps.saturating_sub(handover_bps);
         assert!(load.planned_bps + reserve_bps <= limit_bps, "host={host} {load:?}");
     }

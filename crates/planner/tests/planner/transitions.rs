@@ -77,6 +77,10 @@ fn staged_subscription_waits_for_one_retirement() {
         let parents = session.collect_parents();
         staged.retain(|entry| !parents.contains_key(&(StreamId::primary(entry.track), entry.host)));
         assert_eq!(staged, []);
+        // A subscription that needed a chain of moves waits for one more retirement.
+        session.adopt_routes();
+        session.run_planner();
+        assert_eq!(session.count_degradations(Staged), 0);
         session.settle_plan();
         assert_eq!(session.plan.degradations, []);
     }
