@@ -29,6 +29,7 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 57140 | P7 | Publisher and subscriber both restarted, and the publisher's clock had been ahead | The publisher holds back the earlier timestamps |
 | 67111 | P4 | An `indeterminate` next-frame edit took the directors' time, which frames had passed | Subscribers report their newest timestamp |
 | 44511 | Recovery | A route issued for latency ended an upgrade's wait for a keyframe | Only a change of subscribers ends it |
+| 74092 | Recovery | After a reverted upgrade, the subscriber waited for the rendition that it had lost | It takes another rendition as soon as its route ends |
 | 37686 | Recovery | Signaling took up to 155 kbps, and 118 kbps were left for it | 6% of the uplink, from 80 to 130 kbps |
 | 24886 | P5 | The uplinks were full before the second relay node had connected | Joining hosts wait for it; it cannot join below the host that it protects |
 | 30744 | Recovery | A reservation lacked the edges of its relay nodes, and newer ones took its retirement | It records them, and the oldest goes first |

@@ -21,6 +21,8 @@ use crate::segment::{Segment, select_edits};
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// A new rendition replaces, without a keyframe, one that has fallen this far behind it.
 const RENDITION_IDLE_TIME: Duration = Duration::from_millis(200);
+/// Two paths can report the capture time of one frame this far apart.
+const CAPTURE_TIME_ERROR: Duration = Duration::from_millis(10);
 /// The director may still ask what this host saw of a removed track's pending edits.
 const REMOVED_TRACK_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -44,6 +46,8 @@ struct TrackDelivery {
     assigned_since: Option<u64>,
     /// The delivered rendition has reached the keyframe at which the assigned one takes over.
     rendition_ended: bool,
+    /// The rendition whose route dropped this host most recently, and the capture time of that.
+    dropped_rendition: Option<(u8, MonotonicTime)>,
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
@@ -69,8 +73,12 @@ impl TrackDelivery {
             return true;
         }
         if frame.rendition != last.rendition {
-            return frame.rendition == self.assigned_rendition
-                && (keyframe || self.rendition_ended);
+            let is_dropped = self.dropped_rendition.is_some_and(|(rendition, dropped_at)| {
+                rendition == last.rendition && frame.captured_at + CAPTURE_TIME_ERROR >= dropped_at
+            });
+            return is_dropped
+                || frame.rendition == self.assigned_rendition
+                    && (keyframe || self.rendition_ended);
         }
         self.rendition_ended |=
             keyframe && self.assigned_since.is_some_and(|since| since <= frame.sequence);
@@ -118,6 +126,7 @@ impl Delivery {
                 assigned_rendition: stream.rendition,
                 assigned_since: None,
                 rendition_ended: false,
+                dropped_rendition: None,
                 needs_keyframe: false,
                 next_keyframe_request_at: MonotonicTime::MIN,
                 removed_at: None,
@@ -126,9 +135,17 @@ impl Delivery {
         });
         track.witness.record_segment(segment);
         if starts_subscription {
+            track.dropped_rendition.take_if(|(rendition, _)| *rendition == stream.rendition);
             track.assigned_rendition = stream.rendition;
             track.assigned_since = None;
             track.rendition_ended = false;
+        }
+    }
+
+    /// Records that this host gets no frame of `stream` that was captured from `dropped_at` on.
+    pub fn end_subscription(&mut self, stream: StreamId, dropped_at: MonotonicTime) {
+        if let Some(track) = self.tracks.get_mut(&stream.track) {
+            track.dropped_rendition = Some((stream.rendition, dropped_at));
         }
     }
 

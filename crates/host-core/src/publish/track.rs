@@ -87,7 +87,13 @@ impl PublishedTrack {
         // `route` may drop a subscriber whom only a deferred route of an earlier delta includes.
         let first_id = batch.iter().map(|other| other.id).min();
         for stream in &mut self.streams {
-            let earlier = stream.deferred.take_if(|deferred| Some(deferred.route.id) < first_id);
+            let earlier = stream.deferred.take_if(|deferred| {
+                Some(deferred.route.id) < first_id
+                    && stream
+                        .route
+                        .as_ref()
+                        .is_none_or(|current| ends_deferral(route, current, &deferred.route))
+            });
             stream.route = earlier.map(|deferred| deferred.route).or(stream.route.take());
         }
         let Some(stream) = self.streams.get_mut(usize::from(route.stream.rendition)) else {
@@ -158,4 +164,12 @@ fn has_subscriber(route: &Route, host: HostId) -> bool {
 
 fn list_subscribers(route: &Route) -> BTreeSet<HostId> {
     route.nodes.iter().filter(|node| node.subscriber).map(|node| node.host).collect()
+}
+
+/// Returns false if `deferred` only drops subscribers of `current` that `route` keeps serving.
+fn ends_deferral(route: &Route, current: &Route, deferred: &Route) -> bool {
+    let [old, new] = [current, deferred].map(list_subscribers);
+    route.stream == deferred.stream
+        || !new.is_subset(&old)
+        || old.difference(&new).any(|host| !has_subscriber(route, *host))
 }

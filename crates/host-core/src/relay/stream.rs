@@ -150,9 +150,12 @@ impl Stream {
             }
             self.window.record_existence(segment.first_frame, started_at);
         }
-        let starts_subscription = position.is_some_and(RoutePosition::is_subscriber)
-            && !previous_position.is_some_and(RoutePosition::is_subscriber);
-        delivery.record_segment(&segment, starts_subscription);
+        let [was_subscriber, is_subscriber] = [previous_position, position]
+            .map(|position| position.is_some_and(RoutePosition::is_subscriber));
+        delivery.record_segment(&segment, is_subscriber && !was_subscriber);
+        if was_subscriber && !is_subscriber {
+            delivery.end_subscription(self.id, started_at);
+        }
 
         // Protected hosts learn the route even if their parent has failed, and the neighbors in
         // the previous route learn that it has ended.

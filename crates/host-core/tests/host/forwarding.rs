@@ -259,3 +259,42 @@ fn media_yields_to_the_director_connection_within_the_uplink_limit() {
     let sent_bits = 8 * datagram_sizes.try_iter().chain(report_sizes).sum::<usize>();
     assert!((LIMIT_BPS * 3 / 4..=LIMIT_BPS).contains(&sent_bits), "sent_bits={sent_bits}");
 }
+
+type RenditionSubscribers = (u8, &'static [usize]);
+
+/// Each delta has its frame, and the subscribers of the renditions that it changes.
+fn assert_no_gap_after_deltas(deltas: &[(u64, &[RenditionSubscribers])]) {
+    let mut network = Network::new(3);
+    for index in 0..60 {
+        for (_, changes) in deltas.iter().filter(|(frame, _)| *frame == index) {
+            let build_route = |(rendition, hosts): &RenditionSubscribers| {
+                network.build_route(
+                    *rendition,
+                    &Vec::from_iter(hosts.iter().map(|host| (*host, 0, None))),
+                )
+            };
+            let routes = changes.iter().map(build_route).collect();
+            network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+        }
+        for rendition in [None, Some("low")] {
+            network.publish_frame(rendition, index % 20 == 0, &[0; 1000]).unwrap();
+        }
+        network.advance_time(33);
+    }
+    assert_eq!(network.get_sequences(1), Vec::from_iter(0..60));
+    assert!(network.hosts[1].frames[1..].iter().all(|frame| !frame.metadata.gap));
+}
+
+#[test]
+fn another_subscriber_does_not_end_the_wait_of_an_upgrade() {
+    assert_no_gap_after_deltas(&[
+        (0, &[(0, &[2]), (1, &[1])]),
+        (5, &[(0, &[1, 2]), (1, &[])]),
+        (8, &[(0, &[1])]),
+    ]);
+}
+
+#[test]
+fn a_subscriber_returns_to_a_rendition_that_it_never_left() {
+    assert_no_gap_after_deltas(&[(0, &[(1, &[1])]), (5, &[(0, &[1])]), (40, &[(0, &[])])]);
+}
