@@ -84,6 +84,7 @@ struct HeldLease {
 pub(crate) struct Upstream {
     pub parent: HostId,
     pub backup: Option<HostId>,
+    publisher: HostId,
     /// Earlier nodes, the publisher, later nodes outside this host's subtree, then children.
     alternatives: Vec<HostId>,
     parent_activity: Activity,
@@ -119,6 +120,7 @@ impl Upstream {
             .map(|other| other.host);
         Some(Self {
             parent,
+            publisher: route.publisher(),
             backup: node.backup.map(|backup| route.get_node(backup).host),
             alternatives: alternatives.filter(|host| *host != parent).collect(),
             parent_activity: Activity::NONE,
@@ -238,9 +240,12 @@ impl Upstream {
         let now = links.now;
         let lease = self.lease.as_mut()?;
         let supplier = lease.supplier;
+        // The publisher has every frame, and what it had queued expires within one deadline.
+        let stall_timeout = SOURCE_IDLE_TIME
+            + if supplier == self.publisher { DELIVERY_DEADLINE } else { SOURCE_IDLE_TIME };
         let has_stalled = is_overdue
             && !lease.activity.is_current(now)
-            && now - lease.requested_at > links.get_round_trip(supplier) + 2 * SOURCE_IDLE_TIME;
+            && now - lease.requested_at > links.get_round_trip(supplier) + stall_timeout;
         let healthy_time =
             self.parent_activity.latest - self.parent_activity.since.max(lease.requested_at);
         let parent_has_recovered = healthy_time
