@@ -48,6 +48,7 @@ These demanded what no system can do, or what the design excludes. Each exceptio
 | 34 | Frames between the two ends of a cut link, without a director | Excludes that pair; `mixed-faults` still requires them |
 | 525, 2302 | A staged or just saved subscription starts without a director | Waits for the director |
 | 327 | No interruption by a downgrade in overload | Excludes reported staging there, and rejects staging that lasts |
+| 75976 | A host leaves a restarted replica that lost its hello, although the simulated TCP never retransmitted | Simulates the retransmission, and so the reset |
 | 46575 | `indeterminate` binds two hosts that were declared down and reach only each other | Exempts them until 2 s after either returns |
 
 Two checks became stricter: any network or

@@ -15,6 +15,8 @@ use super::group::{GroupInput, Proposal, Proposer, read_unix_time};
 use super::world::World;
 use crate::fault::FaultKind;
 
+const RETRANSMISSION_INTERVAL_US: i64 = 1_000_000;
+
 pub(super) enum ReplicaInput {
     Open,
     Message(HostMessage),
@@ -111,6 +113,11 @@ impl Replica {
         is_current: bool,
     ) {
         if self.faults.contains(&FaultKind::DirectorPowerLoss) {
+            // TCP retransmits until the restarted machine resets the connection. Once a host is
+            // welcomed, its pings have that effect.
+            if matches!(input, ReplicaInput::Message(HostMessage::Hello(_))) {
+                world.schedule_after(RETRANSMISSION_INTERVAL_US, GroupInput::Connection(id, input));
+            }
             return;
         } else if self.faults.iter().copied().any(refuses_connections) {
             return id.send_to_host(world, ConnectionInput::Closed);
