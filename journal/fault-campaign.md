@@ -49,6 +49,7 @@ These demanded what no system can do, or what the design excludes. Each exceptio
 | 525, 2302 | A staged or just saved subscription starts without a director | Waits for the director |
 | 327 | No interruption by a downgrade in overload | Excludes reported staging there, and rejects staging that lasts |
 | 75976 | A host leaves a restarted replica that lost its hello, although the simulated TCP never retransmitted | Simulates the retransmission, and so the reset |
+| 76619 | No shedding at demand 0.67 while a host receives everything and sends nothing, which makes it 0.78 | Allows shedding down to 0.7 of the other uplinks during that fault |
 | 46575 | `indeterminate` binds two hosts that were declared down and reach only each other | Exempts them until 2 s after either returns |
 
 Two checks became stricter: any network or

@@ -18,6 +18,8 @@ const AUDIO_SUBSCRIPTION_COUNT: u64 = 2;
 const HOST_DEMAND_BPS: u64 = VIDEO_SUBSCRIPTION_COUNT * VIDEO_BITRATE_BPS * 106 / 100
     + AUDIO_SUBSCRIPTION_COUNT * (AUDIO_BITRATE_BPS + 24_000);
 const REFERENCE_DEMAND_RATIO: f64 = 0.67;
+/// The reference demand exceeds this share of the working uplinks only while one of them is lost.
+const MAX_FITTING_DEMAND_RATIO: f64 = 0.7;
 /// One video copy takes up to 40% of an overloaded uplink, so rounding and reserves cost much.
 const MIN_DEMAND_RATIO_AFTER_SHEDDING: f64 = 0.5;
 const UPLINK_QUEUE_MS: u64 = 100;
@@ -71,6 +73,12 @@ impl ScheduleGenerator {
         let demand_ratio = self.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
         let session = self.draw_session(demand_ratio);
         let allow_shedding = demand_ratio > REFERENCE_DEMAND_RATIO;
+        // Such a host's uplink is lost, while its subscriptions remain.
+        let drops_all_media =
+            |fault: &Value| fault["kind"] == "drop_media" && fault["peer"].is_null();
+        let loses_uplink = has_single_failure && self.faults.iter().any(drops_all_media);
+        let min_demand_ratio =
+            if allow_shedding { MIN_DEMAND_RATIO_AFTER_SHEDDING } else { MAX_FITTING_DEMAND_RATIO };
         json!({
             "warm_up": "1s",
             "duration": format_duration(self.last_fault_end_ms + RECOVERY_MS + OBSERVATION_MS),
@@ -78,10 +86,10 @@ impl ScheduleGenerator {
             "sessions": [session],
             "faults": self.faults,
             "criteria": {
-                "exclude_shed": allow_shedding,
                 // Admission keeps saturation too short for the 100 ms of excess that P6 tolerates.
                 "gates": [{ "metric": "max_uplink_utilization", "max": 1.0 }],
-                "min_demand_ratio_after_shedding": MIN_DEMAND_RATIO_AFTER_SHEDDING,
+                "exclude_shed": allow_shedding || loses_uplink,
+                "min_demand_ratio_after_shedding": min_demand_ratio,
                 "clock_offset_error_ms": self.compute_clock_offset_error_ms(),
                 "recovery": {
                     "time_ms": RECOVERY_MS,
