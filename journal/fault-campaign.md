@@ -26,6 +26,7 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 55112 | P3 | A weak publisher's only reserve was the copy of a child that was alive and forwarded nothing | An orphan's second request takes that copy for 1.5 s |
 | 58754 | P3 | Each new route restarted the detection of lag, and its backfill kept a full uplink late | The repair carries over; a short backfill after a refusal |
 | 77008 | P3 | An orphan left the publisher before its queue had drained | It waits one deadline |
+| 53985 | Gate | Retransmissions into a link that dropped all media delayed every other copy | From 15% loss, they go last |
 | 41254 | P1 | The welcome timeout grew with the host's own pause | It grows with the duration of the attempt |
 | 57140 | P7 | Publisher and subscriber both restarted, and the publisher's clock had been ahead | The publisher holds back the earlier timestamps |
 | 67111 | P4 | An `indeterminate` next-frame edit took the directors' time, which frames had passed | Subscribers report their newest timestamp |

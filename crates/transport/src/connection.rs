@@ -282,6 +282,7 @@ impl Connection {
             round_trip: self.clock.get_min_round_trip(),
             queue: &mut self.queue,
             counters: &mut context.counters,
+            loss_permille: self.sent.get_loss_permille(),
             is_congested: self.clock.outbound_queue_delay >= CONGESTED_QUEUE_DELAY,
         };
         (&mut self.cache, target)

@@ -26,6 +26,8 @@ const MAX_NACKED_COPIES: u8 = 2;
 const MIN_NACKED_COPY_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// A message that is sent again counts as this much older, so it passes the bursts of keyframes.
 const RESEND_LEAD: Duration = Duration::from_millis(200);
+/// From this loss on, resent media goes last, so that one failing link cannot delay the others.
+const HEAVY_LOSS_PERMILLE: u16 = 150;
 
 /// Earns one byte for each `DIVISOR` original bytes, and holds at most `CAPACITY_BYTES`.
 #[derive(Default)]
@@ -66,6 +68,7 @@ pub struct ResendTarget<'a> {
     pub counters: &'a mut TransportCounters,
     /// Packets that wait in a queue are overdue too, and speculative copies would lengthen it.
     pub is_congested: bool,
+    pub loss_permille: u16,
 }
 
 type SpeculationBudget = Budget<32, { 32 << 10 }>;
@@ -74,7 +77,12 @@ impl ResendTarget<'_> {
     fn push_message(&mut self, cached: &mut CachedMessage, speculative: bool) {
         let mut queued = QueuedMessage { speculative, ..cached.queued.clone() };
         queued.message.retransmitted = true;
-        queued.message.send_by = queued.message.send_by - RESEND_LEAD;
+        let is_media = queued.message.class != MessageClass::Control;
+        queued.message.send_by = if is_media && self.loss_permille >= HEAVY_LOSS_PERMILLE {
+            queued.message.expires_at
+        } else {
+            queued.message.send_by - RESEND_LEAD
+        };
         self.queue.push_message(queued);
         cached.latest_arrival_time = self.arrival_time;
     }

@@ -146,7 +146,9 @@ impl Upstream {
         frame: u64,
         captured_at: MonotonicTime,
     ) {
-        if now - captured_at > MAX_TIMELY_AGE {
+        // No other supplier is earlier than a publisher that is late.
+        let is_publisher_lease = from == self.publisher && from != self.parent;
+        if now - captured_at > MAX_TIMELY_AGE && !is_publisher_lease {
             return;
         }
         if from == self.parent {

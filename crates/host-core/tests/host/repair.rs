@@ -285,3 +285,16 @@ fn an_orphan_keeps_its_lease_while_the_publisher_drains_its_queue() {
     let sequences = network.get_sequences(2);
     assert!(sequences.ends_with(&Vec::from_iter(44..90)), "sequences={sequences:?}");
 }
+
+/// The two planned copies take 80% of the uplink.
+#[test]
+fn retransmissions_into_a_failing_link_do_not_delay_other_subscribers() {
+    let mut network = Network::with_uplink(3, 3_330_000);
+    network.set_route(&[(1, 0, None), (2, 0, None)]);
+    network.publish_frames(30);
+    network.drop_rule = Box::new(|_, destination, length| destination == 1 && length > 200);
+    network.publish_frames(120);
+    network.assert_all_delivered(&[2]);
+    let delay_us = network.hosts[2].frames.last().unwrap().metadata.delay_us;
+    assert!(delay_us < 100_000, "delay_us={delay_us}");
+}
