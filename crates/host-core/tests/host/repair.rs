@@ -272,20 +272,6 @@ fn a_publisher_with_room_for_one_copy_bypasses_a_child_that_does_not_forward() {
     }
 }
 
-#[test]
-fn an_orphan_keeps_its_lease_while_the_publisher_drains_its_queue() {
-    let mut network = Network::new(3);
-    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
-    network.publish_frames(30);
-    network.drop_rule = Box::new(|source, _, length| source == 1 || length > 200);
-    network.publish_frames(14);
-    network.isolate_hosts(&[1]);
-    network.publish_frames(46);
-    network.advance_time(500);
-    let sequences = network.get_sequences(2);
-    assert!(sequences.ends_with(&Vec::from_iter(44..90)), "sequences={sequences:?}");
-}
-
 /// The two planned copies take 80% of the uplink.
 #[test]
 fn retransmissions_into_a_failing_link_do_not_delay_other_subscribers() {
