@@ -14,9 +14,9 @@ pub enum ClientError {
     /// The server refused the request.
     #[error(transparent)]
     Problem(#[from] Problem),
-    /// A write may or may not have been saved.
-    #[error("no director completed the request within {timeout:?}; last failure: {last_failure}")]
-    Timeout { timeout: Duration, last_failure: String },
+    /// A write may or may not have been saved. `failures` has each replica's last failure.
+    #[error("no director completed the request within {timeout:?}:\n  {}", failures.join("\n  "))]
+    Timeout { timeout: Duration, failures: Vec<String> },
     #[error(transparent)]
     Http(#[from] reqwest::Error),
     #[error("WebSocket failed")]

@@ -44,7 +44,7 @@ impl ReplicaSet {
         let mut attempts = FuturesUnordered::new();
         let mut next_attempt_at = Instant::now();
         let mut failure_count = 0;
-        let mut last_failure = String::from("no response");
+        let mut last_failures = vec![String::from("no response"); self.urls.len()];
         loop {
             if Instant::now() >= next_attempt_at
                 && let Some(index) = idle_indices.pop_front()
@@ -57,11 +57,15 @@ impl ReplicaSet {
                 Some(completion) = attempts.next() => completion,
                 () = sleep_until(next_attempt_at), if !idle_indices.is_empty() => continue,
                 () = &mut deadline => {
-                    return Err(ClientError::Timeout { timeout, last_failure });
+                    let failures = self.urls.iter().zip(last_failures);
+                    let failures = failures.map(|(url, cause)| format!("{url}: {cause}")).collect();
+                    return Err(ClientError::Timeout { timeout, failures });
                 }
             };
             match result {
-                Err(error) if is_transient(&error) => last_failure = format_causes(&error),
+                Err(error) if is_transient(&error) => {
+                    last_failures[index] = format_root_cause(&error)
+                }
                 result => {
                     preferred_index.store(index, Ordering::Relaxed);
                     return result;
@@ -85,7 +89,10 @@ fn is_transient(error: &ClientError) -> bool {
     }
 }
 
-fn format_causes(error: &(dyn Error + 'static)) -> String {
+fn format_root_cause(error: &(dyn Error + 'static)) -> String {
     let causes = std::iter::successors(Some(error), |error| (*error).source());
-    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+    causes.last().unwrap_or(error).to_string()
 }
+
+#[cfg(test)]
+mod tests;
