@@ -164,3 +164,16 @@ async fn ended_session_disconnects_its_hosts_and_releases_its_state() {
     };
     tokio::time::timeout(Duration::from_secs(60), wait_for_release).await.unwrap();
 }
+
+#[tokio::test]
+async fn undecodable_message_is_rejected_with_its_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_driver, address) = start_replica(directory.path()).await;
+    let mut socket = connect_host(address, "valid", create_join(1)).await;
+    while !matches!(receive_message(&mut socket).await, Snapshot(_)) {}
+    socket.send(Message::binary(encode_wire("FutureMessage"))).await.unwrap();
+    let Rejected(Rejection::Unavailable(reason)) = receive_message(&mut socket).await else {
+        panic!("no Unavailable")
+    };
+    assert!(reason.contains("another release") && reason.contains("FutureMessage"), "{reason}");
+}

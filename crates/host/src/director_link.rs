@@ -8,8 +8,9 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep_until, timeout};
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{
     Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
 };
@@ -27,6 +28,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EVENT_QUEUE_LENGTH: usize = 64;
 const OUTGOING_QUEUE_LENGTH: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 << 10;
+const CLOSED_MESSAGE: &str =
+    "the connection closed; the replica stopped, is unreachable or is older than this host";
 
 type Connection = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
@@ -167,18 +170,21 @@ async fn exchange_messages(
     events.send(TaskEvent::Connected(sender, connect_duration)).await?;
     loop {
         tokio::select! {
-            message = outgoing.recv() => {
-                let Some(message) = message else { break };
-                let message = Message::binary(encode_wire(&message));
-                timeout(SEND_TIMEOUT, connection.send(message)).await??;
-            }
-            message = connection.next() => {
-                let message = message.context("the replica closed the connection")??;
-                if let Message::Binary(bytes) = message {
-                    forward_message(decode(&bytes)?, events).await?;
+                    message = outgoing.recv() => {
+                        let Some(message) = message else { break };
+                        let message = Message::binary(encode_wire(&message));
+                        timeout(SEND_TIMEOUT, connection.send(message)).await??;
+                    }
+                    message = connection.next() => {
+                        let message = match message {
+         None | Some(Err(Error::Io(_) | Error::Protocol(ResetWithoutClosingHandshake))) => bail!(CLOSED_MESSAGE),
+         Some(message) => message?,
+        };
+                        if let Message::Binary(bytes) = message {
+                            forward_message(decode(&bytes)?, events).await?;
+                        }
+                    }
                 }
-            }
-        }
     }
     // Closing with unread data would reset the connection and could discard the last message.
     let closing_handshake = async {

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use tokio::sync::{broadcast, mpsc};
 use tokio::time::sleep_until;
-use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent, decode_tunnel_address};
+use trackmesh_host_core::{
+    DatagramError, DeliveredFrame, HostConfig, HostCore, HostEvent, decode_tunnel_address,
+};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_support::WarningThrottle;
 use trackmesh_support::stun::is_stun_datagram;
 
 use crate::batching::{BATCH_INTERVAL, BatchSchedule};
@@ -72,6 +75,7 @@ pub struct Driver {
     calls: mpsc::Receiver<Call>,
     trace: Option<TraceWriter>,
     transmit_buffer: Vec<u8>,
+    version_warnings: WarningThrottle,
 }
 
 enum Input {
@@ -113,6 +117,7 @@ impl Driver {
             calls,
             trace,
             transmit_buffer: vec![],
+            version_warnings: WarningThrottle::default(),
         };
         (driver, HostHandle::new(sender, clock))
     }
@@ -152,7 +157,13 @@ impl Driver {
             if is_stun_datagram(datagram) {
                 self.traversal.handle_stun_datagram(now, source, datagram);
             } else if let Err(error) = self.state.core.handle_datagram(now, source, datagram) {
-                tracing::trace!(%source, %error, "datagram discarded");
+                if matches!(error, DatagramError::UnsupportedVersion { .. })
+                    && self.version_warnings.admit_warning()
+                {
+                    tracing::warn!(%error, "a peer seems to run another release of trackmesh");
+                } else {
+                    tracing::trace!(%source, %error, "datagram discarded");
+                }
             }
         });
         self.schedule.record_read(now, datagram_count);
@@ -218,7 +229,7 @@ impl Driver {
         let state = &mut self.state;
         match event {
             HostEvent::Joined { name, incarnation } => {
-                tracing::info!(?name, %incarnation, "joined the session");
+                tracing::info!(name, incarnation = incarnation.0, "joined the session");
             }
             HostEvent::ManifestApplied(manifest) => {
                 state.manifest = Some(manifest.clone());

@@ -70,10 +70,16 @@ impl Header {
     pub fn decode(datagram: &[u8]) -> Result<(Self, &[u8]), DatagramError> {
         let malformed = DatagramError::Malformed { length: datagram.len() };
         let Some((&first, mut rest)) = datagram.split_first() else { return Err(malformed) };
-        if first >> 4 != WIRE_VERSION {
-            return Err(DatagramError::UnsupportedVersion { version: first >> 4 });
+        let (version, kind) = (first >> 4, first & 0xf);
+        if version != WIRE_VERSION {
+            // Another release sends only initiations, because it receives no response.
+            return Err(if kind == INITIATION {
+                DatagramError::UnsupportedVersion { version }
+            } else {
+                malformed
+            });
         }
-        match Self::decode_fields(first & 0xf, &mut rest) {
+        match Self::decode_fields(kind, &mut rest) {
             Ok(Some(header)) if datagram.len() <= MAX_DATAGRAM_BYTES => Ok((header, rest)),
             _ => Err(malformed),
         }

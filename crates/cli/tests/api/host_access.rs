@@ -21,6 +21,7 @@ struct HostProcess {
     process: tokio::process::Child,
     client: HostClient,
     log_path: PathBuf,
+    media_address: String,
     _api_port: ReservedPort,
 }
 
@@ -32,14 +33,16 @@ impl HostProcess {
         let token = load_or_create_secret(&directory.join("trackmesh-host.token")).unwrap();
         let log_path = directory.join(format!("{}.log", api_address.port()));
         let ip = if invitation.host == "guest" { GUEST_IP } else { "127.0.0.1" };
-        let arguments =
-            format!("host --uplink-limit 25Mbps --listen {ip}:0 --api-listen {api_address}");
+        let media_address = format!("{ip}:{}", api_address.port());
+        let arguments = format!(
+            "host --uplink-limit 25Mbps --listen {media_address} --api-listen {api_address}"
+        );
         let mut command = cluster.build_command(&arguments.split(' ').collect::<Vec<_>>());
         command.args(["--key-file", key_file]).env("TRACKMESH_INVITATION", invitation.to_string());
         command.current_dir(directory).stderr(File::create(&log_path).unwrap());
         let process = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
         let client = HostClient::new(&format!("http://{api_address}"), token).unwrap();
-        Self { process, client, log_path, _api_port: api_port }
+        Self { process, client, log_path, media_address, _api_port: api_port }
     }
 
     async fn join_session(cluster: &Cluster, invitation: &Invitation) -> Self {
@@ -198,4 +201,19 @@ async fn a_private_address_reaches_only_the_relay_node_and_no_secret_is_logged()
             assert!(!has_extension("log") && !has_extension("redb"), "path={path:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn initiation_of_another_wire_version_is_logged() {
+    let cluster = Cluster::start().await;
+    change_manifest(&cluster, json!([{"op": "add_host", "host": "guest"}])).await;
+    let guest =
+        HostProcess::join_session(&cluster, &invite_host(&cluster, "guest", 3600).await).await;
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    // The first datagram is no initiation, so it must not use up the throttled warning.
+    for first_byte in [0xc0, 0x11] {
+        socket.send_to(&[first_byte; 107], &guest.media_address).unwrap();
+    }
+    wait_until(async || guest.read_log().contains("another release")).await;
+    assert_contains(&guest.read_log(), "unsupported wire version=1,");
 }

@@ -117,28 +117,34 @@ async fn serve_host(
         }
         let read_delay = message_limit.get_available_time() - driver.get_monotonic_time();
         tokio::select! {
-            bytes = receive_message(socket), if read_delay.is_zero() => {
-                let (bytes, now) = (bytes?, driver.get_monotonic_time());
-                idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
-                message_limit.consume_units(now, 1 + bytes.len() / BYTES_PER_MESSAGE);
-                let message = decode(&bytes)?;
-                if let Some(report) = connection.handle_message(message, driver.get_timestamp()) {
-                    driver.inner.reports.send(report).await?;
+                    bytes = receive_message(socket), if read_delay.is_zero() => {
+                        let (bytes, now) = (bytes?, driver.get_monotonic_time());
+                        idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
+                        message_limit.consume_units(now, 1 + bytes.len() / BYTES_PER_MESSAGE);
+                        let message = match decode(&bytes) {
+         Ok(message) => message,
+         Err(error) => {
+          let reason = format!("it may run another release than this host: {error}");
+          return Ok(Rejection::Unavailable(reason));
+         }
+        };
+                        if let Some(report) = connection.handle_message(message, driver.get_timestamp()) {
+                            driver.inner.reports.send(report).await?;
+                        }
+                        if driver.inner.consensus.get_leadership().leader.is_some() {
+                            leaderless_since = None;
+                        } else if now - *leaderless_since.get_or_insert(now) >= LEADERLESS_TIMEOUT {
+                            return Ok(Rejection::Unavailable("it has no contact with a leader".to_owned()));
+                        }
+                    }
+                    () = sleep(read_delay), if !read_delay.is_zero() => {}
+                    _ = subscription.wakeup.changed() => {}
+                    _ = subscription.state.changed(), if connection.has_unsent_query() => {}
+                    notice = subscription.notices.recv() => {
+                        notice.iter().for_each(|notice| connection.handle_notice(notice));
+                    }
+                    () = &mut idle_timer => bail!("the host sent no message within {IDLE_TIMEOUT:?}"),
                 }
-                if driver.inner.consensus.get_leadership().leader.is_some() {
-                    leaderless_since = None;
-                } else if now - *leaderless_since.get_or_insert(now) >= LEADERLESS_TIMEOUT {
-                    return Ok(Rejection::Unavailable("it has no contact with a leader".to_owned()));
-                }
-            }
-            () = sleep(read_delay), if !read_delay.is_zero() => {}
-            _ = subscription.wakeup.changed() => {}
-            _ = subscription.state.changed(), if connection.has_unsent_query() => {}
-            notice = subscription.notices.recv() => {
-                notice.iter().for_each(|notice| connection.handle_notice(notice));
-            }
-            () = &mut idle_timer => bail!("the host sent no message within {IDLE_TIMEOUT:?}"),
-        }
     }
 }
 
