@@ -137,7 +137,7 @@ async fn serve_host(
         tokio::spawn(ingest_listener.serve(host.handle().clone()));
     }
     let api_url = format!("http://{}", listener.local_addr()?);
-    tracing::info!(api_url, token_file = ?arguments.api_token_file, "host started");
+    tracing::info!(api_url, token_file = %arguments.api_token_file.display(), "host started");
     let server = serve_api(listener, host.handle().clone(), policy);
     tokio::select! {
         result = server => result.context("the local API failed"),

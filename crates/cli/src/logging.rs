@@ -32,12 +32,23 @@ enum LogFormat {
 }
 
 impl LoggingArguments {
-    pub fn install_subscriber(self) {
-        let registry = tracing_subscriber::registry().with(self.log_filter);
+    pub fn install_subscriber(&self) {
+        let registry = tracing_subscriber::registry().with(self.log_filter.clone());
         let layer = tracing_subscriber::fmt::layer().with_writer(stderr);
         match self.log_format {
             LogFormat::Text => registry.with(layer.with_ansi(stderr().is_terminal())).init(),
             LogFormat::Json => registry.with(layer.json()).init(),
+        }
+    }
+
+    /// Prints the error that ends the process in `log_format`, regardless of `log_filter`.
+    pub fn print_fatal_error(&self, error: &anyhow::Error) {
+        match self.log_format {
+            LogFormat::Text => eprintln!("error: {error:#}"),
+            LogFormat::Json => {
+                let _guard = tracing_subscriber::fmt().json().with_writer(stderr).set_default();
+                tracing::error!(target: "trackmesh", "{error:#}");
+            }
         }
     }
 }

@@ -70,7 +70,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     arguments.logging.install_subscriber();
     run_command(arguments.command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        arguments.logging.print_fatal_error(&error);
         ExitCode::FAILURE
     })
 }

@@ -8,7 +8,7 @@ use trackmesh_director::operator::ReplicaStatuses;
 
 use crate::crew::output::format_table;
 
-/// Prints `statuses` and returns failure if none of them is the leader's.
+/// Prints `statuses` and fails if none of them is the leader's.
 pub fn print_members(statuses: &ReplicaStatuses, as_json: bool) -> anyhow::Result<ExitCode> {
     if as_json {
         let replicas = statuses.iter().map(|(address, status)| match status {
@@ -20,7 +20,8 @@ pub fn print_members(statuses: &ReplicaStatuses, as_json: bool) -> anyhow::Resul
         print_status_table(statuses);
     }
     let has_leader = statuses.values().flatten().any(|status| status.role == ReplicaRole::Leader);
-    Ok(if has_leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    anyhow::ensure!(has_leader, "no replica that answered is the leader");
+    Ok(ExitCode::SUCCESS)
 }
 
 fn print_status_table(statuses: &ReplicaStatuses) {

@@ -7,6 +7,7 @@ mod fixture;
 mod host_access;
 mod invalid_input;
 mod load;
+mod logging;
 mod media;
 mod replicas;
 mod stored_data;
