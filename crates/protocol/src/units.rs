@@ -139,7 +139,12 @@ impl Serialize for HumanDuration {
 
 impl<'de> Deserialize<'de> for HumanDuration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+        match serde_json::Value::deserialize(deserializer)? {
+            serde_json::Value::String(text) => text.parse().map_err(de::Error::custom),
+            value => Err(de::Error::custom(format!(
+                "duration={value} must be a string with a unit, such as \"5s\" or \"400ms\""
+            ))),
+        }
     }
 }
 

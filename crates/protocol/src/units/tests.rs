@@ -35,3 +35,9 @@ fn a_duration_needs_a_unit_in_any_letter_case() {
     }
     assert!("15".parse::<HumanDuration>().unwrap_err().to_string().contains("\"15\""));
 }
+
+#[test]
+fn duration_without_a_unit_is_reported_with_an_example() {
+    let message = serde_json::from_str::<HumanDuration>("8").unwrap_err().to_string();
+    assert!(message.contains("duration=8 must be a string with a unit"), "{message}");
+}
