@@ -143,7 +143,7 @@ struct TargetArguments {
 
 impl DirectorArguments {
     pub fn run_command(self, platform: &'static dyn Platform) -> anyhow::Result<ExitCode> {
-        tokio::runtime::Runtime::new()?.block_on(async {
+        create_runtime()?.block_on(async {
             match self.command {
                 Some(command) => run_operator_command(command).await,
                 None => {
@@ -154,6 +154,18 @@ impl DirectorArguments {
             }
         })
     }
+}
+
+/// `TOKIO_WORKER_THREADS` overrides the number of threads.
+fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    /// Carries 25,000 hosts. More threads add wake-ups and allocator heaps.
+    const MAX_WORKER_THREADS: usize = 8;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        builder.worker_threads(core_count.min(MAX_WORKER_THREADS));
+    }
+    builder.enable_all().build()
 }
 
 async fn run_replica(
