@@ -102,6 +102,7 @@ impl Connection {
                 fragment,
                 sequence,
                 speculative: false,
+                requested: false,
             });
         };
         if message.class != MessageClass::Control {
@@ -369,6 +370,7 @@ impl Connection {
                 return has_message;
             }
             let queued = self.queue.pop_reliable().expect("the queue is not empty");
+            context.counters.retransmitted_messages += u64::from(queued.requested);
             // The loss burst may still continue, so each copy gets its own datagram.
             if queued.speculative {
                 return true;

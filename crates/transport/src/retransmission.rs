@@ -75,7 +75,8 @@ type SpeculationBudget = Budget<32, { 32 << 10 }>;
 
 impl ResendTarget<'_> {
     fn push_message(&mut self, cached: &mut CachedMessage, speculative: bool) {
-        let mut queued = QueuedMessage { speculative, ..cached.queued.clone() };
+        let mut queued =
+            QueuedMessage { speculative, requested: !speculative, ..cached.queued.clone() };
         queued.message.retransmitted = true;
         let is_media = queued.message.class != MessageClass::Control;
         queued.message.send_by = if is_media && self.loss_permille >= HEAVY_LOSS_PERMILLE {
@@ -152,7 +153,6 @@ impl RetransmissionCache {
             } else if is_media && !self.retransmission_budget.charge_message(&cached.queued) {
                 target.counters.suppressed_retransmissions += 1;
             } else {
-                target.counters.retransmitted_messages += 1;
                 target.push_message(cached, false);
             }
         }

@@ -29,6 +29,8 @@ pub struct QueuedMessage {
     pub sequence: u64,
     /// A copy sent without proof of a loss. It ends its datagram and is not cached.
     pub speculative: bool,
+    /// Whether this is the retransmission for a NACK.
+    pub requested: bool,
 }
 
 impl QueuedMessage {
