@@ -172,6 +172,12 @@ impl Links<'_> {
         status.is_some_and(|link| link.outbound_queue_delay >= CONGESTED_QUEUE_DELAY)
     }
 
+    /// Returns whether packets to `peer` met a queue in the last seconds.
+    pub fn was_outbound_congested(&self, peer: HostId) -> bool {
+        let status = self.endpoint.get_link_status(peer);
+        status.is_some_and(|link| self.now < link.outbound_congested_until)
+    }
+
     /// Makes sure that a failure of `peer` is detected within about one round trip.
     pub fn verify_liveness(&mut self, peer: HostId) {
         if self

@@ -30,6 +30,9 @@ use crate::{
 
 /// From this queueing delay on, one direction of a link counts as congested.
 pub const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// For this long after a direction was congested, a late packet is more likely queued than lost, so
+/// it gets no silence report or speculative copy. It exceeds the usual keyframe interval.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
 /// Further NACKs stay unacknowledged, so the peer repeats them.
 const MAX_PENDING_NACK_ACKS: usize = 128;
 
@@ -50,6 +53,8 @@ pub struct Connection {
     reassembler: Reassembler,
     pending_nack_acks: Vec<u32>,
     next_message_id: u32,
+    inbound_congested_until: MonotonicTime,
+    outbound_congested_until: MonotonicTime,
 }
 
 impl Connection {
@@ -76,6 +81,8 @@ impl Connection {
             reassembler: Reassembler::default(),
             pending_nack_acks: Vec::new(),
             next_message_id: 0,
+            inbound_congested_until: MonotonicTime::MIN,
+            outbound_congested_until: MonotonicTime::MIN,
         }
     }
 
@@ -89,6 +96,7 @@ impl Connection {
             min_round_trip: self.clock.get_min_round_trip(),
             inbound_queue_delay: self.clock.get_inbound_queue_delay(),
             outbound_queue_delay: self.clock.outbound_queue_delay,
+            outbound_congested_until: self.outbound_congested_until,
             loss_permille: self.sent.get_loss_permille(),
         }
     }
@@ -127,7 +135,8 @@ impl Connection {
 
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         self.liveness.handle_timeout(now);
-        self.received.feedback_required |= self.liveness.take_silence_report(now);
+        self.received.feedback_required |=
+            self.liveness.take_silence_report(now) && now >= self.inbound_congested_until;
         if self.liveness.silent {
             self.start_probe(now);
         }
@@ -163,6 +172,9 @@ impl Connection {
         }
         let peer_time = self.clock.expand_timestamp(now, preamble.timestamp);
         let queue_delay = self.clock.record_inbound(now, peer_time);
+        if queue_delay >= CONGESTED_QUEUE_DELAY {
+            self.inbound_congested_until = now + CONGESTION_MEMORY;
+        }
         let packet = InboundPacket {
             peer: self.peer,
             ip_bytes: compute_ip_bytes(self.address, datagram_bytes),
@@ -185,7 +197,8 @@ impl Connection {
             let arrival = Arrival {
                 fast_heartbeats: preamble.fast_heartbeats,
                 is_full: get_free_bytes(plaintext) == 0,
-                follows_loss: number > expected_number,
+                follows_random_loss: number > expected_number
+                    && now >= self.inbound_congested_until,
             };
             self.liveness.record_received(now, arrival);
         } else {
@@ -262,6 +275,9 @@ impl Connection {
         if feedback.hold_ticks == u16::MAX {
             // The packet waited at the peer, so further copies would only add to its backlog.
             self.clock.outbound_queue_delay = CONGESTED_QUEUE_DELAY;
+        }
+        if self.clock.outbound_queue_delay >= CONGESTED_QUEUE_DELAY {
+            self.outbound_congested_until = now + CONGESTION_MEMORY;
             return;
         }
         let silence =
@@ -284,7 +300,7 @@ impl Connection {
             queue: &mut self.queue,
             counters: &mut context.counters,
             loss_permille: self.sent.get_loss_permille(),
-            is_congested: self.clock.outbound_queue_delay >= CONGESTED_QUEUE_DELAY,
+            is_congested: now < self.outbound_congested_until,
         };
         (&mut self.cache, target)
     }

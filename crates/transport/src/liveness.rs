@@ -41,8 +41,8 @@ const MAX_REPORTED_SILENCE: Duration = Duration::from_millis(105);
 pub struct Arrival {
     pub fast_heartbeats: bool,
     pub is_full: bool,
-    /// Whether the packet before it is missing.
-    pub follows_loss: bool,
+    /// Whether the packet before it is missing, on a link without recent congestion.
+    pub follows_random_loss: bool,
 }
 
 struct Probe {
@@ -121,7 +121,7 @@ impl Liveness {
         // A longer gap is an outage, which says nothing about the jitter of the link.
         if self.receives_fast_heartbeats && gap < MAX_FAST_TIMEOUT {
             let mut required_timeout = gap + FAST_HEARTBEAT_INTERVAL;
-            if arrival.follows_loss {
+            if arrival.follows_random_loss {
                 required_timeout =
                     required_timeout.min(self.fast_timeout + MAX_TIMEOUT_INCREASE_PER_LOSS);
             }

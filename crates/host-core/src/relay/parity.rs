@@ -57,7 +57,7 @@ impl ParitySender {
             let round_trip = output.one_way_delay * 2;
             if round_trip >= MIN_ROUND_TRIP
                 && lossless_gap + round_trip > MAX_UNPROTECTED_GAP
-                && !links.is_outbound_congested(output.host)
+                && !links.was_outbound_congested(output.host)
             {
                 let (kind, urgency) =
                     (position.route.kind, Urgency::Parity(output.estimate_remaining_delay()));

@@ -145,8 +145,12 @@ fn a_second_copy_repairs_loss_only_where_a_retransmission_would_be_late() {
         network.drop_rule = Box::new(|source, _, _| source == 0);
         network.publish_frames(1);
         network.isolate_hosts(&[]);
-        network.publish_frames(10);
+        network.publish_frames(5);
+        // The lost frame itself may arrive as a speculative copy and as a retransmission.
+        let duplicate_count = network.get_counters(1).duplicate_fragments;
+        network.publish_frames(5);
         network.assert_all_delivered(&[1]);
+        assert_eq!(network.get_counters(1).duplicate_fragments > duplicate_count, has_duplicates);
     }
 }
 
