@@ -24,11 +24,12 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 22919 | P5 | A lease for lag needed more headroom than the plan reserves | A planned backup admits every cause, nearest to the publisher first |
 | 34345 | Gate | An audio lease displaced a planned video copy, and never ended at 10 frames a second | Unplanned leases rank last; consecutive frames count as activity |
 | 55112 | P3 | A weak publisher's only reserve was the copy of a child that was alive and forwarded nothing | An orphan's second request takes that copy for 1.5 s |
-| 58754 | P3 | Each new route restarted the detection of lag, and its backfill kept a full uplink late | The repair carries over; a short backfill after a refusal |
+| 58754 | P3 | Each new route restarted the detection of lag, and its backfill kept a full uplink late | The repair carries over; a short backfill after a refusal. **Not sufficient:** the seed fails again after later changes |
 | 77008 | P3 | An orphan left the publisher before its queue had drained | It waits one deadline |
 | 53985 | Gate | Retransmissions into a link that dropped all media delayed every other copy | From 15% loss, they go last |
 | 41254 | P1 | The welcome timeout grew with the host's own pause | It grows with the duration of the attempt |
 | 57140 | P7 | Publisher and subscriber both restarted, and the publisher's clock had been ahead | The publisher holds back the earlier timestamps |
+| 46575 | P4 | A publisher resumed after its incarnation had expired, and reached a subscriber that was down too | It publishes nothing for up to 1 s after a pause of 2 s |
 | 67111 | P4 | An `indeterminate` next-frame edit took the directors' time, which frames had passed | Subscribers report their newest timestamp |
 | 44511 | Recovery | A route issued for latency ended an upgrade's wait for a keyframe | Only a change of subscribers ends it |
 | 74092 | Recovery | After a reverted upgrade, the subscriber waited for the rendition that it had lost | It takes another rendition as soon as its route ends |
@@ -51,7 +52,6 @@ These demanded what no system can do, or what the design excludes. Each exceptio
 | 327 | No interruption by a downgrade in overload | Excludes reported staging there, and rejects staging that lasts |
 | 75976 | A host leaves a restarted replica that lost its hello, although the simulated TCP never retransmitted | Simulates the retransmission, and so the reset |
 | 76619 | No shedding at demand 0.67 while a host receives everything and sends nothing, which makes it 0.78 | Allows shedding down to 0.7 of the other uplinks during that fault |
-| 46575 | `indeterminate` binds two hosts that were declared down and reach only each other | Exempts them until 2 s after either returns |
 
 Two checks became stricter: any network or
 director fault used to suspend P1's catch-up and P8's removal for all hosts, and catch-up was checked only at the end.

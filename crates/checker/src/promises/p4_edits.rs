@@ -6,7 +6,7 @@ use crate::Analysis;
 use crate::edits::EditResult;
 use crate::event::{DeliveredFrame, EditEffect, EditVerdict, FaultScope, Payload, PublishedFrame};
 use crate::findings::Findings;
-use crate::interval::{Interval, RECOVERY_US};
+use crate::interval::Interval;
 use crate::report::Rule;
 use crate::run::{Delivery, Run};
 
@@ -114,26 +114,16 @@ fn check_replies(run: &Run, result: &EditResult, findings: &mut Findings) {
     }
 }
 
-/// Returns whether the verdict is `indeterminate` and the subscriber could neither report
-/// `delivery` before that verdict nor learn of the verdict before `delivery`.
+/// Returns whether the verdict is `indeterminate` and the subscriber failed between `delivery`
+/// and that verdict, which states only that no survivor saw a deciding frame.
 fn has_lost_evidence(run: &Run, delivery: &Delivery, result: &EditResult) -> bool {
     let mut replies = result.replies.iter();
     let reply = replies.find(|reply| matches!(reply.verdict, EditVerdict::Indeterminate { .. }));
-    let Some(reply) = reply else { return false };
-    let find_faults = |host| run.find_faults(FaultScope::Host(host));
-    if delivery.time_us < reply.time_us {
+    reply.is_some_and(|reply| {
         let pending = Interval::new(delivery.time_us, reply.time_us);
-        if find_faults(delivery.frame.host).any(|fault| fault.overlaps(pending)) {
-            return true;
-        }
-    }
-    // Two hosts that were declared down can reach each other again before they reach a director.
-    let is_unreachable = |host| {
-        let mut outages = find_faults(host).map(|fault| fault.extend(0, RECOVERY_US));
-        outages.any(|outage| outage.contains(reply.time_us) && outage.contains(delivery.time_us))
-    };
-    is_unreachable(delivery.frame.host)
-        && is_unreachable(run.get_track_declaration(result.command.track).publisher)
+        let mut faults = run.find_faults(FaultScope::Host(delivery.frame.host));
+        !pending.is_empty() && faults.any(|fault| fault.overlaps(pending))
+    })
 }
 
 /// Returns the timestamp from which the command is or may be in force.

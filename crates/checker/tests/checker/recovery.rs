@@ -126,24 +126,3 @@ fn an_indeterminate_verdict_binds_the_earlier_frames_of_survivors_only() {
     run.add_fault(FaultScope::Host(LEAF), 4500..5000);
     run.assert_passes();
 }
-
-#[test]
-fn a_later_frame_may_lack_an_indeterminate_edit_only_while_both_of_its_hosts_recover() {
-    for (failed_hosts, edited_from_ms, is_allowed) in [
-        (&[RELAY, LEAF, PUBLISHER][..], 5500, true),
-        (&[RELAY, LEAF, PUBLISHER], 7100, false),
-        (&[RELAY, LEAF], 5500, false),
-        (&[RELAY, PUBLISHER], 5500, false),
-    ] {
-        let mut run = Fixture::new();
-        let verdict = EditVerdict::Indeterminate { target_timestamp_us: to_timestamp(5000) };
-        run.add_edit(1, (4500, 5000), EditEffect::Annotate, verdict);
-        run.apply_edit(1, edited_from_ms..END_MS);
-        failed_hosts.iter().for_each(|host| run.add_fault(FaultScope::Host(*host), 3000..5000));
-        if is_allowed {
-            run.assert_passes();
-        } else {
-            run.assert_violates(Rule::P4, "the verdicts require edits=[1]");
-        }
-    }
-}

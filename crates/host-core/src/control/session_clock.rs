@@ -16,7 +16,8 @@ const SAMPLE_COUNT: usize = 16;
 /// A slower exchange is dominated by one-way queueing, so its midpoint means nothing.
 const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
 /// A longer time between two timeouts is a pause of the process or a jump of the monotonic clock.
-const MAX_TIMEOUT_GAP: Duration = Duration::from_secs(5);
+/// After such a pause, the directors may also have ended this incarnation and settled its edits.
+const MAX_TIMEOUT_GAP: Duration = Duration::from_secs(2);
 /// Without an exchange within this time, such a gap is taken to be a pause.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 
