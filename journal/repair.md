@@ -63,7 +63,7 @@ On a link of 120 ms, a NACK and its answer arrive after the deadline. `global`, 
 | Audio and video twice there (`REPEAT=2`) | 5, 12, 1 | 1.164 |
 
 The second and the last row stay. A lost video frame freezes its picture until the next keyframe, and the second copies use only an idle
-uplink. Within a continent they are rare: `lossy` went from 1.1031 to 1.1036. Parity was not built. Losses come in bursts of 3 datagrams
+uplink. Within a continent they are rare: `lossy` went from 1.1031 to 1.1036. `parity.md` has the later comparison with parity. Losses come in bursts of 3 datagrams
 on average, so it needs an erasure code over several frames; that would save part of the 7% in `global`.
 
 ## Planned backups against the grandparent
@@ -90,5 +90,5 @@ search for another supplier takes nearly the whole deadline.
 | Let the silence timeout rise by at most 8 ms per loss burst (`TIMEOUT_STEP=8`) | 248 |
 
 Neither stays. The longest gap of a full run is usually not the failure. It is a lost fragment on a 50 ms link, which takes about
-140 ms to retransmit, of a keyframe or in a long burst. Only redundancy on all such links would remove that, so full runs still miss
-the 200 ms goal.
+140 ms to retransmit, of a keyframe or in a long burst. Only redundancy on all such links would remove that, we assumed, and full runs missed
+the 200 ms goal. `parity.md` continues from here.
