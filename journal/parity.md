@@ -88,7 +88,8 @@ The first version stopped copies only while the latest delay sample showed a que
 late packets drew copies that overloaded it: 12 hosts with 17.5 Mbps downlinks missed 921 to 7,242 frames on each of 4 seeds. Reports, copies
 and parity now pause for 5 s after a queue of 30 ms. Of seeds 1 to 6, four then miss no frame; seeds 4 and 6 still shed, and seed 4 also failed with
 NACKs alone. With every uplink of 16 hosts stalled 10% of the time, freezes are 3.7 to 5.4 s (3 seeds), against 1.1 to 3.9 s on an earlier
-build with NACKs alone (4 seeds). That difference was not isolated.
+build with NACKs alone (4 seeds). On that build the combination froze for 3.4 to 6.8 s, and `NACK`, `LEAD` or `STEP`
+alone for no longer than NACKs did, so reports and copies are the probable cause. This cost is still open.
 
 ## Result and limit
 
