@@ -9,6 +9,11 @@ import { NodeProcess } from "./node-process.js";
 
 /** Exceeds the 2 s of P3, so that the victim's return cannot hide a missing repair. */
 const FAULT_DURATION_MS = 2700;
+const STALL_PERIOD_MS = 3000;
+const FLOOD_DURATION_MS = 2000;
+const FLOOD_OPERATION_COUNT = 1000;
+const SLOW_DOWNLINK_DURATION_MS = 8000;
+const DOWNLINK_RECOVERY_MS = 8000;
 
 async function recordFault(run, properties, injectFault) {
   const fault = { ...properties, startMs: getTimeMs() };
@@ -29,6 +34,18 @@ async function pauseNode(node) {
   node.sendSignal("SIGSTOP");
   await sleep(FAULT_DURATION_MS);
   node.sendSignal("SIGCONT");
+}
+
+/** Stops `host` for a third of the time. It has not failed, so its frames remain expected. */
+async function stallHost(run, host) {
+  const endMs = getTimeMs() + STALL_PERIOD_MS;
+  while (getTimeMs() < endMs) {
+    const stallMs = 25 + 75 * run.drawNumber();
+    host.sendSignal("SIGSTOP");
+    await sleep(stallMs);
+    host.sendSignal("SIGCONT");
+    await sleep(2 * stallMs);
+  }
 }
 
 async function crashHost(run, host, downtimeMs) {
@@ -69,6 +86,14 @@ function startEditBurst(run, host) {
   return sleep(60);
 }
 
+/** Submits a change every 2 ms for 60 ms, and returns while several appends are in flight. */
+function startChangeBurst(run) {
+  for (let delayMs = 0; delayMs < 60; delayMs += 2) {
+    run.startTask(sleep(delayMs).then(() => run.crew.submitChange([])));
+  }
+  return sleep(40);
+}
+
 async function killRelay(run) {
   const host = await findBusiestRelay(run);
   await recordFault(run, { host: host.name }, () => crashHost(run, host, FAULT_DURATION_MS));
@@ -92,6 +117,7 @@ async function killPublisher(run) {
 
 async function killLeader(run) {
   const leader = await findLeader(run);
+  await startChangeBurst(run);
   await recordFault(run, {}, async () => {
     await killNodes(leader);
     await sleep(1000);
@@ -101,6 +127,8 @@ async function killLeader(run) {
 
 async function pauseLeader(run) {
   const leader = await findLeader(run);
+  run.startTask(stallHost(run, await findBusiestRelay(run)));
+  await startChangeBurst(run);
   await recordFault(run, {}, () => pauseNode(leader).then(() => leader.waitUntilReady()));
 }
 
@@ -135,13 +163,16 @@ async function loseDisk(run, isRollback) {
     const changes = Array.from({ length: 10 }, () => run.crew.submitChange([]));
     run.startTask(Promise.all(changes));
     await Promise.any(changes);
+    const { body: leaderStatus } = await sendRequest(leader, "/v1/status");
     await killNodes(leader, victim, ...followers);
     await rm(victim.data_directory, { recursive: true });
     if (isRollback) await rename(copyDirectory, victim.data_directory);
-    await recordFault(run, { hasNoQuorum: true }, async () => {
+    await recordFault(run, { hasNoQuorum: true }, async (fault) => {
       victim.startProcess();
       for (const node of minority) node.sendSignal("SIGCONT");
       await sleep(FAULT_DURATION_MS);
+      const { body } = await sendRequest(minority[0], "/v1/status");
+      fault.missingEntryCount = leaderStatus.applied_index - body.last_log_index;
     });
     await startNodes(leader, ...followers);
     await victim.waitUntilReady();
@@ -176,6 +207,30 @@ async function saturateUplink(run) {
     await sleep(FAULT_DURATION_MS);
     client.bitrateFactor = 1;
   });
+}
+
+/** Submits large changes to another session through every replica, without a pause. */
+async function floodOtherSession(run) {
+  await run.crew.retryRequest("/v1/sessions", { body: { name: "flood" }, key: "flood" });
+  const operations = Array.from({ length: FLOOD_OPERATION_COUNT }, (_, index) => ({
+    op: index % 2 === 0 ? "add_host" : "remove_host",
+    host: "guest",
+  }));
+  const endMs = getTimeMs() + FLOOD_DURATION_MS;
+  const floodReplica = async (node) => {
+    while (getTimeMs() < endMs) {
+      const response = await sendRequest(node, "/v1/sessions/flood/changes", {
+        body: { operations },
+      });
+      run.record.floodResponses.push({ ...response, operationCount: operations.length });
+    }
+  };
+  await Promise.all(run.directors.map(floodReplica));
+}
+
+async function sendRefusedRequests(run) {
+  run.startTask(floodOtherSession(run));
+  await useInvalidCredentials(run);
 }
 
 async function useInvalidCredentials(run) {
@@ -228,6 +283,35 @@ async function readmitHost(run) {
   fault.endMs = getTimeMs();
 }
 
+/** The relay still receives, and keeps its director connection. */
+async function cutRelayUplink(run) {
+  const host = await findBusiestRelay(run);
+  await startEditBurst(run, host);
+  await recordFault(run, { host: host.name }, async () => {
+    run.setConditions({ cutSource: run.hosts.indexOf(host) });
+    await sleep(FAULT_DURATION_MS);
+    run.setConditions({});
+  });
+}
+
+/** Limits one host's downlink to 70% of its subscriptions, and polls the plan meanwhile. */
+async function limitDownlink(run) {
+  const host = run.chooseItem(run.hosts);
+  const tracks = run.record.tracks.filter(({ publisher }) => publisher !== host.name);
+  const downlinkBps = 0.7 * tracks.reduce((sum, { bitrateBps }) => sum + bitrateBps, 0);
+  await recordFault(run, { host: host.name }, async (fault) => {
+    run.setConditions({ slowDestination: run.hosts.indexOf(host), downlinkBps });
+    fault.downlinkPlans = [];
+    while (getTimeMs() < fault.startMs + SLOW_DOWNLINK_DURATION_MS) {
+      await sleep(100);
+      const { shed } = await run.crew.getResource("plan");
+      fault.downlinkPlans.push({ shed, timeMs: getTimeMs() });
+    }
+    run.setConditions({});
+    await sleep(DOWNLINK_RECOVERY_MS);
+  });
+}
+
 /** Steps that can run in any order and any number of times. */
 export const REPEATABLE_STEPS = [
   killRelay,
@@ -241,4 +325,16 @@ export const REPEATABLE_STEPS = [
   restartAllNodes,
 ];
 
-export const FINAL_STEPS = [useInvalidCredentials, removeRelay, readmitHost, saturateUplink];
+/** Further repeatable steps, for which the default run has no time. */
+export const EXTENDED_STEPS = [cutRelayUplink, limitDownlink];
+
+export const FINAL_STEPS = [sendRefusedRequests, removeRelay, readmitHost, saturateUplink];
+
+/** The argument of `setConditions` during each step, by its name. */
+export const STEP_CONDITIONS = {
+  killRelay: { loss: 0.01 },
+  killAllDirectors: { loss: 0.01 },
+  killPublisher: { loss: 0.01 },
+  rollBackDisk: { loss: 0.02, hasLargeKeyframes: true },
+  eraseDisk: { loss: 0.02, hasLargeKeyframes: true },
+};

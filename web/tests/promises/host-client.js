@@ -9,12 +9,16 @@ import { readEventFeed, sendRequest } from "./http.js";
 
 export const PAYLOAD_MARKER = "plaintext payload";
 const KEYFRAME_INTERVAL = 30;
-const KEYFRAME_SIZE_RATIO = 3;
+/** Sizes of a keyframe and a delta frame, relative to 90% of the declared bitrate. */
+const SIZE_RATIOS = [3, 1];
+/** A large camera's keyframe then has the 18 fragments from which hosts add parity. */
+const LARGE_KEYFRAME_SIZE_RATIOS = [6.5, 0.8];
 
 /** The encoder and the player of one host. Both reconnect when the host restarts. */
 export class HostClient {
   /** Factor by which video frames exceed the declared bitrate. */
   bitrateFactor = 1;
+  hasLargeKeyframes = false;
   #run;
   #host;
   #clockSamples = [];
@@ -50,8 +54,9 @@ export class HostClient {
   }
 
   async #sampleClock() {
-    const { status, body, endMs } = await sendRequest(this.#host, "/v1/clock");
+    const { node, status, body, startMs, endMs } = await sendRequest(this.#host, "/v1/clock");
     if (status !== 200) return;
+    this.#run.record.clockReads.push({ node, startMs, endMs, timestampUs: body.timestamp_us });
     this.#clockSamples = [...this.#clockSamples.slice(-4), body.timestamp_us - endMs * 1000];
   }
 
@@ -107,7 +112,11 @@ export class HostClient {
     const { frames } = this.#run.record;
     const keyframe = track.kind === "audio" || frameCount % KEYFRAME_INTERVAL === 0;
     let byteCount = (0.9 * track.bitrateBps * track.frameIntervalMs) / 8000;
-    if (track.kind === "video") byteCount *= keyframe ? KEYFRAME_SIZE_RATIO : this.bitrateFactor;
+    const [keyframeRatio, deltaRatio] = this.hasLargeKeyframes
+      ? LARGE_KEYFRAME_SIZE_RATIOS
+      : SIZE_RATIOS;
+    if (track.kind === "video")
+      byteCount *= keyframe ? keyframeRatio : deltaRatio * this.bitrateFactor;
     const payload = randomBytes(Math.round(byteCount));
     payload.write(PAYLOAD_MARKER, payload.writeUInt32BE(frames.length));
     const timestampUs = track.hasTimestamps ? this.getTimestampUs() : undefined;

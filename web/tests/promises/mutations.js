@@ -58,6 +58,14 @@ export const MUTATIONS = {
       read.startMs = read.endMs = faults.find(({ hasNoQuorum }) => hasNoQuorum).startMs + 1;
     }),
   },
+  checkRateLimit: {
+    "a burst of 100 large changes": ({ floodResponses: [first] }) => ({
+      floodResponses: Array(100).fill({ ...first, status: 200, body: { version: 1 } }),
+    }),
+    "a refusal in another session": mutateLast("changes", matchAny, ({ attempts }) =>
+      attempts.push({ status: 429 }),
+    ),
+  },
   checkDirectorFeeds: {
     "a repeated event": mutateLast("directorFeeds", hasEvents, ({ events }) =>
       events.push(events.find(({ type }) => type === "manifest_changed")),
@@ -109,6 +117,24 @@ export const MUTATIONS = {
   checkLosslessSteps: {
     "50 ms without frames in a rolling restart": dropDeliveries("restartAllNodes", 50),
     "50 ms without frames after a removal": dropDeliveries("removeRelay", 50),
+  },
+  checkLossRecovery: {
+    "2% of frames lost": ({ deliveries }) => ({
+      deliveries: deliveries.filter((_, index) => index % 50 > 0),
+      stalls: [],
+    }),
+  },
+  checkDownlinkShedding: {
+    "an unreported slow downlink": mutateLast("faults", matchAny, (fault) => {
+      fault.downlinkPlans = [{ shed: [], timeMs: fault.endMs }];
+    }),
+  },
+  checkEditOffsets: {
+    "a target that is 10 s early": mutateLast(
+      "edits",
+      (edit) => "offset_us" in edit.request && isSaved(edit),
+      ({ request }) => (request.offset_us += 10e6),
+    ),
   },
   checkVerdictsAreFinal: {
     "a changed verdict": mutateLast(

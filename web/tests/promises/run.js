@@ -4,20 +4,24 @@ import { once, setMaxListeners } from "node:events";
 import { cp, mkdir, writeFile } from "node:fs/promises";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { serialize } from "node:v8";
 import { Worker } from "node:worker_threads";
 
 import { Cluster } from "../support/cluster.js";
+import { DEADLINE_MS } from "./checks/common.js";
 import { getTimeMs, recordStalls } from "./clock.js";
 import { CrewClient, MARKER_TRACK } from "./crew-client.js";
-import { FINAL_STEPS, REPEATABLE_STEPS } from "./faults.js";
+import { EXTENDED_STEPS, FINAL_STEPS, REPEATABLE_STEPS, STEP_CONDITIONS } from "./faults.js";
 import { HostClient, PAYLOAD_MARKER } from "./host-client.js";
-import { pollUntil } from "./http.js";
+import { pollUntil, sendRequest } from "./http.js";
 import { NodeProcess } from "./node-process.js";
 
 const STEP_INTERVAL_MS = 2500;
 /** The uplink limit is this much per peer: less than one copy of a large camera for each. */
 const UPLINK_BPS_PER_PEER = 900_000;
 const LARGE_CAMERA_BPS = 900_000;
+/** Differs from the hosts' first address, over which a link would bypass the proxy. */
+const LISTEN_IP = "127.0.0.2";
 
 function buildTracks(host, index) {
   return [
@@ -39,6 +43,7 @@ function buildTracks(host, index) {
 class Run {
   record = {
     changes: [],
+    clockReads: [],
     deliveries: [],
     directorFeeds: [],
     directorReads: [],
@@ -46,6 +51,7 @@ class Run {
     errors: [],
     faults: [],
     finalEdits: [],
+    floodResponses: [],
     frames: [],
     history: [],
     hostFeeds: [],
@@ -108,15 +114,30 @@ class Run {
 
   async routeHostsThroughProxy() {
     const listenPorts = this.hosts.map((host) => Number(host.getOption("--listen").split(":")[1]));
-    const workerData = { listenPorts, payloadMarker: PAYLOAD_MARKER };
+    const workerData = { listenIp: LISTEN_IP, listenPorts, payloadMarker: PAYLOAD_MARKER };
     this.#proxy = new Worker(new URL("udp-proxy.js", import.meta.url), { workerData });
     const [proxyPorts] = await once(this.#proxy, "message");
     for (const [index, host] of this.hosts.entries()) {
       await host.stopProcess("SIGKILL");
+      host.setOption("--listen", `${LISTEN_IP}:${listenPorts[index]}`);
       host.setOption("--advertise", `127.0.0.1:${proxyPorts[index]}`);
     }
     for (const host of this.hosts) host.startProcess();
     for (const host of this.hosts) await host.waitUntilReady();
+  }
+
+  /** Replaces the conditions of the encoders and of udp-proxy.js. */
+  setConditions(conditions) {
+    this.#proxy.postMessage(conditions);
+    for (const client of this.hostClients.values()) {
+      client.hasLargeKeyframes = conditions.hasLargeKeyframes ?? false;
+    }
+  }
+
+  /** Returns the counters of each running host's current process. */
+  async readCounters() {
+    const replies = await Promise.all(this.hosts.map((host) => sendRequest(host, "/v1/status")));
+    return replies.map(({ body }) => ({ ...body?.counters, ...body?.transport }));
   }
 
   async startShow() {
@@ -143,16 +164,22 @@ class Run {
     await sleep(STEP_INTERVAL_MS);
   }
 
-  async playShow(roundCount) {
-    const rounds = Array.from({ length: roundCount }, () => this.shuffleItems(REPEATABLE_STEPS));
+  async playShow(roundCount, isExtended) {
+    const steps = [...REPEATABLE_STEPS, ...(isExtended ? EXTENDED_STEPS : [])];
+    const rounds = Array.from({ length: roundCount }, () => this.shuffleItems(steps));
     await this.routeHostsThroughProxy();
     await this.startShow();
     for (const runStep of [...rounds.flat(), ...FINAL_STEPS]) {
       const startMs = getTimeMs();
       const plan = await this.crew.getResource("plan");
+      const conditions = STEP_CONDITIONS[runStep.name] ?? {};
+      this.setConditions(conditions);
       await runStep(this);
-      await sleep(STEP_INTERVAL_MS);
-      this.record.steps.push({ name: runStep.name, plan, startMs, endMs: getTimeMs() });
+      await sleep(STEP_INTERVAL_MS - DEADLINE_MS);
+      this.setConditions({});
+      const [counters] = await Promise.all([this.readCounters(), sleep(DEADLINE_MS)]);
+      const step = { name: runStep.name, plan, conditions, counters };
+      this.record.steps.push({ ...step, startMs, endMs: getTimeMs() });
     }
   }
 
@@ -167,7 +194,8 @@ class Run {
 
   async writeOutput(outputDirectory) {
     await mkdir(outputDirectory, { recursive: true });
-    await writeFile(path.join(outputDirectory, "record.json"), JSON.stringify(this.record));
+    // With 12 hosts, the record as JSON exceeds the maximum length of a string.
+    await writeFile(path.join(outputDirectory, "record.v8"), serialize(this.record));
     for (const node of [...this.directors, ...this.hosts]) {
       await cp(node.log_file, path.join(outputDirectory, `${node.name}.log`));
     }
@@ -175,7 +203,14 @@ class Run {
 }
 
 /** Plays a show under every fault on a new cluster, and returns its record. */
-export async function recordRun({ seed, hostCount, directorCount, roundCount, outputDirectory }) {
+export async function recordRun({
+  seed,
+  hostCount,
+  directorCount,
+  roundCount,
+  isExtended,
+  outputDirectory,
+}) {
   const uplinkLimitBps = UPLINK_BPS_PER_PEER * (hostCount - 1);
   const extraArguments = [`--uplink-limit=${uplinkLimitBps}bps`];
   const cluster = await Cluster.start({ hostCount, directorCount, extraArguments });
@@ -183,7 +218,7 @@ export async function recordRun({ seed, hostCount, directorCount, roundCount, ou
   const recordError = (error) => run.record.errors.push(error.stack);
   const stallTimer = recordStalls(run.record.stalls);
   try {
-    await run.playShow(roundCount).catch(recordError);
+    await run.playShow(roundCount, isExtended).catch(recordError);
     await run.stopClients();
     await run.crew.readFinalState().catch(recordError);
     clearInterval(stallTimer);

@@ -1,4 +1,4 @@
-// Worker thread that counts, delays and forwards every datagram between hosts.
+// Worker thread that counts, impairs and forwards every datagram between hosts.
 //
 // Each host advertises its own proxy socket. A datagram from host A to the proxy socket of B
 // leaves the proxy socket of A, so that the reply also passes through this thread.
@@ -9,14 +9,52 @@ import { parentPort, workerData } from "node:worker_threads";
 import { getTimeMs, recordStalls } from "./clock.js";
 
 const IP_AND_UDP_HEADER_BYTES = 28;
-const ONE_WAY_DELAYS_MS = [7, 20, 35];
+/** By the sum of two host indices. Every tree must cross a link that is long enough for parity. */
+const ONE_WAY_DELAYS_MS = [7, 45, 20, 50];
 const SAMPLE_INTERVAL_MS = 20;
+const MEAN_LOSS_BURST_LENGTH = 2;
+const REORDERING_DELAY_MS = 10;
+const DOWNLINK_QUEUE_MS = 100;
 
-const { listenPorts, payloadMarker } = workerData;
+const { listenIp, listenPorts, payloadMarker } = workerData;
 const sentBytes = listenPorts.map(() => 0);
 const receivedBytes = listenPorts.map(() => 0);
-const traffic = { samples: [], stalls: [], maxPacketBytes: 0, plaintextCount: 0 };
+const traffic = { samples: [], stalls: [], maxPacketBytes: 0, plaintextCount: 0, lostCount: 0 };
 const sockets = listenPorts.map(() => createSocket({ type: "udp4", recvBufferSize: 1 << 22 }));
+const linksInLossBurst = new Set();
+let downlinkIdleMs = 0;
+/**
+ * `loss` is the share of datagrams that are lost; a tenth as many each are corrupted, duplicated
+ * and reordered. `cutSource` and `slowDestination`, which has `downlinkBps`, are host indices.
+ */
+let conditions = {};
+
+function drawLoss(link) {
+  const probability = linksInLossBurst.delete(link)
+    ? 1 - 1 / MEAN_LOSS_BURST_LENGTH
+    : conditions.loss / MEAN_LOSS_BURST_LENGTH;
+  if (Math.random() < probability) linksInLossBurst.add(link);
+  return linksInLossBurst.has(link);
+}
+
+function drawImpairment() {
+  return Math.random() < conditions.loss / 10;
+}
+
+/** Returns the delay of each copy of a packet that reaches `destination`. */
+function drawDelaysMs(source, destination, packetBytes) {
+  if (source === conditions.cutSource || drawLoss(`${source} ${destination}`)) return [];
+  let delayMs = ONE_WAY_DELAYS_MS[(source + destination) % ONE_WAY_DELAYS_MS.length];
+  if (destination === conditions.slowDestination) {
+    const nowMs = getTimeMs();
+    if (downlinkIdleMs - nowMs > DOWNLINK_QUEUE_MS) return [];
+    downlinkIdleMs =
+      Math.max(downlinkIdleMs, nowMs) + (packetBytes * 8000) / conditions.downlinkBps;
+    delayMs += Math.round(downlinkIdleMs - nowMs);
+  }
+  if (drawImpairment()) delayMs += REORDERING_DELAY_MS;
+  return drawImpairment() ? [delayMs, delayMs + REORDERING_DELAY_MS] : [delayMs];
+}
 
 for (const [destination, socket] of sockets.entries()) {
   socket.on("message", (datagram, { port }) => {
@@ -27,11 +65,11 @@ for (const [destination, socket] of sockets.entries()) {
     receivedBytes[destination] += packetBytes;
     traffic.maxPacketBytes = Math.max(traffic.maxPacketBytes, packetBytes);
     if (datagram.includes(payloadMarker)) traffic.plaintextCount += 1;
-    const delayMs = ONE_WAY_DELAYS_MS[(source + destination) % ONE_WAY_DELAYS_MS.length];
-    setTimeout(
-      () => sockets[source].send(datagram, listenPorts[destination], "127.0.0.1"),
-      delayMs,
-    );
+    if (drawImpairment()) datagram[Math.floor(Math.random() * datagram.length)] ^= 1;
+    const delaysMs = drawDelaysMs(source, destination, packetBytes);
+    if (delaysMs.length === 0) traffic.lostCount += 1;
+    const sendDatagram = () => sockets[source].send(datagram, listenPorts[destination], listenIp);
+    for (const delayMs of delaysMs) setTimeout(sendDatagram, delayMs);
   });
   await once(socket.bind(0, "127.0.0.1"), "listening");
 }
@@ -41,5 +79,8 @@ setInterval(
   () => traffic.samples.push(structuredClone({ timeMs: getTimeMs(), sentBytes, receivedBytes })),
   SAMPLE_INTERVAL_MS,
 );
-parentPort.on("message", () => parentPort.postMessage(traffic));
+parentPort.on("message", (message) => {
+  if (message === "report") parentPort.postMessage(traffic);
+  else conditions = message;
+});
 parentPort.postMessage(sockets.map((socket) => socket.address().port));

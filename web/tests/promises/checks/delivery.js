@@ -14,9 +14,11 @@ import {
 /** Time in the encoder's and the player's sockets, which no host can measure. */
 const CLIENT_DELAY_MS = 100;
 const SUBSCRIPTION_START_MS = 1000;
-/** Hosts measure a stall of the proxy as congestion, and shed until their estimates recover. */
-const STALL_RECOVERY_MS = 10_000;
+const MAX_MISSED_SHARE = 0.01;
+const MIN_TRIAL_INTERVAL_MS = 3000;
 const LOSSLESS_STEPS = ["restartAllNodes", "removeRelay"];
+
+const expectedFramesCache = new WeakMap();
 
 export function* checkFrameContents(record) {
   for (const [delivery, frame] of matchDeliveries(record)) {
@@ -87,6 +89,12 @@ function getExpectedStartMs(faults, change) {
 
 /** Returns `{subscription, frames}` per subscription period. A frame is `{timeMs, isMissed}`. */
 export function listExpectedFrames(record) {
+  if (!expectedFramesCache.has(record))
+    expectedFramesCache.set(record, computeExpectedFrames(record));
+  return expectedFramesCache.get(record);
+}
+
+function computeExpectedFrames(record) {
   const onTime = groupItems(
     matchDeliveries(record).filter(([{ timeMs }, frame]) => timeMs - frame?.timeMs <= DEADLINE_MS),
     ([, frame]) => frame,
@@ -115,11 +123,19 @@ export function listExpectedFrames(record) {
   });
 }
 
+/** A stall of the clients or the proxy fails every host, so it excludes frames as a fault does. */
+function omitStalledFrames(record, frames) {
+  return frames.filter(
+    ({ timeMs }) => !overlapsStall(record, timeMs - RECOVERY_MS, timeMs + DEADLINE_MS),
+  );
+}
+
 /** Returns the runs of missed frames. Runs under 500 ms apart are one. */
 export function listFreezes(record) {
   return listExpectedFrames(record).flatMap(({ subscription, frames }) => {
     const freezes = [];
-    for (const { timeMs } of frames.filter(({ isMissed }) => isMissed)) {
+    const missed = frames.filter(({ isMissed }) => isMissed);
+    for (const { timeMs } of omitStalledFrames(record, missed)) {
       if (!(timeMs - freezes.at(-1)?.endMs < 500)) {
         freezes.push({ subscription, startMs: timeMs, frameCount: 0 });
       }
@@ -130,25 +146,69 @@ export function listFreezes(record) {
   });
 }
 
-/** Omits the freezes that start with a stall of the clients or the proxy, which no node caused. */
-function listNodeFreezes(record) {
-  return listFreezes(record).filter(
-    ({ startMs, endMs }) =>
-      !overlapsStall(record, startMs - RECOVERY_MS, startMs + DEADLINE_MS) ||
-      !overlapsStall(record, endMs - STALL_RECOVERY_MS, endMs + DEADLINE_MS),
-  );
-}
-
 export function* checkFreezes(record) {
-  for (const freeze of listNodeFreezes(record)) {
+  for (const freeze of listFreezes(record)) {
     if (freeze.endMs - freeze.startMs > RECOVERY_MS) yield `freeze=${JSON.stringify(freeze)}`;
   }
 }
 
 export function* checkLosslessSteps(record) {
   const steps = record.steps.filter(({ name }) => LOSSLESS_STEPS.includes(name));
-  for (const freeze of listNodeFreezes(record)) {
+  for (const freeze of listFreezes(record)) {
     const step = steps.find((other) => overlapsInterval(other, freeze.startMs, freeze.endMs));
     if (step) yield `step=${step.name} freeze=${JSON.stringify(freeze)}`;
+  }
+}
+
+function* requireOnTimeShare(record, subject, frames) {
+  const expected = omitStalledFrames(record, frames);
+  const missedCount = expected.filter(({ isMissed }) => isMissed).length;
+  if (missedCount > MAX_MISSED_SHARE * expected.length) {
+    yield `${subject}: missedCount=${missedCount} of ${expected.length} frames`;
+  }
+}
+
+export function* checkLossRecovery(record) {
+  const steps = record.steps.filter(({ conditions }) => conditions.loss);
+  const frames = listExpectedFrames(record)
+    .flatMap((period) => period.frames)
+    .filter(({ timeMs }) => steps.some((step) => overlapsInterval(step, timeMs)));
+  yield* requireOnTimeShare(record, "steps with datagram loss", frames);
+}
+
+/** Returns the overloads that follow the restoration of subscriptions on trial. */
+function listFailedTrials({ downlinkPlans }) {
+  const timesMs = [...listAdjacentPairs(downlinkPlans)]
+    .filter(([previous, next]) => next.shed.length > previous.shed.length)
+    .map(([, { timeMs }]) => timeMs);
+  return timesMs
+    .filter((timeMs) => timeMs > timesMs[0] + MIN_TRIAL_INTERVAL_MS)
+    .map((timeMs) => ({ startMs: timeMs - RECOVERY_MS, endMs: timeMs + DEADLINE_MS }));
+}
+
+/** From 2 s after a downlink becomes slow, video is reported as shed and the rest is on time. */
+export function* checkDownlinkShedding(record) {
+  for (const fault of record.faults.filter(({ downlinkPlans }) => downlinkPlans)) {
+    const startMs = fault.startMs + RECOVERY_MS;
+    const endMs = fault.downlinkPlans.at(-1).timeMs - DEADLINE_MS;
+    const shed = fault.downlinkPlans.flatMap((plan) => (plan.timeMs > startMs ? plan.shed : []));
+    if (!shed.some(({ host, cause }) => host === fault.host && cause === "downlink_capacity")) {
+      yield `no subscription of host=${fault.host} is shed with cause=downlink_capacity`;
+    }
+    const shedVideo = shed.filter(
+      ({ host, track }) => host === fault.host && track.endsWith("/camera"),
+    );
+    const shedSubscriptions = new Set(shedVideo.map(formatSubscription));
+    const trials = listFailedTrials(fault);
+    const faults = record.faults.filter((other) => other !== fault);
+    const frames = listExpectedFrames({ ...record, faults })
+      .filter(
+        ({ subscription }) =>
+          subscription.includes(fault.host) && !shedSubscriptions.has(subscription),
+      )
+      .flatMap((period) => period.frames)
+      .filter(({ timeMs }) => overlapsInterval({ startMs, endMs }, timeMs))
+      .filter(({ timeMs }) => !trials.some((trial) => overlapsInterval(trial, timeMs)));
+    yield* requireOnTimeShare(record, `slow downlink of host=${fault.host}`, frames);
   }
 }

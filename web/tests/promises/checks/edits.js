@@ -3,6 +3,9 @@ import { isDeepStrictEqual } from "node:util";
 
 import { formatDelivery, groupItems } from "./common.js";
 
+/** The error of a host's report of its clock, on a loaded machine. */
+const OFFSET_TOLERANCE_MS = 50;
+
 function listResponses({ attempts }) {
   return attempts.filter(({ body }) => body?.verdict);
 }
@@ -68,5 +71,21 @@ export function* checkRefusalsAreJustified(record) {
     if (timestampUs < body.target_timestamp_us) {
       yield `edit=${JSON.stringify(body)} is too_late, but the last timestamp is ${timestampUs}`;
     }
+  }
+}
+
+/** `offset_us` counts on the publisher's clock, from a time between the request and its response. */
+export function* checkEditOffsets(record) {
+  const readsByHost = groupItems(record.clockReads, ({ node }) => node);
+  for (const edit of record.edits.filter(({ request }) => "offset_us" in request)) {
+    const [{ body, endMs } = {}] = listResponses(edit);
+    if (!body) continue;
+    const [{ startMs }] = edit.attempts;
+    const reads = readsByHost.get(body.track.split("/")[0]);
+    const read = reads.findLast((other) => other.startMs < startMs);
+    const elapsedMs = (body.target_timestamp_us - edit.request.offset_us - read.timestampUs) / 1000;
+    const errorMs = Math.max(startMs - (read.endMs + elapsedMs), read.startMs + elapsedMs - endMs);
+    if (!(errorMs <= OFFSET_TOLERANCE_MS))
+      yield `edit=${JSON.stringify(body)} has errorMs=${errorMs}`;
   }
 }

@@ -9,6 +9,10 @@ import {
   listSubscriptionPeriods,
 } from "./common.js";
 
+const REQUESTS_PER_SECOND = 200;
+const BURST_REQUESTS = 2000;
+const OPERATIONS_PER_REQUEST = 25;
+
 export function* checkChangeVersions(record) {
   for (const { marker, attempts } of record.changes) {
     const responses = attempts.filter(({ status }) => status !== 0 && status !== 503);
@@ -74,6 +78,25 @@ export function* checkQuorum(record) {
       if (fault.startMs < startMs && endMs < fault.endMs) {
         yield `${node} answered without a quorum at timeMs=${endMs}`;
       }
+    }
+  }
+}
+
+export function* checkRateLimit({ floodResponses, changes, edits }) {
+  const saved = floodResponses.filter(({ status }) => status === 200);
+  // The limit admits a change while any of it remains, and each replica has one change in flight.
+  const inFlightCount = new Set(floodResponses.map(({ node }) => node)).size;
+  for (const [index, { operationCount, endMs }] of saved.entries()) {
+    const requestCount = (index - inFlightCount) * (1 + operationCount / OPERATIONS_PER_REQUEST);
+    const limit = BURST_REQUESTS + (REQUESTS_PER_SECOND * (endMs - saved[0].startMs)) / 1000;
+    if (requestCount > limit) yield `requestCount=${requestCount} exceeds ${limit}`;
+  }
+  const versions = saved.map(({ body }) => body.version).sort((a, b) => a - b);
+  const unrefusedCount = floodResponses.filter(({ status }) => status !== 429).length;
+  if (versions.at(-1) - versions[0] >= unrefusedCount) yield "a change with status=429 was saved";
+  for (const { request, attempts } of [...changes, ...edits]) {
+    if (attempts.some(({ status }) => status === 429)) {
+      yield `request=${JSON.stringify(request)} got status=429 in a session within its limit`;
     }
   }
 }
