@@ -201,7 +201,8 @@ async fn a_frame_without_timestamp_that_waited_through_a_pause_is_withheld() {
     let publisher =
         Publisher::open(session.alice.host.handle(), "camera".into(), None).await.unwrap();
     tokio::time::pause();
-    tokio::time::advance(Duration::from_secs(2)).await;
+    // After a pause of over 2 s, the host also withholds the later frames.
+    tokio::time::advance(Duration::from_millis(1500)).await;
     let publish_frame = || publisher.publish_frame(PublishMetadata::default(), "picture".into());
     assert_eq!(publish_frame().await.err(), Some(HostError::UnknownFrameAge));
     tokio::time::advance(Duration::from_millis(100)).await;
