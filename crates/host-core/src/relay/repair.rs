@@ -230,6 +230,7 @@ impl Stream {
             node.backup == Some(position.index)
                 && node.parent == route.find_index(suspect)
                 && links.is_reachable(node.host)
+                && !links.was_outbound_congested(node.host)
                 && position.outputs.iter().all(|output| output.host != node.host)
         });
         let start_time = self.window.get_newest_capture_time() - PUSH_WINDOW;
@@ -271,8 +272,8 @@ impl Stream {
         self.send_segments(links, peer, request.route);
         let one_way_delay = links.get_round_trip(peer) / 2;
         let arrival_time = links.now + one_way_delay;
-        // After a refusal the uplink is full, and a long backfill would keep the live frames late.
-        let max_age = if self.was_refused(links.now, peer) {
+        // On a full uplink or a congested link, a long backfill would keep the live frames late.
+        let max_age = if self.was_refused(links.now, peer) || links.was_outbound_congested(peer) {
             FRAME_LIFETIME.min(PUSH_WINDOW + one_way_delay)
         } else {
             FRAME_LIFETIME

@@ -54,7 +54,7 @@ impl RepetitionQueue {
     pub fn send_due_fragments(&mut self, links: &mut Links) {
         while let Some(Repetition { due_at, peer, kind, captured_at, body }) = self.0.front() {
             // A queue raises `one_way_delay`, which causes second copies, which lengthen the queue.
-            if links.now - *captured_at < FRAME_LIFETIME && !links.is_outbound_congested(*peer) {
+            if links.now - *captured_at < FRAME_LIFETIME && !links.was_outbound_congested(*peer) {
                 if links.now < *due_at || links.endpoint.queue_delay() > MAX_QUEUE_DELAY {
                     return;
                 }
