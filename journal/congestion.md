@@ -85,3 +85,26 @@ In the last three rows, hosts admit 97% of a confirmed estimate instead of 90%. 
 
 A 25 ms queue at 19.5 Mbps stayed below the thresholds for both delay and loss, and froze video for up to 2.8 s. Accepting 15 ms of delay with
 5% loss reduced that to 0.07 s.
+
+## Stalling uplinks
+
+With every uplink of 16 hosts stalled 10% of the time, one run had 2,962 leases and 66,842 duplicate fragments in 10 s. A stall of
+80 to 160 ms looks like a failed parent, whose fragments then arrive after all. Each row applies one restriction to links that met a
+queue in the last 5 s, except the last two, which apply to all links. Figures are means, and the worst freeze.
+
+| Restriction | Seeds | Missed frames | Freeze, s | Wire ratio |
+|---|---|---|---|---|
+| None | 8 | 7,074 | 6.4 | 1.34 |
+| Backfill covers only 140 ms | 8 | 5,750 | 3.1 | 1.24 |
+| No unrequested lease | 4 | 6,108 | 5.2 | 1.30 |
+| No second copy | 4 | 6,928 | 3.9 | 1.31 |
+| **These three together** | 8 | 5,159 | 1.8 | 1.20 |
+| No backfill for holes | 4 | 6,711 | 1.8 | 1.30 |
+| A lease for lag only after 220 ms | 4 | 7,272 | 5.1 | 1.33 |
+| The switch-back delay does not double | 4 | 6,445 | 4.3 | 1.31 |
+| Switch back after 30 ms | 4 | 6,056 | 3.3 | 1.31 |
+
+The combination stays. Adding the hole restriction or the early switch back gained little, and more than doubled the subscriptions
+shed on 17.5 Mbps downlinks. With all machines stalled 15% of the time and a relay hang, the worst freeze fell from 2.5 to 1.1 s (8 seeds).
+With two uplinks stalled 33% of the time and a hang (20 seeds), missed frames rose from 535 to 579, and one seed froze for 3.4 s; the
+others stayed under 0.9 s, against 1.6 s before.

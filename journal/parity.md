@@ -89,7 +89,7 @@ late packets drew copies that overloaded it: 12 hosts with 17.5 Mbps downlinks m
 and parity now pause for 5 s after a queue of 30 ms. Of seeds 1 to 6, four then miss no frame; seeds 4 and 6 still shed, and seed 4 also failed with
 NACKs alone. With every uplink of 16 hosts stalled 10% of the time, freezes are 3.7 to 5.4 s (3 seeds), against 1.1 to 3.9 s on an earlier
 build with NACKs alone (4 seeds). On that build the combination froze for 3.4 to 6.8 s, and `NACK`, `LEAD` or `STEP`
-alone for no longer than NACKs did, so reports and copies are the probable cause. This cost is still open.
+alone for no longer than NACKs did, so we suspected reports and copies. Limiting backfill removed the cost (`congestion.md`).
 
 ## Result and limit
 

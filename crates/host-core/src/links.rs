@@ -166,12 +166,6 @@ impl Links<'_> {
         self.endpoint.downlink_estimate_bps().is_some() && self.is_inbound_congested(peer)
     }
 
-    /// Returns whether packets to `peer` meet a queue in the network or at its socket.
-    pub fn is_outbound_congested(&self, peer: HostId) -> bool {
-        let status = self.endpoint.get_link_status(peer);
-        status.is_some_and(|link| link.outbound_queue_delay >= CONGESTED_QUEUE_DELAY)
-    }
-
     /// Returns whether packets to `peer` met a queue in the last seconds.
     pub fn was_outbound_congested(&self, peer: HostId) -> bool {
         let status = self.endpoint.get_link_status(peer);

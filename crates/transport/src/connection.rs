@@ -95,7 +95,6 @@ impl Connection {
             round_trip: self.clock.get_round_trip(),
             min_round_trip: self.clock.get_min_round_trip(),
             inbound_queue_delay: self.clock.get_inbound_queue_delay(),
-            outbound_queue_delay: self.clock.outbound_queue_delay,
             outbound_congested_until: self.outbound_congested_until,
             loss_permille: self.sent.get_loss_permille(),
         }

@@ -80,8 +80,6 @@ pub struct LinkStatus {
     pub min_round_trip: Duration,
     /// The queueing delay of the latest packet from the peer.
     pub inbound_queue_delay: Duration,
-    /// The queueing delay of the latest packet that the peer reported.
-    pub outbound_queue_delay: Duration,
     /// Until this time, a recent queue on the path to the peer rules out optional redundancy.
     pub outbound_congested_until: MonotonicTime,
     /// Share of the bytes recently sent to the peer that did not arrive.

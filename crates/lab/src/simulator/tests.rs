@@ -69,6 +69,19 @@ fn repair_does_not_overload_downlinks_with_little_headroom() {
 }
 
 #[test]
+fn repair_does_not_overload_stalling_uplinks() {
+    let text = r#"
+        duration = "14s"
+        faults = [{ at = "1s", duration = "10s", kind.uplink_stalls = 0.1, host_share = 1.0 }]
+        sessions = [{ generator = { host_count = 16 } }]
+    "#;
+    let scenario = Scenario::parse_toml("stalls", text).unwrap();
+    let workload = scenario.expand(2, &Overrides::default()).unwrap();
+    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    assert!(report.passed, "{report}");
+}
+
+#[test]
 fn wire_bytes_include_the_director_connection() {
     let text = r#"
         duration = "3s"
