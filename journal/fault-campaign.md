@@ -39,6 +39,15 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 
 The trace of seed 296 also showed hosts flooding each other with expired segments.
 
+## Open failures
+
+These seeds freeze video for more than 500 ms after recovery. The evidence is from traces; no fix has confirmed a cause.
+
+| Seeds | Evidence |
+|---|---|
+| 108679 | A host reports a downlink of 32 kbps about 100 ms after its outbound cut ends, although no fault limits that downlink. The estimate rises to 206 kbps and does not expire, so the planner sheds the host's video |
+| 99387, 102533, 108168, 109321, 109819 | The subscriber stays in the route throughout. The publisher has one or two planned video copies and a reserve for repairs. Descendants request leases for lag and holes from it, and it declines copies. In seeds 99387 and 109819, frames wait about 300 ms in its queue; in seeds 99387 and 109321, it also declines a planned child |
+
 ## Checks that were wrong
 
 These demanded what no system can do, or what the design excludes. Each exception is limited to its cause.
