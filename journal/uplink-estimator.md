@@ -107,3 +107,14 @@ children queues its own tracks for 340 ms.
 In campaign seed 23697, small forward clock steps of a host's only two peers added delay that decays by 1 ms a second. Each probe counted it as
 its own queue. A probe now ignores delay that stood before it. Seeds 28818 and 9216 no longer failed when they were replayed, so their cause is unknown.
 In seed 32663, loss that had already ended lowered the estimate; it must now last into the final 200 ms of the window.
+
+## Probes at a low limit
+
+In campaign seeds 102027, 104655, 105916, 106849 and 107404, an estimate stayed at 88-91% of a limit of 0.8 or 1.15 Mbps after the
+fault had ended. The limit is restored when a probe measures 96% of it. The pacer withholds 1.5 packets a second, and up to 1.5 packets of
+tokens are unspent when a probe ends. At 0.8 Mbps a probe has only 16 packets, so without any bottleneck it usually measured 92-96%.
+
+A probe at the limit that met no queue is now credited with that deficit, up to an eighth of its rate. The credit only decides whether the
+limit is restored; an estimate below the limit still comes from the measured rate. All five seeds pass. With limits of 0.4 to 1.2 Mbps and a
+bottleneck at 60%, the estimate stays below 62% of the limit, and returns to the limit 0.3-1.3 s after the bottleneck ends (12 runs; 0.4-3.2 s
+without the credit).

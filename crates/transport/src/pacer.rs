@@ -16,6 +16,7 @@ const BATCH_MICROSECONDS: f64 = 1000.0;
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
 const RATE_FACTOR: f64 = 0.995;
 const PACKET_BYTES: f64 = MAX_IP_PACKET_BYTES as f64;
+pub const MIN_BUCKET_BYTES: f64 = 1.5 * PACKET_BYTES;
 
 pub struct Pacer {
     bytes_per_microsecond: f64,
@@ -47,7 +48,7 @@ impl Pacer {
         let accrued = (now.0 - self.updated_at.0).max(0) as f64 * self.bytes_per_microsecond;
         self.updated_at = self.updated_at.max(now);
         let bytes_per_second = rate_bps as f64 / 8.0;
-        self.capacity_bytes = (bytes_per_second * BURST_MICROSECONDS / 1e6).max(1.5 * PACKET_BYTES);
+        self.capacity_bytes = (bytes_per_second * BURST_MICROSECONDS / 1e6).max(MIN_BUCKET_BYTES);
         // A window of 1 s can contain a full bucket in addition to 1 s of tokens.
         self.bytes_per_microsecond =
             (bytes_per_second - self.capacity_bytes).max(1.0) * RATE_FACTOR / 1e6;

@@ -66,6 +66,10 @@ impl Estimate {
         self.current_bps = self.current_bps.min(estimate_bps);
     }
 
+    pub fn can_restore_limit(&self, capacity_bps: f64) -> bool {
+        capacity_bps >= RECOVERY_SHARE * self.limit_bps as f64
+    }
+
     /// Returns `None` if the increase is too small to be worth replanning.
     pub fn increase_to(&mut self, now: MonotonicTime, capacity_bps: f64) -> Option<Increase> {
         let old_bps = self.current_bps;
@@ -74,7 +78,7 @@ impl Estimate {
         } else {
             (PROBE_UTILIZATION, MIN_INCREASE_DIVISOR)
         };
-        let estimate_bps = if capacity_bps >= RECOVERY_SHARE * self.limit_bps as f64 {
+        let estimate_bps = if self.can_restore_limit(capacity_bps) {
             self.limit_bps
         } else {
             (capacity_bps * utilization) as u64

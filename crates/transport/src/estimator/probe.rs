@@ -5,6 +5,7 @@ use std::time::Duration;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::{DelayReport, QUEUE_THRESHOLD};
+use crate::pacer::MIN_BUCKET_BYTES;
 use crate::packet::MAX_IP_PACKET_BYTES;
 
 /// A probe only slightly above the estimate lasts until it could have queued this much. That keeps
@@ -17,6 +18,8 @@ const END_TOLERANCE: Duration = Duration::from_millis(8);
 /// At a bottleneck without a queue, a probe fails if it loses more than this share of its bytes.
 const MAX_LOSS_RATIO: f64 = 0.1;
 const MAX_RESTART_COUNT: u8 = 3;
+/// The largest share of `rate_bps` that is attributed to pacing instead of a bottleneck.
+const MAX_PACING_DEFICIT_SHARE: f64 = 0.125;
 
 pub struct CapacityProbe {
     pub rate_bps: u64,
@@ -96,6 +99,17 @@ impl CapacityProbe {
     pub fn compute_capacity_bps(&self) -> Option<f64> {
         let has_queue = self.min_added_delay >= QUEUE_THRESHOLD;
         Some(self.passed_bps? * if has_queue { 1.0 - self.compute_loss_ratio() } else { 1.0 })
+    }
+
+    /// Returns how far below `rate_bps` the probe can measure without a bottleneck. The pacer
+    /// withholds one bucket of tokens per second, and up to one is unspent when the probe ends.
+    /// Returns 0 if the probe met a queue, because the uplink then determined the measured rate.
+    pub fn compute_pacing_deficit_bps(&self) -> f64 {
+        if self.min_added_delay >= QUEUE_THRESHOLD / 2 {
+            return 0.0;
+        }
+        let deficit_bps = MIN_BUCKET_BYTES * 8.0 * (1.0 + 1.0 / self.duration.as_secs_f64());
+        deficit_bps.min(self.rate_bps as f64 * MAX_PACING_DEFICIT_SHARE)
     }
 
     pub fn has_excessive_loss(&self) -> bool {

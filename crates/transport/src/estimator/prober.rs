@@ -111,7 +111,9 @@ impl Prober {
         let probe = self.probe.as_mut()?;
         let added_delay = probe.handle_report(report)?;
         let end_time = probe.get_end_time();
-        if let Some(capacity_bps) = probe.compute_capacity_bps().filter(|_| !self.is_loss_limited) {
+        if let Some(capacity_bps) =
+            evaluate_probe(probe, estimate).filter(|_| !self.is_loss_limited)
+        {
             self.apply_capacity(now, capacity_bps, estimate);
         }
         if added_delay < QUEUE_THRESHOLD && self.is_increasing {
@@ -124,7 +126,7 @@ impl Prober {
     pub fn finish_probe(&mut self, now: MonotonicTime, estimate: &mut Estimate) {
         let Some(probe) = self.probe.take() else { return };
         if let Some(capacity_bps) =
-            probe.compute_capacity_bps().filter(|_| !probe.has_excessive_loss())
+            evaluate_probe(&probe, estimate).filter(|_| !probe.has_excessive_loss())
         {
             self.apply_capacity(now, capacity_bps, estimate);
         }
@@ -142,4 +144,12 @@ impl Prober {
             self.interval = MIN_INTERVAL;
         }
     }
+}
+
+/// Returns the capacity that `probe` measured, or the limit if only pacing kept it below that.
+fn evaluate_probe(probe: &CapacityProbe, estimate: &Estimate) -> Option<f64> {
+    let capacity_bps = probe.compute_capacity_bps()?;
+    let has_reached_limit = probe.rate_bps == estimate.limit_bps
+        && estimate.can_restore_limit(capacity_bps + probe.compute_pacing_deficit_bps());
+    Some(if has_reached_limit { estimate.limit_bps as f64 } else { capacity_bps })
 }

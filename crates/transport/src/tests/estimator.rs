@@ -2,6 +2,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::network::{LIMIT_BPS, Network};
 use super::workload::run_load;
+use crate::{Endpoint, MessageClass};
 
 fn create_loaded_network(node_count: usize, seed: u64) -> Network {
     let mut network = Network::create_connected(node_count);
@@ -256,4 +257,39 @@ fn estimate_recovers_after_small_clock_steps_of_all_peers() {
     network.nodes[0].capacity_bps = LIMIT_BPS;
     network.nodes[1..].iter_mut().for_each(|node| node.clock_offset_us += 25_000);
     network.wait_until(5000, |network| get_estimate(network) == LIMIT_BPS);
+}
+
+/// Keeps the send queue of node 0 occupied, and returns its estimate after each millisecond.
+fn saturate_uplink(network: &mut Network, duration_ms: i64) -> Vec<u64> {
+    let run_millisecond = |_| {
+        if network.nodes[0].endpoint.queue_delay().as_millis() < 30 {
+            let peer = network.rng.random_range(1..network.nodes.len() as u32);
+            let body = vec![0; network.rng.random_range(100..1000)];
+            network.send_message(0, peer, MessageClass::Video, body);
+        }
+        network.advance_ms(1);
+        get_estimate(network)
+    };
+    (0..duration_ms).map(run_millisecond).collect()
+}
+
+#[test]
+fn low_limit_is_restored_only_after_the_bottleneck_ends() {
+    for (seed, limit_bps) in (0..).zip([400_000, 600_000, 800_000, 1_200_000].repeat(3)) {
+        let mut network = Network::new(6);
+        (network.rng, network.jitter_us) = (SeedableRng::seed_from_u64(seed), 2000.0);
+        let node = &mut network.nodes[0];
+        node.config.uplink_limit_bps = limit_bps;
+        node.endpoint = Endpoint::new(node.config.clone(), node.to_local_time(0));
+        network.introduce_peers(0);
+        network.advance_ms(2000);
+        network.nodes[0].capacity_bps = limit_bps * 6 / 10;
+        let max_bps = saturate_uplink(&mut network, 10_000).into_iter().skip(2000).max();
+        network.nodes[0].capacity_bps = LIMIT_BPS;
+        // The longest probe interval plus the feedback timeout.
+        let estimates = saturate_uplink(&mut network, 2500);
+        let recovery_ms = estimates.iter().position(|&estimate_bps| estimate_bps == limit_bps);
+        println!("limit_bps={limit_bps} max_bps={max_bps:?} recovery_ms={recovery_ms:?}");
+        assert!(max_bps < Some(limit_bps) && recovery_ms.is_some(), "seed={seed}");
+    }
 }
