@@ -24,7 +24,8 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 22919 | P5 | A lease for lag needed more headroom than the plan reserves | A planned backup admits every cause, nearest to the publisher first |
 | 34345 | Gate | An audio lease displaced a planned video copy, and never ended at 10 frames a second | Unplanned leases rank last; consecutive frames count as activity |
 | 55112 | P3 | A weak publisher's only reserve was the copy of a child that was alive and forwarded nothing | An orphan's second request takes that copy for 1.5 s |
-| 58754 | P3 | Each new route restarted the detection of lag, and its backfill kept a full uplink late | The repair carries over; a short backfill after a refusal. **Not sufficient:** the seed fails again after later changes |
+| 58754 | P3 | Each new route restarted the detection of lag, and its backfill kept a full uplink late | The repair carries over; a short backfill after a refusal |
+| 41381, 58754 | Gate | Leases filled a publisher's uplink, so its queue stayed at 330 ms and no receiver could relay in time | [A standing queue goes last](#standing-queues) |
 | 77008 | P3 | An orphan left the publisher before its queue had drained | It waits one deadline |
 | 53985 | Gate | Retransmissions into a link that dropped all media delayed every other copy | From 15% loss, they go last |
 | 41254 | P1 | The welcome timeout grew with the host's own pause | It grows with the duration of the attempt |
@@ -47,6 +48,12 @@ These seeds freeze video for more than 500 ms after recovery. The evidence is fr
 |---|---|
 | 108679 | A host reports a downlink of 32 kbps about 100 ms after its outbound cut ends, although no fault limits that downlink. The estimate rises to 206 kbps and does not expire, so the planner sheds the host's video |
 | 99387, 102533, 108168, 109321, 109819 | The subscriber stays in the route throughout. The publisher has one or two planned video copies and a reserve for repairs. Descendants request leases for lag and holes from it, and it declines copies. In seeds 99387 and 109819, frames wait about 300 ms in its queue; in seeds 99387 and 109321, it also declines a planned child |
+## Standing queues
+
+Shorter backfills removed only one source of a backlog, and seed 58754 failed again. Now, when the uplink's queue has been at least 180 ms
+for 300 ms, the queued video goes behind newer frames. With the fault of both seeds shifted by ten offsets from -90 to 130 ms,
+15 of 20 runs failed before, with freezes of up to 5.8 s, and 2 fail now: 58754 at +90 ms (2.4 s) and 41381 at -90 ms (2.25 s).
+Those two have not been traced, and no other thresholds were tried.
 
 ## Checks that were wrong
 

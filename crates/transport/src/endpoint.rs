@@ -259,6 +259,18 @@ impl Endpoint {
         Duration::from_micros(queued_bits * 1_000_000 / rate_bps.max(1))
     }
 
+    /// Sends the `Video` messages that are queued now after newer ones, if they have not expired by then.
+    pub fn defer_queued_video(&mut self) {
+        for index in 0..self.links.len() {
+            if let Some(connection) =
+                self.links[index].as_mut().and_then(|link| link.connection.as_mut())
+            {
+                connection.queue.defer_video();
+                self.reschedule_link(index);
+            }
+        }
+    }
+
     pub fn counters(&self) -> TransportCounters {
         self.context.counters
     }

@@ -114,6 +114,17 @@ impl SendQueue {
         Some(queued)
     }
 
+    /// Moves the `send_by` time of each `Video` message to its expiry.
+    pub fn defer_video(&mut self) {
+        let mut messages = std::mem::take(&mut self.reliable).into_vec();
+        for QueuedMessage { message, .. } in &mut messages {
+            if message.class == MessageClass::Video {
+                message.send_by = message.expires_at;
+            }
+        }
+        self.reliable = messages.into();
+    }
+
     /// Drops leading messages that expire before `arrival_time` and returns their count.
     pub fn drop_expired(&mut self, arrival_time: MonotonicTime) -> u64 {
         let mut dropped_count = 0;

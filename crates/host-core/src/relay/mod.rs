@@ -1,6 +1,7 @@
 //! Forwarding and repair of all streams that pass through a host, its own included.
 
 mod admission;
+mod backlog;
 mod frame_window;
 mod parity;
 mod position;
@@ -17,6 +18,7 @@ use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
+use self::backlog::BacklogMonitor;
 pub(crate) use self::frame_window::CachedFrame;
 use self::repair::RequestOutcome;
 use self::stream::Stream;
@@ -39,6 +41,7 @@ pub(crate) struct Relay {
     /// The peers to which this host sends media, and therefore fast heartbeats.
     supplied_hosts: BTreeSet<HostId>,
     leaving: bool,
+    backlog: BacklogMonitor,
     next_maintenance_at: MonotonicTime,
     next_admission_at: MonotonicTime,
     next_advertisement_at: MonotonicTime,
@@ -51,6 +54,7 @@ impl Relay {
             delivery: Delivery::new(now),
             supplied_hosts: BTreeSet::new(),
             leaving: false,
+            backlog: BacklogMonitor::default(),
             next_maintenance_at: now,
             next_admission_at: now,
             next_advertisement_at: now,
@@ -241,6 +245,9 @@ impl Relay {
             stream.review_upstreams(links);
             now - stream.last_message_at < STREAM_IDLE_TIMEOUT
         });
+        if self.backlog.detect_standing_queue(now, links.endpoint.queue_delay()) {
+            links.endpoint.defer_queued_video();
+        }
         if now >= self.next_admission_at {
             self.admit_outputs(links);
         }

@@ -173,3 +173,18 @@ fn reference_load_adds_at_most_ten_percent_of_wire_bytes() {
         0
     );
 }
+
+#[test]
+fn new_video_overtakes_deferred_video() {
+    let mut network = Network::create_connected(2);
+    for _ in 0..300 {
+        network.send_message(0, 1, MessageClass::Video, vec![0; 1100]);
+    }
+    network.nodes[0].endpoint.defer_queued_video();
+    network.send_message(0, 1, MessageClass::Video, vec![1; 1100]);
+    network.advance_ms(300);
+    let messages = &network.nodes[1].messages;
+    let index = messages.iter().position(|(_, message)| message.body[0] == 1).unwrap();
+    assert!(index < 30, "index={index}");
+    assert_eq!(messages.len(), 301);
+}
