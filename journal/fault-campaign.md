@@ -37,6 +37,7 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 37686 | Recovery | Signaling took up to 155 kbps, and 118 kbps were left for it | 6% of the uplink, from 80 to 130 kbps |
 | 24886 | P5 | The uplinks were full before the second relay node had connected | Joining hosts wait for it; it cannot join below the host that it protects |
 | 30744 | Recovery | A reservation lacked the edges of its relay nodes, and newer ones took its retirement | It records them, and the oldest goes first |
+| 108679 | Recovery | After a cut, loss among sparse packets was measured as a downlink of 32 kbps, which shed the host's video | Heavy loss counts only if most arriving bytes are video, like the other symptoms. A downlink that audio alone overloads is therefore not detected |
 
 The trace of seed 296 also showed hosts flooding each other with expired segments.
 
@@ -46,7 +47,6 @@ These seeds freeze video for more than 500 ms after recovery. The evidence is fr
 
 | Seeds | Evidence |
 |---|---|
-| 108679 | A host reports a downlink of 32 kbps about 100 ms after its outbound cut ends, although no fault limits that downlink. The estimate rises to 206 kbps and does not expire, so the planner sheds the host's video |
 | 99387, 102533, 108168, 109321, 109819 | The subscriber stays in the route throughout. The publisher has one or two planned video copies and a reserve for repairs. Descendants request leases for lag and holes from it, and it declines copies. In seeds 99387 and 109819, frames wait about 300 ms in its queue; in seeds 99387 and 109321, it also declines a planned child |
 ## Standing queues
 

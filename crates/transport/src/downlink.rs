@@ -150,7 +150,8 @@ impl DownlinkEstimator {
         let is_overloaded = if period.min_queue_delay >= DECREASE_THRESHOLD {
             let is_harmful =
                 loss_ratio > MAX_QUEUED_LOSS_RATIO || latest.min_queue_delay > MAX_QUEUE_DELAY;
-            loss_ratio >= HEAVY_LOSS_RATIO || (is_harmful && is_constant(MAX_QUEUED_DEVIATION))
+            (loss_ratio >= HEAVY_LOSS_RATIO && period.is_mostly_video())
+                || (is_harmful && is_constant(MAX_QUEUED_DEVIATION))
         } else {
             loss_ratio >= HEAVY_LOSS_RATIO
                 && period.has_shared_loss()
