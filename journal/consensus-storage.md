@@ -34,5 +34,5 @@ one idempotency key. Ranges are over 10 runs.
 | Those changes, median and p99, new connection each | 10 and 19 ms | 10 and 27 ms |
 
 On that machine a status request took 2 ms and a sync of five pages 1.2 ms, so most of a commit's
-10 ms is unexplained. Not yet tried: `broadcast_submitted_on_append`, pipelined appends, and
+10 ms is unexplained. [director-scaling.md](director-scaling.md) covers `broadcast_submitted_on_append`, pipelined appends, and
 replying on a follower before it has applied the entry.

@@ -46,8 +46,6 @@ The commits also differ in other changes. A sixth run is void, because its start
 4. **The 2.5 s freeze broke P5.** Two consecutive stalls of 70 to 100 ms on a publisher's machine preceded the shedding of one
    of its video tracks. The first probe came 1.2 s after a decrease of the estimate; 5da4d31 probes earlier.
 
-The changes for 3 and 4 have not run on one-core machines.
-
 ## 1,000 machines
 
 The one run used b036f3e, which precedes both changes, and broke P3 in the same way as item 4. A publisher's machine lost 33%
@@ -56,3 +54,39 @@ decreased once in the run, and four of its video subscriptions were reported as 
 the share of the hang in that is unknown. Only one other host reported a decrease.
 
 The recordings took 151 MB. `lab check` needed 167 s and 6.5 GiB on one core.
+
+| | 1,000 machines, b036f3e | 100 machines, 96c821a with the fix of b036f3e |
+|---|---|---|
+| Hosts with media; their sessions and relay failures | 993; 25 | 93; 3 |
+| P1, P2, P4, P6, P7, P8 | held | held |
+| P3 | **broken on 4 subscriptions** | held |
+| P5 | held | **broken on 4 subscriptions** |
+| Missed frames | 4,699 of 34,294,599 | 2,936 of 3,192,392 |
+| Longest freeze, ms | 3,366 | 2,500 |
+| Delay p99 of audio; video; keyframes, ms | 54; 138; 194 | 75; 175; 219 |
+| Clock error bound, ms | 12.8 | 3.9 |
+| Commit p50; p99, ms | 16; 150 | 20; 51 |
+| Changes resume after the leader is killed, ms | 1,125 | 950 |
+| Elections | 1 | 1 |
+| Busiest replica, cores; MiB | 1.05; 212 | 1.07; 210 |
+| CPU use of a host's machine, median; maximum | 51%; 87% | 59%; 86% |
+
+## After stalls stopped lowering the estimate
+
+Nine checked runs on 100 machines, with 93 media hosts, kept every promise and shed nothing. `docs/performance.md` has the last
+three. The first six preceded keyframe parity; cells list seeds 1, 2 and 3.
+
+| Appends | Missed frames | Longest freeze, ms | Commit p99, ms | Changes resume, ms |
+|---|---|---|---|---|
+| Sequential | 2; 0; 371 | 67; 0; 140 | 23; 35; 17 | 755; 886; 871 |
+| Pipelined | 0; 0; 0 | 0; 0; 0 | 19; 16; 57 | 787; 720; 670 |
+
+Five runs are void, all through errors in operating them:
+
+| Runs | What happened |
+|---|---|
+| Three on 100 machines, a7c73c2 | The crew's recordings were not collected, so no promise could be checked. The hosts' 10.6 million deliveries have no gap between 0.5 and 2.7 s; longer ones look like subscription changes. |
+| Two on 487 machines, 58de774 | All 480 media hosts joined in the first. In both, the start time had passed, by 24 and 60 s, when the command arrived, so no frame was sent. |
+
+The start time of those two was chosen in advance, outside the machines. In every run that worked, the crew's machine chose it
+after `lab prepare` and distributed it with the invitations.
