@@ -88,5 +88,5 @@ Five runs are void, all through errors in operating them:
 | Three on 100 machines, a7c73c2 | The crew's recordings were not collected, so no promise could be checked. The hosts' 10.6 million deliveries have no gap between 0.5 and 2.7 s; longer ones look like subscription changes. |
 | Two on 487 machines, 58de774 | All 480 media hosts joined in the first. In both, the start time had passed, by 24 and 60 s, when the command arrived, so no frame was sent. |
 
-The start time of those two was chosen in advance, outside the machines. In every run that worked, the crew's machine chose it
+The start time of those two was chosen in advance, outside the machines. In the nine checked runs, the crew's machine chose it
 after `lab prepare` and distributed it with the invitations.
