@@ -26,7 +26,7 @@ pub struct Pacer {
     /// How late the current wake-up is, until `refill_tokens` has credited it.
     pub lateness: Duration,
     /// Restrains the sender only in a saturated second that starts with a late batch.
-    window: RateWindow,
+    pub window: RateWindow,
 }
 
 impl Pacer {

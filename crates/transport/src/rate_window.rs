@@ -16,6 +16,8 @@ const LIMIT_FACTOR: f64 = 0.997;
 pub struct RateWindow {
     limit_bytes: usize,
     used_bytes: usize,
+    /// Kept free for a message that waits in `reserve_bytes`.
+    reserved_bytes: usize,
     /// The time at which bytes leave the window, and their count.
     entries: VecDeque<(MonotonicTime, usize)>,
 }
@@ -26,6 +28,7 @@ impl RateWindow {
         Self {
             limit_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES),
             used_bytes: 0,
+            reserved_bytes: 0,
             entries: VecDeque::new(),
         }
     }
@@ -44,9 +47,21 @@ impl RateWindow {
         }
     }
 
+    /// Returns whether `ip_bytes` fit. If not, packets leave room for them until the next call.
+    ///
+    /// A message that is larger than the limit waits until the window holds at most one packet.
+    pub fn reserve_bytes(&mut self, now: MonotonicTime, ip_bytes: usize) -> bool {
+        self.remove_expired(now);
+        let ip_bytes = ip_bytes.min(self.limit_bytes - MAX_IP_PACKET_BYTES);
+        let fits = ip_bytes <= self.limit_bytes.saturating_sub(self.used_bytes);
+        self.reserved_bytes = if fits { 0 } else { ip_bytes };
+        fits
+    }
+
     /// Returns the time from which a packet of any size fits.
     pub fn get_next_send_time(&self) -> MonotonicTime {
-        let (mut time, mut used_bytes) = (MonotonicTime::MIN, self.used_bytes);
+        let (mut time, mut used_bytes) =
+            (MonotonicTime::MIN, self.used_bytes + self.reserved_bytes);
         let mut entries = self.entries.iter();
         while used_bytes + MAX_IP_PACKET_BYTES > self.limit_bytes
             && let Some(&(expires_at, ip_bytes)) = entries.next()

@@ -19,7 +19,7 @@ enum State {
 
 pub(crate) struct DirectorConnection {
     state: State,
-    /// The driver drains it after every call, and a disconnection clears it.
+    /// It drains at up to the uplink limit, and a disconnection clears it.
     outgoing: VecDeque<HostMessage>,
     last_received_at: MonotonicTime,
     silence_timeout: Duration,
@@ -94,6 +94,10 @@ impl DirectorConnection {
         if self.is_established() {
             self.outgoing.push_back(message);
         }
+    }
+
+    pub fn peek_message(&self) -> Option<&HostMessage> {
+        self.outgoing.front()
     }
 
     pub fn poll_message(&mut self) -> Option<HostMessage> {

@@ -146,12 +146,19 @@ impl HostCore {
         HostEvent::DirectorUnresponsive
     }
 
-    /// The message counts toward the uplink limit, but never waits for the pacer.
+    /// A message waits only while it would exceed the uplink limit, and then precedes all datagrams.
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
+        let ip_bytes = self.outputs.director.peek_message().map_or(0, |message| {
+            let stream_bytes = encode_wire(message).len() + MESSAGE_FRAMING_BYTES;
+            stream_bytes + stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES
+        });
+        if let Some(member) = &mut self.member
+            && !member.endpoint.reserve_external_bytes(ip_bytes)
+        {
+            return None;
+        }
         let message = self.outputs.director.poll_message()?;
-        let stream_bytes = encode_wire(&message).len() + MESSAGE_FRAMING_BYTES;
-        let header_bytes = stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES;
-        self.charge_director_bytes(stream_bytes + header_bytes);
+        self.charge_director_bytes(ip_bytes);
         Some(message)
     }
 

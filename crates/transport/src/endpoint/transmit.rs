@@ -34,6 +34,12 @@ impl Endpoint {
         transmit
     }
 
+    /// Returns whether another socket of the host may send `ip_bytes` within the uplink limit.
+    /// If not, datagrams leave room for them until the next call.
+    pub fn reserve_external_bytes(&mut self, ip_bytes: usize) -> bool {
+        self.pacer.window.reserve_bytes(self.now, ip_bytes)
+    }
+
     /// Counts bytes that another socket of the host sends toward the uplink limit, at the time of
     /// the last `poll_transmit`. Later datagrams wait for them.
     pub fn charge_external_bytes(&mut self, ip_bytes: usize) {
