@@ -17,19 +17,24 @@ fixture that starts `trackmesh up`. [guarantees.md](../docs/guarantees.md#indepe
 | P3, P5: no freeze over 2 s, also without directors | `checkFreezes` |
 | A rolling restart or a removal costs other hosts no frame | `checkLosslessSteps` |
 | P4: exact frames, no payload under `blank` or `mute`, final verdicts, justified `too_late` | `checkEditedFrames`, `checkVerdictsAreFinal`, `checkRefusalsAreJustified` |
+| P4: `offset_us` counts on the publisher's clock | `checkEditOffsets` |
+| 99% on time with 1 to 2% loss; retransmitted and reconstructed payloads are intact | `checkLossRecovery`, `checkFrameContents` |
+| A relay that stalls for a third of the time freezes nothing for over 2 s, its own tracks included | `checkFreezes` |
+| A slow downlink sheds video with its cause within 2 s, and the rest is on time | `checkDownlinkShedding`, in extended runs |
+| A session's rate limit holds over all replicas and spares other sessions | `checkRateLimit` |
 | P6, also with an encoder at twice the limit | `checkUplinkLimit`, counted by a UDP proxy |
 | P8: only subscribers, nothing to a removed host, no plaintext, MTU 1,280 | `checkRecipients`, `checkRemovedHosts`, `checkDatagrams` |
 | P8: revoked tokens, an invitation with another key, a removed host's restart | `checkCredentials` |
 
-Not checked: partitions, packet loss, clock faults, unsynced writes, TLS, roles, private hosts, relay nodes,
-renditions, the shedding policy, backup and restore, and size limits. P8 sees delivered frames, not which
+Not checked: partitions among replicas, clock faults, unsynced writes, TLS, roles, private hosts, relay nodes, `drop_media`,
+renditions, shedding for uplinks, backup and restore, and size limits. P6 counts only UDP, not the director connection. P8 sees delivered frames, not which
 tracks the encrypted datagrams carry.
 
 **Each check can fail.** Every run also requires each check to reject mutations of its record. On real processes,
 `trust-disk` on the rolled-back replica failed four manifest checks and two edit checks, and a host started with
 6 Mbps instead of 4.5 failed `checkUplinkLimit`.
 
-## Results
+## Results for 0.1.0
 
 All runs shared 32 cores with a load average of 50 to 120. Apart from the re-added host below, no run violated P1, P2, P4,
 P6, P7 or P8.
@@ -50,7 +55,7 @@ A stall is over 100 ms in which the client or its proxy did not run.
 
 Eight more runs at low priority had up to 357 stalls, and test only safety. One ended in set-up, because two
 subscriptions delivered nothing for 30 s. The first showed two faults of the client, which were fixed: its timestamps
-decreased, and it counted freezes that its own proxy caused. A freeze is now excused if it starts within 2 s, and ends
+decreased, and it counted freezes that its own proxy caused. A freeze was then excused if it started within 2 s, and ended
 within 10 s, of a stall. **A run with many stalls therefore says little about P3 and P5.**
 
 | Finding | State |
@@ -64,7 +69,7 @@ within 10 s, of a stall. **A run with many stalls therefore says little about P3
 `director-outage --hosts 8` missed no frame on the process engine. Nor did a scenario with `director_partition`,
 `director_disk_loss`, `director_disk_rollback`, `director_power_loss`, `loss`, `uplink_factor` and a `director_delay` of 500 ms.
 
-## Review of changed fault tests
+## Review of changed fault tests for 0.1.0
 
 | Change | Verdict |
 |---|---|
@@ -80,3 +85,65 @@ within 10 s, of a stall. **A run with many stalls therefore says little about P3
 
 After this review, `late_delivery_tolerance_ms` became 100, and the sudden delay became the built-in scenario
 `director-delay`. Process and many-machine figures from earlier commits were scored with 600.
+
+## Review of changed fault tests for 0.1.1
+
+It covers the commits after d86b1f4 and three earlier changes. No built-in scenario of d86b1f4 changed.
+
+| Change | Verdict |
+|---|---|
+| This check excused a freeze of any length that began near one stall and ended within 10 s of another | **Less strict** than its cause. A stall now excludes frames as a host fault does, until 2 s after it |
+| `stampede` subscribes to `*/video-0` | As strict: the same 39 subscriptions and gates |
+| The host-core network's 400 ms assertion adds instead of subtracting | The same deadline. A timestamp ahead of the subscriber's clock no longer overflows |
+| 6572a47: rejected changes and altered keyframe flags fail a run, shedding does not restore protection, and percentiles include the time after a replica's loss | Stricter. Earlier `fleet` percentiles covered only the time before the fault |
+| fac96d0: needless shedding counts as a freeze in the campaign | Stricter; it removes both objections of the previous review |
+| c32560d allows shedding down to 0.7 while a host drops all media | Less strict than fac96d0, after seed 76619 failed. Limited to its cause, and stricter than d86b1f4 |
+| 7d84404 gates each second's uplink use; 1bef66f allows 3% more with a clock step | Stricter together. The 3% covers every host of such a schedule |
+| The lab counts the director connection's bytes, and its crew repeats refused clears | Stricter. Those bytes are computed from the payload and do not pass the uplink's queue |
+| 5d5d898 exempted two failed hosts from an `indeterminate` verdict | **Less strict.** 58de774 fixed the pause in the product and restored the check. A cut remains a documented limit |
+| 58de774 removed seed 58754 from `failed-seeds.txt` because it failed again | **Less strict.** On that commit, it froze two subscriptions for 2.4 and 5.8 s. It is back in the list after later fixes, but the manual names a variant that still fails |
+| 742958d: a weak publisher needs no reserve in the validator and the property test | **Less strict**, as the design changed. 20dc72a narrowed the test's exception and added `weak-publisher-failure.toml`, which froze for at most 767 ms on three seeds |
+| 5ea0175: the staging test skipped subscriptions without a reservation | **Less strict.** 20dc72a bounds them at two retirements, instead of the former one |
+| a6b4e37 moved a test's assertion on duplicates before its loss | Restored for the frames after the lost one. Parity marks a frame as repaired, so `non_repair_duplicates` can miss a duplicate of such a keyframe |
+| 1d86a8c: the new `disk-faults` excuses a subscription saved just before an outage | Less strict, after seed 2 failed, but it is a limit that P5 already stated. It adds the recovery rule |
+| 8321a10 omits changes of failed hosts from the plan latency | Limited to its cause; the figures are not comparable with earlier ones |
+| 3993d33: the simulator retransmits a hello | As strict: TCP does so |
+| c7d3fe7 shortens a test's pause from 2 s to 1.5 s | As strict: a shorter pause is harder to detect, and 2 s now starts the publisher's hold |
+| 665cf77 deletes a new test that could not reach its timeout | Campaign seed 77008 replaces it |
+| The route retirement and MPEG-TS tests | They follow documented changes of the product. One deleted test has a successor in `split_pictures.rs` |
+
+## Results for 0.1.1
+
+The check gained datagram loss, stalls, bursts of changes at a leader's failure and a flood, all during its existing steps.
+
+| Build | Seed | Hosts, replicas | Result |
+|---|---:|---|---|
+| 7be8128 | 11 | 6, 3 | **failed** `checkDownlinkShedding`, as it must before bca9719. No tree used a long link, so no parity was used; the delays now force one |
+| 7be8128, 2 cores | 1 | 6, 3 | passed |
+| efd0811 | 12 | 6, 3 | **failed** `checkDownlinkShedding`: the estimate expired under a constant cap, and all tracks of that host missed frames for another second. The manual now states these trials, and the check excludes them; the product is unchanged |
+| efd0811 | 13 | 12, 5 | no result: the record exceeded the maximum length of a JSON string |
+| efd0811 | 13 | 12, 5 | **failed** through a fault of the check: links moved to the hosts' first addresses and bypassed the proxy. That probably explains the 56% in the run on b036f3e, and makes the runs with 10 hosts for 0.1.0 doubtful for P6. `minProxiedShare` now detects it |
+| 58de774 | 13 | 12, 5 | passed |
+| 58de774, all cores and 2 cores | 1 | 6, 3 | passed twice |
+| 6659cf9, two rounds | 21 | 6, 3 | passed |
+| 6659cf9 | 22 | 8, 5 | passed |
+| 6659cf9 | 23 | 16, 5 | passed, but only by excluding frames near its 63 stalls: 209 late frames, and 214 freezes in the steps that must lose none |
+
+These are all runs on the product code of 345e4ad, each with `PROMISES_EXTENDED=1`. Seeds 701 to 703 used a build with a less optimized
+director and command line, and the others a plain release build. A host with a slow downlink counts as failed in the frame columns.
+
+| Seed | Hosts, replicas | Faults | Stalls | Expected frames | Missed | Longest freeze | Saved changes | Accepted edits | Result |
+|---:|---|---:|---:|---:|---:|---:|---:|---:|---|
+| 701 | 6, 3 | 26 | 0 | 184,377 | 8 | 200 ms | 1,336 | 1,053 | passed |
+| 702 | 8, 5 | 30 | 0 | 384,142 | 0 | none | 1,453 | 1,075 | passed |
+| 703 | 12, 5 | 34 | 4 | 975,032 | 0 | none | 1,483 | 1,112 | **failed** `checkDownlinkShedding` only |
+| 704 | 6, 3 | 26 | 0 | 178,779 | 1 | one frame | 1,389 | 1,024 | passed |
+| 705 | 7, 5 | 29 | 0 | 256,231 | 15 | 33 ms | 1,387 | 1,079 | passed |
+| 706 | 12, 3 | 32 | 15 | 746,872 | 1 | one frame | 1,197 | 1,079 | passed |
+
+P1 to P8 held in all six. Their checks of freezes and late frames also pass without the exclusion for stalls. Parity
+reconstructed at least 73 fragments, and no uplink exceeded 99.3% of its limit in a second.
+
+**Open:** in seed 703, a downlink of 1.96 Mbps for 2.8 Mbps of traffic was never detected in 8 s. Nothing was shed, peers sent that host about
+5 Mbps, and it missed 2,197 frames with freezes of up to 7.8 s. No other host missed a frame. The suspected cause, which was not tested, is
+c8baf1e: it requires mostly video before loss counts, and this host receives mostly small packets.
