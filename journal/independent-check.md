@@ -146,4 +146,20 @@ reconstructed at least 73 fragments, and no uplink exceeded 99.3% of its limit i
 
 **Open:** in seed 703, a downlink of 1.96 Mbps for 2.8 Mbps of traffic was never detected in 8 s. Nothing was shed, peers sent that host about
 5 Mbps, and it missed 2,197 frames with freezes of up to 7.8 s. No other host missed a frame. The suspected cause, which was not tested, is
-c8baf1e: it requires mostly video before loss counts, and this host receives mostly small packets.
+c8baf1e: it requires mostly video before loss counts, and much of this host's traffic was audio.
+
+### Final code
+
+These are all runs on ed5d0c5, from a plain release build with `PROMISES_EXTENDED=1`. Timing changes the draws, so seed 703
+limited another host's downlink than above.
+
+| Seed | Hosts, replicas | Faults | Stalls | Expected frames | Missed | Longest freeze | Saved changes | Accepted edits | Result |
+|---:|---|---:|---:|---:|---:|---:|---:|---:|---|
+| 711 | 12, 3 | 32 | 11 | 803,394 | 14 | 560 ms | 1,302 | 1,129 | **failed** `checkDownlinkShedding` only |
+| 703 | 12, 5 | 34 | 15 | 747,520 | 15 | one frame | 1,240 | 1,107 | passed |
+| 712 | 8, 5 | 30 | 1 | 364,787 | 6 | 185 ms | 1,393 | 1,089 | passed |
+| 713 | 6, 3 | 26 | 0 | 182,768 | 0 | none | 1,378 | 1,082 | passed |
+
+P1 to P8 held in all four. Only seed 703 needs the exclusion for stalls, for 15 single frames in steps that must lose none.
+
+**Open:** in seed 711, the slow downlink was reported after 4.5 s instead of 2 s, and its host missed audio frames until then.
