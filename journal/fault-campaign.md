@@ -41,13 +41,19 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 
 The trace of seed 296 also showed hosts flooding each other with expired segments.
 
-## Open failures
+## Freezes after recovery
 
-These seeds freeze video for more than 500 ms after recovery. The evidence is from traces; no fix has confirmed a cause.
+Seeds 99387, 102533, 108168, 109321 and 109819 froze video for more than 500 ms after recovery. The subscriber stayed in the route.
+Descendants requested leases for lag and holes from a weak publisher, which declined copies; in two seeds, frames waited about 300 ms in
+its queue. All five pass since the change under "Standing queues". Seeds 105283 and 304548 still freeze for 550 ms and have not been traced.
 
-| Seeds | Evidence |
-|---|---|
-| 99387, 102533, 108168, 109321, 109819 | The subscriber stays in the route throughout. The publisher has one or two planned video copies and a reserve for repairs. Descendants request leases for lag and holes from it, and it declines copies. In seeds 99387 and 109819, frames wait about 300 ms in its queue; in seeds 99387 and 109321, it also declines a planned child |
+## Director messages at the uplink limit
+
+Seeds 200382, 208195 and 209086 exceeded a limit of 1.2 to 1.5 Mbps by up to 1.5% in one second. Each such second ended with an unpaced
+burst of 3 to 8 kB soon after the directors returned. The pacer charged messages to the director only after they had left. A fixed reserve
+would have cost such an uplink 5%. A message now waits until the 1 s window has room, and datagrams leave that room free. The summaries
+of 20 seeds of each built-in scenario did not change.
+
 ## Standing queues
 
 Shorter backfills removed only one source of a backlog, and seed 58754 failed again. Now, when the uplink's queue has been at least 180 ms
