@@ -90,3 +90,8 @@ Five runs are void, all through errors in operating them:
 
 The start time of those two was chosen in advance, outside the machines. In the nine checked runs, the crew's machine chose it
 after `lab prepare` and distributed it with the invitations.
+
+## Earlier runs on 40 machines
+
+Commits 595ed9a (seed 3) and e929bab (seed 1) missed none of 8.5 and 8.4 million frames. Video p99 was 117 and 126 ms, and the longest
+delivery gap 242 and 263 ms. The simulator gave 127 and 288 ms for the second run.
