@@ -7,7 +7,7 @@ use serde::Serialize;
 use trackmesh_host_core::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
 use trackmesh_protocol::invitation::Invitation;
 
-use super::prober::{Prober, Survey};
+use super::prober::Prober;
 use super::uplink::{compute_max_broadcast, compute_uplink_limit, measure_capacity};
 
 const REQUIRED_MTU_BYTES: usize = 1280;
@@ -79,14 +79,18 @@ pub async fn check_network(
     let [round_trip_ms, p95_round_trip_ms] =
         [0, samples.len() * 95 / 100].map(|index| samples[index].round_trip.as_secs_f64() * 1e3);
     let (mut path_mtu_bytes, mut datagram_bytes) = (None, MAX_DATAGRAM_BYTES);
+    let mut nat = NatBehavior::UdpBlocked;
     if !survey.is_udp_blocked {
+        let mappings =
+            survey.samples.iter().map(|sample| (sample.director, sample.response.mapped_address));
+        nat = classify_nat(&survey.local_addresses, mappings.collect());
         let mtu_bytes = measure_path_mtu(&mut prober, director).await?;
         path_mtu_bytes = Some(mtu_bytes);
         datagram_bytes = datagram_bytes.min(mtu_bytes - compute_ip_bytes(director, 0));
     }
     let uplink_bps = measure_capacity(&mut prober, director, datagram_bytes).await?;
     let mut report = NetworkReport {
-        nat: classify_nat(&survey),
+        nat,
         ipv6: survey.local_addresses.iter().any(is_global_ipv6),
         uplink_bps,
         uplink_limit_bps: compute_uplink_limit(uplink_bps, broadcast_bps),
@@ -128,19 +132,24 @@ fn is_global_ipv6(address: &SocketAddr) -> bool {
     matches!(address, SocketAddr::V6(address) if address.ip().segments()[0] & 0xe000 == 0x2000)
 }
 
-/// Describes IPv4 if a director answered over it, and otherwise IPv6.
-fn classify_nat(survey: &Survey) -> NatBehavior {
-    let has_ipv4 = survey.samples.iter().any(|sample| sample.director.is_ipv4());
-    let samples = survey.samples.iter().filter(|sample| sample.director.is_ipv4() == has_ipv4);
-    let local_addresses = &survey.local_addresses;
-    match samples.clone().map(|sample| sample.response.mapped_address).all_equal_value() {
-        _ if survey.is_udp_blocked => NatBehavior::UdpBlocked,
+/// `mappings` pairs each director with the source address that it saw. Describes IPv4 if a
+/// director answered over it, and otherwise IPv6.
+fn classify_nat(
+    local_addresses: &[SocketAddr],
+    mut mappings: Vec<(SocketAddr, SocketAddr)>,
+) -> NatBehavior {
+    let has_ipv4 = mappings.iter().any(|(director, _)| director.is_ipv4());
+    // A director that sees a local address is reached without translation.
+    mappings.retain(|(director, mapped)| {
+        director.is_ipv4() == has_ipv4 && !local_addresses.contains(mapped)
+    });
+    match mappings.iter().map(|(_, mapped)| mapped).all_equal_value() {
+        _ if mappings.is_empty() => NatBehavior::None,
         Err(_) => NatBehavior::PortRandomizing,
-        Ok(mapped) if local_addresses.contains(&mapped) => NatBehavior::None,
         Ok(mapped) if local_addresses.iter().any(|local| local.port() == mapped.port()) => {
             NatBehavior::PortPreserving
         }
-        Ok(_) if samples.map(|sample| sample.director).all_equal() => NatBehavior::Undetermined,
+        Ok(_) if mappings.iter().all_equal() => NatBehavior::Undetermined,
         Ok(_) => NatBehavior::EndpointIndependent,
     }
 }
@@ -196,3 +205,6 @@ impl NetworkReport {
         self.warnings.extend(applicable.map(|(_, advice)| advice.to_owned()));
     }
 }
+
+#[cfg(test)]
+mod tests;
