@@ -3,12 +3,19 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::control::{Hello, HostMessage, HostReport};
 use trackmesh_protocol::time::MonotonicTime;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(12);
+/// The director connection's IPv6 and TCP headers, with the timestamp option.
+pub const TCP_HEADER_BYTES: usize = 72;
+/// At the least MTU of IPv6.
+const TCP_SEGMENT_BYTES: usize = 1280 - TCP_HEADER_BYTES;
+/// A masked WebSocket frame header and a TLS 1.3 record.
+const MESSAGE_FRAMING_BYTES: usize = 8 + 22;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -19,8 +26,9 @@ enum State {
 
 pub(crate) struct DirectorConnection {
     state: State,
-    /// It drains at up to the uplink limit, and a disconnection clears it.
-    outgoing: VecDeque<HostMessage>,
+    /// Each message with its IP bytes. It drains at up to the uplink limit, and a disconnection
+    /// clears it.
+    outgoing: VecDeque<(HostMessage, usize)>,
     last_received_at: MonotonicTime,
     silence_timeout: Duration,
     /// Doubles with each timeout before a first round trip, so that a slow path eventually connects.
@@ -58,7 +66,8 @@ impl DirectorConnection {
         self.silence_timeout = self.initial_silence_timeout.max(path_timeout);
         self.has_round_trip = false;
         self.last_received_at = now;
-        self.outgoing = VecDeque::from([HostMessage::Hello(Box::new(hello))]);
+        self.outgoing.clear();
+        self.enqueue_message(HostMessage::Hello(Box::new(hello)));
     }
 
     pub fn handle_disconnected(&mut self) {
@@ -92,16 +101,23 @@ impl DirectorConnection {
 
     fn send_message(&mut self, message: HostMessage) {
         if self.is_established() {
-            self.outgoing.push_back(message);
+            self.enqueue_message(message);
         }
     }
 
-    pub fn peek_message(&self) -> Option<&HostMessage> {
-        self.outgoing.front()
+    fn enqueue_message(&mut self, message: HostMessage) {
+        let stream_bytes = encode_wire(&message).len() + MESSAGE_FRAMING_BYTES;
+        let header_bytes = stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES;
+        self.outgoing.push_back((message, stream_bytes + header_bytes));
+    }
+
+    /// Returns the size of the message that `poll_message` would return, or 0.
+    pub fn get_next_ip_bytes(&self) -> usize {
+        self.outgoing.front().map_or(0, |(_, ip_bytes)| *ip_bytes)
     }
 
     pub fn poll_message(&mut self) -> Option<HostMessage> {
-        self.outgoing.pop_front()
+        self.outgoing.pop_front().map(|(message, _)| message)
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {

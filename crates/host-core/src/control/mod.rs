@@ -6,7 +6,7 @@ mod reconnect_policy;
 mod reporter;
 mod session_clock;
 
-pub(crate) use connection::DirectorConnection;
+pub(crate) use connection::{DirectorConnection, TCP_HEADER_BYTES};
 pub(crate) use observed_addresses::ObservedAddresses;
 pub use reconnect_policy::ReconnectPolicy;
 pub(crate) use reporter::Reporter;

@@ -8,7 +8,6 @@ mod traversal;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, HostMessage, Rejection};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
@@ -17,7 +16,7 @@ use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
 pub use self::traversal::{Neighbor, Topology};
-use crate::control::DirectorConnection;
+use crate::control::{DirectorConnection, TCP_HEADER_BYTES};
 use crate::event::{DeliveredFrame, EventSink, HostEvent};
 use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
@@ -25,12 +24,6 @@ use crate::status::HostStatus;
 /// A stalled replica can commit the join of a previous process after that of its successor. A
 /// process that is fenced within this time of its start therefore joins again, once.
 const REJOIN_PERIOD: Duration = Duration::from_secs(120);
-/// The director connection's IPv6 and TCP headers, with the timestamp option.
-const TCP_HEADER_BYTES: usize = 72;
-/// At the least MTU of IPv6.
-const TCP_SEGMENT_BYTES: usize = 1280 - TCP_HEADER_BYTES;
-/// A masked WebSocket frame header and a TLS 1.3 record.
-const MESSAGE_FRAMING_BYTES: usize = 8 + 22;
 
 #[derive(Clone, Debug)]
 pub struct HostConfig {
@@ -148,10 +141,7 @@ impl HostCore {
 
     /// A message waits only while it would exceed the uplink limit, and then precedes all datagrams.
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
-        let ip_bytes = self.outputs.director.peek_message().map_or(0, |message| {
-            let stream_bytes = encode_wire(message).len() + MESSAGE_FRAMING_BYTES;
-            stream_bytes + stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES
-        });
+        let ip_bytes = self.outputs.director.get_next_ip_bytes();
         if let Some(member) = &mut self.member
             && !member.endpoint.reserve_external_bytes(ip_bytes)
         {
