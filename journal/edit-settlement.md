@@ -31,6 +31,11 @@ forwards the answers. A peer that answers stops delivering the ended incarnation
 crashed during a director outage, and the verdict was `indeterminate`. Hosts keep nothing on disk, so no
 protocol recovers that evidence. The checker now binds this verdict to surviving subscribers only.
 
+**The same holds for a partition.** A publisher and a subscriber that reach each other but no director must keep
+exchanging frames (P5), and cannot tell that from an outage of all directors. The directors cannot tell it from two crashes.
+Waiting for both would withhold a restarted publisher's track for as long as any subscriber stays dead. So the verdict is
+`indeterminate`, which claims nothing about those frames, and never `accepted` or `refused`.
+
 ## Timestamps of an earlier incarnation
 
 Campaign seed 10987 broke P4: a publisher's clock had jumped 1 s ahead, it restarted, and it accepted an

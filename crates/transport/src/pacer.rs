@@ -25,7 +25,7 @@ pub struct Pacer {
     updated_at: MonotonicTime,
     /// How late the current wake-up is, until `refill_tokens` has credited it.
     pub lateness: Duration,
-    /// Restrains the sender only in a saturated second that starts with a late batch.
+    /// Restrains the sender only in a saturated second that has a late wake-up.
     pub window: RateWindow,
 }
 
@@ -37,7 +37,7 @@ impl Pacer {
             available_bytes: 2.0 * PACKET_BYTES,
             updated_at: now,
             lateness: Duration::ZERO,
-            window: RateWindow::new(limit_bps),
+            window: RateWindow::new(now, limit_bps),
         };
         pacer.refill_tokens(now, limit_bps);
         pacer

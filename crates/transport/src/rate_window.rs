@@ -1,4 +1,7 @@
 //! The hard limit on the IP bytes sent in any second.
+//!
+//! A forward jump of the clock looks like a late wake-up. Bytes therefore stay in the window for
+//! 1 s plus the longest interval between two readings of the clock since they were sent.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,32 +21,49 @@ pub struct RateWindow {
     used_bytes: usize,
     /// Kept free for a message that waits in `reserve_bytes`.
     reserved_bytes: usize,
-    /// The time at which bytes leave the window, and their count.
+    /// The time at which bytes were sent, and their count.
     entries: VecDeque<(MonotonicTime, usize)>,
+    /// The end and length of each clock interval after the first entry that exceeds all later ones.
+    intervals: VecDeque<(MonotonicTime, Duration)>,
+    updated_at: MonotonicTime,
 }
 
 impl RateWindow {
-    pub fn new(limit_bps: u64) -> Self {
+    pub fn new(now: MonotonicTime, limit_bps: u64) -> Self {
         let limit_bytes = (limit_bps as f64 / 8.0 * LIMIT_FACTOR) as usize;
         Self {
             limit_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES),
             used_bytes: 0,
             reserved_bytes: 0,
             entries: VecDeque::new(),
+            intervals: VecDeque::new(),
+            updated_at: now,
         }
     }
 
     pub fn remove_expired(&mut self, now: MonotonicTime) {
-        while let Some((_, ip_bytes)) = self.entries.pop_front_if(|entry| entry.0 <= now) {
+        if now <= self.updated_at {
+            return;
+        }
+        let interval = now - std::mem::replace(&mut self.updated_at, now);
+        while self.intervals.pop_back_if(|(_, length)| *length <= interval).is_some() {}
+        self.intervals.push_back((now, interval));
+        while let Some(&(sent_at, ip_bytes)) = self.entries.front() {
+            while self.intervals.pop_front_if(|(end, _)| *end <= sent_at).is_some() {}
+            if self.compute_expiry(sent_at) > now {
+                return;
+            }
+            self.entries.pop_front();
             self.used_bytes -= ip_bytes;
         }
+        self.intervals.clear();
     }
 
     pub fn record_packet(&mut self, now: MonotonicTime, ip_bytes: usize) {
         self.used_bytes += ip_bytes;
         match self.entries.back_mut() {
-            Some((expires_at, total)) if *expires_at > now + WINDOW => *total += ip_bytes,
-            _ => self.entries.push_back((now + WINDOW + RESOLUTION, ip_bytes)),
+            Some((sent_at, total)) if now < *sent_at + RESOLUTION => *total += ip_bytes,
+            _ => self.entries.push_back((now, ip_bytes)),
         }
     }
 
@@ -64,10 +84,15 @@ impl RateWindow {
             (MonotonicTime::MIN, self.used_bytes + self.reserved_bytes);
         let mut entries = self.entries.iter();
         while used_bytes + MAX_IP_PACKET_BYTES > self.limit_bytes
-            && let Some(&(expires_at, ip_bytes)) = entries.next()
+            && let Some(&(sent_at, ip_bytes)) = entries.next()
         {
-            (time, used_bytes) = (expires_at, used_bytes - ip_bytes);
+            (time, used_bytes) = (self.compute_expiry(sent_at), used_bytes - ip_bytes);
         }
         time
+    }
+
+    fn compute_expiry(&self, sent_at: MonotonicTime) -> MonotonicTime {
+        let longest_interval = self.intervals.front().map_or(Duration::ZERO, |(_, length)| *length);
+        sent_at + WINDOW + RESOLUTION + longest_interval
     }
 }

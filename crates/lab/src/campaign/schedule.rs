@@ -87,7 +87,7 @@ impl ScheduleGenerator {
             "faults": self.faults,
             "criteria": {
                 // Admission keeps saturation too short for the 100 ms of excess that P6 tolerates.
-                "gates": [{ "metric": "max_uplink_utilization", "max": self.compute_max_uplink_utilization() }],
+                "gates": [{ "metric": "max_uplink_utilization", "max": 1.0 }],
                 "exclude_shed": allow_shedding || loses_uplink,
                 "min_demand_ratio_after_shedding": min_demand_ratio,
                 "clock_offset_error_ms": self.compute_clock_offset_error_ms(),
@@ -109,12 +109,6 @@ impl ScheduleGenerator {
         let resets_offset = ["clock_step_ms", "crash", "hang", "leave"].into_iter().any(has_kind);
         u64::from(has_kind("pause")) * step_ms
             + u64::from(has_kind("uplink_factor") && resets_offset) * UPLINK_QUEUE_MS
-    }
-
-    /// A host cannot tell a forward clock step from a late wake-up, which its pacer makes up for.
-    fn compute_max_uplink_utilization(&self) -> f64 {
-        let has_step = self.faults.iter().any(|fault| fault["kind"]["clock_step_ms"].is_u64());
-        if has_step { 1.03 } else { 1.0 }
     }
 
     fn draw_session(&mut self, demand_ratio: f64) -> Value {

@@ -88,6 +88,26 @@ fn late_wake_ups_exceed_neither_the_limit_nor_a_burst_of_30_ms() {
 }
 
 #[test]
+fn a_forward_clock_jump_does_not_exceed_the_limit() {
+    for jump_ms in [5, 20, 100, 350, 5000] {
+        let mut network = Network::create_connected(3);
+        network.capture = Some(Vec::new());
+        for elapsed_ms in 0..2400 {
+            if elapsed_ms == 1200 {
+                network.nodes[0].clock_offset_us += jump_ms * 1000;
+            }
+            for index in 0..4 {
+                network.send_message(0, 1 + index % 2, MessageClass::Video, vec![0; 1200]);
+            }
+            network.advance_ms(1);
+        }
+        let peak_bits = measure_peak_bits(&network, 1_000_000);
+        let expected_bits = LIMIT_BPS * 98 / 100..=LIMIT_BPS;
+        assert!(expected_bits.contains(&peak_bits), "jump_ms={jump_ms} peak_bits={peak_bits}");
+    }
+}
+
+#[test]
 fn order_is_by_class_then_origin_time_across_peers() {
     let mut network = Network::create_connected(5);
     let now = network.get_local_time(0);
