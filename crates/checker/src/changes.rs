@@ -40,6 +40,8 @@ pub struct ChangeTiming {
 #[derive(Clone, Copy)]
 pub struct Lifetime {
     pub added: ChangeTiming,
+    /// `None` if the adding change is unresolved.
+    pub added_version: Option<u64>,
     pub removed: Option<ChangeTiming>,
 }
 
@@ -113,7 +115,11 @@ impl<'a> ChangeHistory<'a> {
             }
             for &subscription in &result.change.subscribed {
                 if active.insert(subscription) {
-                    let lifetime = Lifetime { added: result.timing, removed: None };
+                    let lifetime = Lifetime {
+                        added: result.timing,
+                        added_version: result.version(),
+                        removed: None,
+                    };
                     lifetimes.entry(subscription).or_default().push(lifetime);
                 }
             }

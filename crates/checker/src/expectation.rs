@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::changes::{ChangeHistory, Lifetime, UnresolvedEffects};
 use crate::criteria::{Criteria, Recovery};
-use crate::event::{FaultScope, PlanObservation, SessionIndex, Subscription};
+use crate::event::{Event, FaultScope, PlanObservation, SessionIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, RECOVERY_US, SECOND_US};
 use crate::run::Run;
 use crate::shedding::find_needless_shedding;
@@ -38,6 +38,19 @@ impl Lifetime {
             window.start_us = self.added.saved_us;
         }
         window.extend(-criteria.subscription_grace_us(), -DEADLINE_US).intersect(run.measurement)
+    }
+
+    /// Returns the time of the first delivery that shows a route for this lifetime. A frame that was
+    /// captured before its publisher had the adding version belongs to an earlier lifetime.
+    fn find_start_time(&self, run: &Run, subscription: Subscription) -> Option<i64> {
+        let track = &run.tracks[&subscription.track];
+        let (applied_us, _) = run.events().find(|(_, event)| {
+            matches!(**event, Event::ManifestApplied { host, version }
+                if host == track.declaration.publisher && Some(version) >= self.added_version)
+        })?;
+        let first_index = track.find_capture_index(applied_us);
+        let mut deliveries = run.get_deliveries(subscription).iter();
+        deliveries.find(|entry| entry.capture_index >= Some(first_index)).map(|entry| entry.time_us)
     }
 }
 
@@ -117,13 +130,12 @@ impl Expectation {
                 self.exclusions.push(staged.extend(0, DEADLINE_US));
             }
         }
-        for saved_us in self.lifetimes.iter().map(|lifetime| lifetime.added.saved_us) {
+        for lifetime in &self.lifetimes {
+            let saved_us = lifetime.added.saved_us;
             let grace = Interval::new(saved_us, saved_us + criteria.subscription_grace_us());
             for outage in outages().filter(|outage| grace.contains(outage.start_us)) {
-                let times = run.get_deliveries(self.subscription).iter().map(|entry| entry.time_us);
-                let end_us = times
-                    .filter(|time_us| *time_us > saved_us)
-                    .fold(outage.end_us + RECOVERY_US, i64::min);
+                let start_us = lifetime.find_start_time(run, self.subscription);
+                let end_us = start_us.unwrap_or(INFINITY_US).min(outage.end_us + RECOVERY_US);
                 self.exclusions.push(Interval::new(saved_us, end_us));
             }
         }

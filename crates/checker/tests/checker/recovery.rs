@@ -126,3 +126,39 @@ fn an_indeterminate_verdict_binds_the_earlier_frames_of_survivors_only() {
     run.add_fault(FaultScope::Host(LEAF), 4500..5000);
     run.assert_passes();
 }
+
+/// `LEAF` unsubscribes at 2980 ms and subscribes again at 3000 ms. The frame of 3000 ms is still in
+/// flight when that is saved. The directors are down from `outage_start_ms` until 6000 ms.
+fn build_resubscription_before_outage(outage_start_ms: i64) -> Fixture {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 4000, exclude_fault_period: false, allow_shedding: false });
+    run.save_change(2980, 2, build_unsubscribe(1));
+    run.save_change(3000, 3, build_subscribe(2));
+    run.add_event(3020, Event::ManifestApplied { host: PUBLISHER, version: 3 });
+    run.add_fault(FaultScope::Director, outage_start_ms..6000);
+    run
+}
+
+#[test]
+fn a_frame_of_the_previous_subscription_does_not_show_that_the_next_one_was_routed() {
+    let mut run = build_resubscription_before_outage(3015);
+    run.remove_deliveries(LEAF_VIDEO, 3040..8000);
+    run.assert_passes();
+}
+
+#[test]
+fn a_director_outage_excuses_only_the_start_of_a_subscription_that_was_just_saved() {
+    for (outage_start_ms, missed_ms, expected_text) in [
+        // The subscription had started.
+        (3015, 3080..8000, "froze for 4000 ms"),
+        // It starts too long after the outage.
+        (3015, 3040..10_200, "froze for 2200 ms"),
+        // The directors had the whole grace period to route it.
+        (4100, 3040..8000, "froze for 4000 ms"),
+    ] {
+        let mut run = build_resubscription_before_outage(outage_start_ms);
+        run.remove_deliveries(LEAF_VIDEO, missed_ms);
+        run.assert_violates(Rule::Gate, expected_text);
+    }
+}
