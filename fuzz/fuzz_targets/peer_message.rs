@@ -75,6 +75,7 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
             incarnation,
             route: route.id,
             cause,
+            is_starved: cause == RepairCause::Silence,
             first_frame: 0,
             holdings,
         })

@@ -132,6 +132,8 @@ pub struct RepairRequest {
     pub incarnation: Incarnation,
     pub route: RouteId,
     pub cause: RepairCause,
+    /// Whether the parent has stopped delivering even late frames.
+    pub is_starved: bool,
     pub first_frame: u64,
     /// What the sender has of `first_frame` and the frames after it.
     pub holdings: Vec<Holding>,

@@ -59,11 +59,14 @@ pub fn run_campaign(
 /// The thread's name puts `seed` in the message of a panic, also if that aborts the process.
 fn run_schedule_in_thread(seed: u64) -> Result<ScheduleResult> {
     let builder = thread::Builder::new().name(format!("seed={seed}"));
-    builder.spawn(move || run_schedule(seed))?.join().map_err(|_| anyhow!("a node panicked"))?
+    builder
+        .spawn(move || run_schedule(seed, &generate_schedule(seed)))?
+        .join()
+        .map_err(|_| anyhow!("a node panicked"))?
 }
 
-fn run_schedule(seed: u64) -> Result<ScheduleResult> {
-    let scenario = Scenario::parse_toml(&format!("seed-{seed}"), &generate_schedule(seed))?;
+fn run_schedule(seed: u64, schedule: &str) -> Result<ScheduleResult> {
+    let scenario = Scenario::parse_toml(&format!("seed-{seed}"), schedule)?;
     let mut workload = scenario.expand(seed, &Overrides::default())?;
     workload.criteria.late_delivery_tolerance_ms = LATE_DELIVERY_TOLERANCE_MS;
     let mut simulation = Simulation::new(&workload, None)?;

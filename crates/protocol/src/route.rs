@@ -1,5 +1,7 @@
 //! One stream's immutable forwarding tree with its backups.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{HostId, RouteId, StreamId};
@@ -68,6 +70,16 @@ impl Route {
                 node.parent.map_or(index == 0, precedes) && node.backup.is_none_or(precedes)
             })
     }
+}
+
+/// Returns the part of `uplink_bps` that heartbeats, feedback and routes take: 6%, within bounds.
+pub fn estimate_signaling_bps(uplink_bps: u64) -> u64 {
+    (uplink_bps.saturating_mul(6) / 100).clamp(80_000, 130_000).min(uplink_bps / 8)
+}
+
+/// Returns the bytes that `bitrate_bps` transfers in `duration`.
+pub fn compute_transfer_bytes(bitrate_bps: u64, duration: Duration) -> usize {
+    (bitrate_bps as f64 / 8.0 * duration.as_secs_f64()) as usize
 }
 
 /// Returns the IP-level bitrate of one copy of a stream with the payload bitrate `bitrate_bps`.

@@ -300,6 +300,7 @@ impl Connection {
             counters: &mut context.counters,
             loss_permille: self.sent.get_loss_permille(),
             is_congested: now < self.outbound_congested_until,
+            uplink_bps: context.estimator.estimate.current_bps,
         };
         (&mut self.cache, target)
     }

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha20Rng;
 use trackmesh_protocol::control::Peer;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::keys::PublicKey;
+use trackmesh_protocol::route::estimate_signaling_bps;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -253,10 +254,23 @@ impl Endpoint {
 
     /// Returns the time needed to send all queued messages.
     pub fn queue_delay(&self) -> Duration {
-        let queued_bits = 8 * self.scheduler.queued_bytes.iter().sum::<usize>() as u64;
-        let rate_bps =
-            self.context.estimator.get_pacing_rate_bps(self.now).min(self.uplink_estimate_bps());
-        Duration::from_micros(queued_bits * 1_000_000 / rate_bps.max(1))
+        let [control, audio, video, _] = self.scheduler.queued_bytes;
+        compute_send_time(control + audio + video, self.get_send_rate_bps())
+    }
+
+    /// Returns how long a new `Video` message waits. It passes the deferred messages, and signaling
+    /// passes it.
+    pub fn estimate_video_delay(&self) -> Duration {
+        let [control, audio, video, deferred] = self.scheduler.queued_bytes;
+        let rate_bps = self.get_send_rate_bps();
+        compute_send_time(
+            control + audio + video - deferred,
+            rate_bps - estimate_signaling_bps(rate_bps),
+        )
+    }
+
+    fn get_send_rate_bps(&self) -> u64 {
+        self.context.estimator.get_pacing_rate_bps(self.now).min(self.uplink_estimate_bps())
     }
 
     /// Sends the `Video` messages that are queued now after newer ones, if they have not expired by then.
@@ -383,4 +397,8 @@ impl Endpoint {
     fn reschedule_link(&mut self, index: usize) {
         self.scheduler.update_link(self.now, index, self.links[index].as_ref());
     }
+}
+
+fn compute_send_time(byte_count: usize, rate_bps: u64) -> Duration {
+    Duration::from_micros(byte_count as u64 * 8_000_000 / rate_bps.max(1))
 }

@@ -8,6 +8,7 @@ use std::collections::vec_deque::IterMut;
 use std::ops::Range;
 use std::time::Duration;
 
+use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::send_history::evict_entries;
@@ -28,25 +29,29 @@ const MIN_NACKED_COPY_ROUND_TRIP: Duration = Duration::from_millis(50);
 const RESEND_LEAD: Duration = Duration::from_millis(200);
 /// From this loss on, resent media goes last, so that one failing link cannot delay the others.
 const HEAVY_LOSS_PERMILLE: u16 = 150;
+const MAX_RETRANSMISSION_BURST_BYTES: usize = 160 << 10;
+const MAX_SPECULATION_BURST_BYTES: usize = 32 << 10;
+/// On a slow uplink, a burst of speculative copies is also limited to this sending time.
+const MAX_SPECULATION_BURST_DURATION: Duration = Duration::from_millis(30);
 
-/// Earns one byte for each `DIVISOR` original bytes, and holds at most `CAPACITY_BYTES`.
+/// Earns one byte for each `DIVISOR` original bytes.
 #[derive(Default)]
-struct Budget<const DIVISOR: usize, const CAPACITY_BYTES: usize> {
+struct Budget<const DIVISOR: usize> {
     spent_bytes: usize,
 }
 
-impl<const DIVISOR: usize, const CAPACITY_BYTES: usize> Budget<DIVISOR, CAPACITY_BYTES> {
+impl<const DIVISOR: usize> Budget<DIVISOR> {
     fn record_original(&mut self, queued: &QueuedMessage) {
         self.spent_bytes = self.spent_bytes.saturating_sub(queued.estimate_ip_bytes() / DIVISOR);
     }
 
-    /// Returns `false`, and charges nothing, if `queued` exceeds the budget.
-    fn charge_message(&mut self, queued: &QueuedMessage) -> bool {
+    /// Returns `false`, and charges nothing, if `queued` exceeds a budget of `capacity_bytes`.
+    fn charge_message(&mut self, queued: &QueuedMessage, capacity_bytes: usize) -> bool {
         let spent_bytes = self.spent_bytes + queued.estimate_ip_bytes();
-        if spent_bytes <= CAPACITY_BYTES {
+        if spent_bytes <= capacity_bytes {
             self.spent_bytes = spent_bytes;
         }
-        spent_bytes <= CAPACITY_BYTES
+        spent_bytes <= capacity_bytes
     }
 }
 
@@ -69,9 +74,10 @@ pub struct ResendTarget<'a> {
     /// Packets that wait in a queue are overdue too, and speculative copies would lengthen it.
     pub is_congested: bool,
     pub loss_permille: u16,
+    pub uplink_bps: u64,
 }
 
-type SpeculationBudget = Budget<32, { 32 << 10 }>;
+type SpeculationBudget = Budget<32>;
 
 impl ResendTarget<'_> {
     fn push_message(&mut self, cached: &mut CachedMessage, speculative: bool) {
@@ -89,9 +95,11 @@ impl ResendTarget<'_> {
     }
 
     fn push_copy(&mut self, cached: &mut CachedMessage, budget: &mut SpeculationBudget) {
+        let capacity_bytes = MAX_SPECULATION_BURST_BYTES
+            .min(compute_transfer_bytes(self.uplink_bps, MAX_SPECULATION_BURST_DURATION));
         if !self.is_congested
             && cached.queued.message.expires_at >= self.arrival_time
-            && budget.charge_message(&cached.queued)
+            && budget.charge_message(&cached.queued, capacity_bytes)
         {
             self.counters.speculative_copies += 1;
             cached.copy_count = cached.copy_count.saturating_add(1);
@@ -106,7 +114,7 @@ pub struct RetransmissionCache {
     media: VecDeque<CachedMessage>,
     control: VecDeque<CachedMessage>,
     /// Control messages are exempt.
-    retransmission_budget: Budget<3, { 160 << 10 }>,
+    retransmission_budget: Budget<3>,
     speculation_budget: SpeculationBudget,
 }
 
@@ -150,7 +158,11 @@ impl RetransmissionCache {
                 }
             } else if cached.queued.message.expires_at < target.arrival_time {
                 target.counters.expired_messages += 1;
-            } else if is_media && !self.retransmission_budget.charge_message(&cached.queued) {
+            } else if is_media
+                && !self
+                    .retransmission_budget
+                    .charge_message(&cached.queued, MAX_RETRANSMISSION_BURST_BYTES)
+            {
                 target.counters.suppressed_retransmissions += 1;
             } else {
                 target.push_message(cached, false);

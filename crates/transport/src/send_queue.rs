@@ -18,8 +18,10 @@ const ESTIMATED_OVERHEAD_BYTES: usize = 58;
 
 /// The smallest value is sent first. The last field is the endpoint-wide submission order.
 pub type Priority = (MessageClass, MonotonicTime, u64);
-/// Estimated IP bytes of the queued `Control`, `Audio` and `Video` messages, in that order.
-pub type QueuedBytes = [usize; 3];
+/// Estimated IP bytes of the queued `Control`, `Audio` and `Video` messages, in that order, and
+/// of those among them that are deferred.
+pub type QueuedBytes = [usize; 4];
+const DEFERRED_BYTES_INDEX: usize = 3;
 
 /// A message, or one fragment of a `Control` message, that fits one datagram.
 #[derive(Clone)]
@@ -36,6 +38,13 @@ pub struct QueuedMessage {
 impl QueuedMessage {
     pub fn estimate_ip_bytes(&self) -> usize {
         self.message.body.len() + ESTIMATED_OVERHEAD_BYTES
+    }
+
+    /// Returns the entries of `QueuedBytes` that count this message. A deferred message has its
+    /// expiry as `send_by`, so newer ones pass it.
+    fn iter_counter_indexes(&self) -> impl Iterator<Item = usize> {
+        let is_deferred = self.message.send_by == self.message.expires_at;
+        [self.message.class as usize].into_iter().chain(is_deferred.then_some(DEFERRED_BYTES_INDEX))
     }
 
     /// Appends the frame to `plaintext`, or returns `false` if it does not fit.
@@ -99,7 +108,9 @@ impl SendQueue {
                 self.advisory.partition_point(|other| other.message.expires_at <= expires_at);
             self.advisory.insert(index, queued);
         } else {
-            self.queued_bytes[queued.message.class as usize] += queued.estimate_ip_bytes();
+            for index in queued.iter_counter_indexes() {
+                self.queued_bytes[index] += queued.estimate_ip_bytes();
+            }
             self.reliable.push(queued);
         }
     }
@@ -110,19 +121,21 @@ impl SendQueue {
 
     pub fn pop_reliable(&mut self) -> Option<QueuedMessage> {
         let queued = self.reliable.pop()?;
-        self.queued_bytes[queued.message.class as usize] -= queued.estimate_ip_bytes();
+        for index in queued.iter_counter_indexes() {
+            self.queued_bytes[index] -= queued.estimate_ip_bytes();
+        }
         Some(queued)
     }
 
     /// Moves the `send_by` time of each `Video` message to its expiry.
     pub fn defer_video(&mut self) {
-        let mut messages = std::mem::take(&mut self.reliable).into_vec();
-        for QueuedMessage { message, .. } in &mut messages {
-            if message.class == MessageClass::Video {
-                message.send_by = message.expires_at;
+        self.queued_bytes = QueuedBytes::default();
+        for mut queued in std::mem::take(&mut self.reliable) {
+            if queued.message.class == MessageClass::Video {
+                queued.message.send_by = queued.message.expires_at;
             }
+            self.push_message(queued);
         }
-        self.reliable = messages.into();
     }
 
     /// Drops leading messages that expire before `arrival_time` and returns their count.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trackmesh_protocol::edit::AppliedEdit;
 use trackmesh_protocol::ids::{Incarnation, RouteId};
-use trackmesh_protocol::route::Route;
+use trackmesh_protocol::route::{Route, compute_transfer_bytes};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
@@ -64,7 +64,7 @@ impl PublishedStream {
     pub fn validate_size(&self, payload_bytes: usize, uplink_bps: u64) -> Result<(), PublishError> {
         let nodes = self.route.iter().flat_map(|route| &route.nodes);
         let copy_count = nodes.filter(|node| node.parent == Some(0)).count();
-        let uplink_bytes = (uplink_bps as f64 / 8.0 * FRAME_LIFETIME.as_secs_f64()) as usize;
+        let uplink_bytes = compute_transfer_bytes(uplink_bps, FRAME_LIFETIME);
         match uplink_bytes.checked_div(copy_count) {
             Some(limit_bytes) if payload_bytes > limit_bytes => {
                 Err(PublishError::FrameExceedsUplink { payload_bytes, limit_bytes, copy_count })

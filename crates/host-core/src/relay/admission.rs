@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
 use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::route::RouteNode;
+use trackmesh_protocol::route::{RouteNode, estimate_signaling_bps};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Streams;
@@ -47,6 +47,7 @@ enum Precedence {
     /// The plan reserves capacity for the children of a failed host. Their descendants see the
     /// same lag, so a lease closer to the publisher comes first.
     PlannedBackup {
+        is_starved: Reverse<bool>,
         cause: Reverse<RepairCause>,
         depth: usize,
     },
@@ -93,9 +94,6 @@ pub(super) fn admit_outputs(
                 let declined = is_shed || output.is_deferred || (leaving && is_relayed);
                 if declined && !output.declined && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
-                    if output.lease.is_some() {
-                        stream.lease_refusals.insert(output.host, links.now);
-                    }
                 }
                 output.declined = declined;
                 output.sending = !is_shed && !links.is_absent(output.host);
@@ -153,13 +151,13 @@ fn find_copies_over_budget(
     let has_decreased = estimate_bps < links.endpoint.confirmed_uplink_estimate_bps();
     let percent = if has_decreased { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
     let mut remaining_bps = estimate_bps / 100 * percent;
+    let signaling_headroom_bps =
+        (remaining_bps + estimate_signaling_bps(estimate_bps)).saturating_sub(estimate_bps);
     let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
     let reserve_bps = (remaining_bps as f64 * stall_share) as u64;
     let mut restrictions = BTreeMap::new();
     for candidate in candidates {
-        let needs_headroom = matches!(candidate.precedence, Precedence::OtherLease(_))
-            && candidate.kind == TrackKind::Video;
-        let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
+        let headroom_bps = select_headroom_bps(&candidate, signaling_headroom_bps);
         let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
             select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
@@ -169,6 +167,22 @@ fn find_copies_over_budget(
         restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
     }
     restrictions
+}
+
+/// Returns the part of the budget that `candidate` must leave free. Like the plan, a video lease
+/// leaves `signaling_headroom_bps`, by which signaling exceeds the rest of a slow uplink.
+fn select_headroom_bps(candidate: &Candidate, signaling_headroom_bps: u64) -> u64 {
+    match candidate.precedence {
+        _ if candidate.kind == TrackKind::Audio => 0,
+        Precedence::FirstCopy
+        | Precedence::ChildWithoutBackup
+        | Precedence::Child
+        | Precedence::CorroboratedFailure => 0,
+        Precedence::PlannedBackup { .. }
+        | Precedence::BypassedChild
+        | Precedence::UnrequestedLease => signaling_headroom_bps,
+        Precedence::OtherLease(_) => UNPLANNED_LEASE_HEADROOM_BPS,
+    }
 }
 
 /// The reserve restricts only video whose receiver has another supplier.
@@ -192,7 +206,7 @@ fn is_bypassed(now: MonotonicTime, position: &RoutePosition, output: &Output) ->
     let is_orphan = |other: &Output| {
         other
             .lease
-            .is_some_and(|lease| lease.is_retry && now - lease.granted_at < MAX_BYPASS_DURATION)
+            .is_some_and(|lease| lease.is_starved && now - lease.granted_at < MAX_BYPASS_DURATION)
             && position.find_node(other.host).is_some_and(|node| {
                 node.backup == Some(position.index)
                     && node.parent == position.route.find_index(output.host)
@@ -221,7 +235,11 @@ fn rank_output(
                 return Precedence::CorroboratedFailure;
             }
             let depth = std::iter::successors(get_parent(node), get_parent).count();
-            Precedence::PlannedBackup { cause: Reverse(lease.cause), depth }
+            Precedence::PlannedBackup {
+                is_starved: Reverse(lease.is_starved),
+                cause: Reverse(lease.cause),
+                depth,
+            }
         }
         Some(lease) => Precedence::OtherLease(Reverse(lease.cause)),
     }

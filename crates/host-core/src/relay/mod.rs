@@ -245,7 +245,7 @@ impl Relay {
             stream.review_upstreams(links);
             now - stream.last_message_at < STREAM_IDLE_TIMEOUT
         });
-        if self.backlog.detect_standing_queue(now, links.endpoint.queue_delay()) {
+        if self.backlog.detect_standing_queue(now, links.endpoint.estimate_video_delay()) {
             links.endpoint.defer_queued_video();
         }
         if now >= self.next_admission_at {

@@ -8,10 +8,13 @@ use trackmesh_protocol::route::{Route, RouteNode};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::upstream::Upstream;
+use crate::links::Links;
 use crate::message::RepairCause;
 
 /// The assumed delay of a hop that this host cannot measure.
 const RELAY_HOP_DELAY: Duration = Duration::from_millis(35);
+/// An unrequested lease lasts one round trip plus this time, unless its holder asks for it.
+const PROVISIONAL_LEASE_MARGIN: Duration = Duration::from_millis(200);
 
 pub(crate) struct RoutePosition {
     pub route: Arc<Route>,
@@ -71,8 +74,13 @@ pub(crate) struct Lease {
     pub expires_at: MonotonicTime,
     /// Present while the holder has not asked for the lease: the first frame that it was sent.
     pub first_pushed_frame: Option<u64>,
-    /// Whether the holder's need has lasted: it was declined, or it holds a lease on an earlier route.
-    pub is_retry: bool,
+    /// See `RepairRequest::is_starved`.
+    pub is_starved: bool,
+}
+
+/// Returns when a lease ends that `holder` has not requested on its route.
+pub(super) fn compute_provisional_expiry(links: &Links, holder: HostId) -> MonotonicTime {
+    links.now + links.get_round_trip(holder) + PROVISIONAL_LEASE_MARGIN
 }
 
 impl RoutePosition {
@@ -108,6 +116,24 @@ impl RoutePosition {
         })
     }
 
+    /// Continues the repairs of the `previous` route, as holder and as supplier, for each host whose
+    /// parent has not changed. Otherwise each new route would cost a round trip and a backfill.
+    pub fn inherit_repairs(&mut self, links: &Links, previous: &Self) {
+        if let Some((upstream, previous)) = self.upstream.as_mut().zip(previous.upstream.as_ref()) {
+            upstream.inherit_repair(links.now, previous);
+        }
+        for Output { host, lease, .. } in &previous.outputs {
+            if let Some(lease) =
+                lease.filter(|lease| lease.is_starved || lease.cause > RepairCause::Lag)
+                && lease.first_pushed_frame.is_none()
+                && self.find_parent(*host) == previous.find_parent(*host)
+            {
+                let expires_at = lease.expires_at.min(compute_provisional_expiry(links, *host));
+                self.outputs.push(Output::new(*host, Some(Lease { expires_at, ..lease }), 0));
+            }
+        }
+    }
+
     pub fn is_subscriber(&self) -> bool {
         self.is_subscriber
     }
@@ -120,6 +146,10 @@ impl RoutePosition {
     /// Returns the hosts whose planned backup is this host.
     pub fn iter_protected_hosts(&self) -> impl Iterator<Item = HostId> {
         self.route.nodes.iter().filter(|node| node.backup == Some(self.index)).map(|node| node.host)
+    }
+
+    pub fn find_parent(&self, host: HostId) -> Option<HostId> {
+        Some(self.route.get_node(self.find_node(host)?.parent?).host)
     }
 
     pub fn find_node(&self, host: HostId) -> Option<&RouteNode> {

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::time::MonotonicTime;
 
-use super::position::{Lease, Output};
+use super::position::{Lease, Output, compute_provisional_expiry};
 use super::stream::Stream;
 use super::upstream::{MissingFrame, RepairAction};
 use crate::event::TraceEvent;
@@ -16,16 +15,15 @@ use crate::message::{RepairCause, RepairRequest, Signal, encode_signal};
 
 /// A lease outlasts two lost renewals.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
-/// A host that finds no other supplier asks again within this time of a refusal.
-const RETRY_WINDOW: Duration = Duration::from_millis(1500);
 /// The frames that one request with the cause `Hole` covers.
 const HOLE_FRAME_COUNT: u64 = 2;
 /// Holes and unrequested repairs use spare capacity only, so that they cannot feed a collapse.
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// The frames that a failed parent has typically not forwarded by the time that it is suspected.
 const PUSH_WINDOW: Duration = Duration::from_millis(140);
-/// An unrequested lease lasts one round trip plus this time, unless its holder asks for it.
-const PUSH_LEASE_MARGIN: Duration = Duration::from_millis(200);
+/// A backfill fills the uplink's queue at most to this delay. A full uplink drains it slowly, and
+/// every copy is that much later meanwhile.
+const MAX_BACKFILL_QUEUE_DELAY: Duration = Duration::from_millis(120);
 
 /// What a supplier does next with a repair request.
 pub(super) enum RequestOutcome {
@@ -125,8 +123,15 @@ impl Stream {
             _ => self.window.get_newest_frame().map_or(0, |(newest, _)| newest + 1),
         };
         let holdings = self.window.describe_holdings(first_frame..end_frame);
-        let request =
-            RepairRequest { incarnation: self.incarnation, route, cause, first_frame, holdings };
+        let upstream = self.positions.get(&route).and_then(|position| position.upstream.as_ref());
+        let request = RepairRequest {
+            incarnation: self.incarnation,
+            route,
+            cause,
+            is_starved: upstream.is_some_and(|upstream| upstream.is_starved),
+            first_frame,
+            holdings,
+        };
         links.send_signal(supplier, self.id, &Signal::RepairRequest(request));
         self.repair_active_until = links.now + LEASE_DURATION + 2 * DELIVERY_DEADLINE;
         first_frame
@@ -139,11 +144,6 @@ impl Stream {
         request: &RepairRequest,
     ) -> RequestOutcome {
         let now = links.now;
-        let is_retry = self.was_refused(now, peer)
-            || (self.positions.values().flat_map(|position| &position.outputs)).any(|output| {
-                output.host == peer
-                    && output.lease.is_some_and(|lease| now - lease.granted_at > DELIVERY_DEADLINE)
-            });
         let Some(position) = self
             .positions
             .get_mut(&request.route)
@@ -167,15 +167,11 @@ impl Stream {
             granted_at: now,
             expires_at: now + LEASE_DURATION,
             first_pushed_frame: None,
-            is_retry,
+            is_starved: request.is_starved,
         };
         if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
             let old_lease = output.lease;
-            output.lease = old_lease.map(|old| Lease {
-                granted_at: old.granted_at,
-                is_retry: old.is_retry,
-                ..lease
-            });
+            output.lease = old_lease.map(|old| Lease { granted_at: old.granted_at, ..lease });
             if let Some(end_frame) = old_lease.and_then(|old| old.first_pushed_frame) {
                 self.send_backfill(links, peer, request, end_frame);
             }
@@ -197,10 +193,6 @@ impl Stream {
         }
         position.outputs.push(Output::new(peer, Some(lease), 0));
         RequestOutcome::LeaseAdded
-    }
-
-    fn was_refused(&self, now: MonotonicTime, peer: HostId) -> bool {
-        self.lease_refusals.get(&peer).is_some_and(|time| now - *time < RETRY_WINDOW)
     }
 
     /// A new route may have been planned before a parent in it failed. The orphans would notice only
@@ -241,6 +233,7 @@ impl Stream {
             incarnation,
             route: route.id,
             cause,
+            is_starved: false,
             first_frame,
             holdings: Vec::new(),
         };
@@ -251,9 +244,9 @@ impl Stream {
             let lease = Lease {
                 cause,
                 granted_at: links.now,
-                expires_at: links.now + links.get_round_trip(orphan) + PUSH_LEASE_MARGIN,
+                expires_at: compute_provisional_expiry(links, orphan),
                 first_pushed_frame: Some(first_frame),
-                is_retry: false,
+                is_starved: false,
             };
             let output = Output::new(orphan, Some(lease), 0);
             self.positions.get_mut(&route.id).expect("route is current").outputs.push(output);
@@ -262,6 +255,7 @@ impl Stream {
     }
 
     /// Sends the cached fragments before `end_frame` that `peer` lacks and that can arrive in time.
+    /// If they exceed `MAX_BACKFILL_QUEUE_DELAY`, it omits the oldest frames.
     pub fn send_backfill(
         &self,
         links: &mut Links,
@@ -272,17 +266,15 @@ impl Stream {
         self.send_segments(links, peer, request.route);
         let one_way_delay = links.get_round_trip(peer) / 2;
         let arrival_time = links.now + one_way_delay;
-        // On a full uplink or a congested link, a long backfill would keep the live frames late.
-        let max_age = if self.was_refused(links.now, peer) || links.was_outbound_congested(peer) {
+        // On a congested link, a long backfill would keep the live frames late.
+        let max_age = if links.was_outbound_congested(peer) {
             FRAME_LIFETIME.min(PUSH_WINDOW + one_way_delay)
         } else {
             FRAME_LIFETIME
         };
-        for (number, frame) in self.window.iter_frames(request.first_frame) {
-            let holding = request.holdings.get((number - request.first_frame) as usize);
-            if number >= end_frame {
-                break;
-            }
+        let mut free_bytes = links.compute_free_queue_bytes(MAX_BACKFILL_QUEUE_DELAY);
+        let frames = self.window.iter_frames(request.first_frame).rev();
+        for (number, frame) in frames.skip_while(|(number, _)| *number >= end_frame) {
             let Some(route) = self.segments.get(&frame.segment).map(|live| &live.segment.route)
             else {
                 continue;
@@ -293,17 +285,22 @@ impl Stream {
             {
                 continue;
             }
-            for (_, body) in frame
-                .iter_fragments()
-                .filter(|(index, _)| !holding.is_some_and(|holding| holding.contains(*index)))
-            {
-                links.send_fragment(
-                    peer,
-                    route.kind,
-                    frame.captured_at,
-                    Urgency::Lead(one_way_delay),
-                    body,
-                );
+            let holding = request.holdings.get((number - request.first_frame) as usize);
+            let iter_missing_bodies = || {
+                let is_held = |index| holding.is_some_and(|holding| holding.contains(index));
+                frame
+                    .iter_fragments()
+                    .filter(move |(index, _)| !is_held(*index))
+                    .map(|(_, body)| body)
+            };
+            let frame_bytes: usize = iter_missing_bodies().map(|body| body.len()).sum();
+            if frame_bytes > free_bytes {
+                break;
+            }
+            free_bytes -= frame_bytes;
+            for body in iter_missing_bodies() {
+                let urgency = Urgency::Lead(one_way_delay);
+                links.send_fragment(peer, route.kind, frame.captured_at, urgency, body);
             }
         }
     }

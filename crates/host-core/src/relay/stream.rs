@@ -55,8 +55,6 @@ pub(super) struct Stream {
     pub missing_since: Option<(u64, MonotonicTime)>,
     /// Until this time, a repair that this host requested may cause duplicates.
     pub repair_active_until: MonotonicTime,
-    /// When each host last lost a lease for lack of capacity.
-    pub lease_refusals: SmallMap<HostId, MonotonicTime>,
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     repetitions: RepetitionQueue,
@@ -76,7 +74,6 @@ impl Stream {
             last_message_at: now,
             missing_since: None,
             repair_active_until: MonotonicTime::MIN,
-            lease_refusals: SmallMap::default(),
             first_live_segment: 0,
             repetitions: RepetitionQueue::default(),
             parity_sender: ParitySender::new(now),
@@ -126,10 +123,8 @@ impl Stream {
         if !self.positions.contains_key(&route.id)
             && let Some(mut position) = RoutePosition::new(&route, links.local_host)
         {
-            let previous =
-                self.get_current_position().and_then(|position| position.upstream.as_ref());
-            if let Some((upstream, previous)) = position.upstream.as_mut().zip(previous) {
-                upstream.inherit_repair(links.now, previous);
+            if let Some(previous) = self.get_current_position() {
+                position.inherit_repairs(links, previous);
             }
             // The route may have been planned before its parent failed.
             if let Some(upstream) =
@@ -209,7 +204,10 @@ impl Stream {
         let mut position = route_id.and_then(|route_id| self.positions.get_mut(&route_id));
         let mut is_repair = message.retransmitted;
         if let Some(upstream) = position.as_mut().and_then(|position| position.upstream.as_mut()) {
-            upstream.record_fragment(now, message.peer, header.frame, message.origin_time);
+            // A path that drops large datagrams still passes the short last fragment of some frames.
+            if header.index == 0 || !header.last {
+                upstream.record_fragment(now, message.peer, header.frame, message.origin_time);
+            }
             is_repair |= upstream.backup == Some(message.peer);
         }
         let forwardable =

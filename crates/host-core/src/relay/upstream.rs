@@ -29,6 +29,8 @@ const SWITCH_BACK_DELAY: Duration = Duration::from_millis(150);
 const MAX_SWITCH_BACK_DOUBLINGS: u32 = 4;
 /// How long a host that declined or stalled is avoided.
 const EXCLUSION_TIME: Duration = Duration::from_millis(700);
+/// A host is starved once its parent has sent no fragment for this long after a repair was due.
+const STARVATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// The search for a supplier ends when no frame is known to have been published for this long.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -90,6 +92,14 @@ pub(crate) struct Upstream {
     parent_activity: Activity,
     /// Set when the parent declines, until it delivers again.
     parent_declined: bool,
+    /// When a repair was first due since the parent's latest fragment.
+    outage_since: Option<MonotonicTime>,
+    /// Whether that outage has lasted for `STARVATION_TIMEOUT`.
+    pub is_starved: bool,
+    /// The cause of the repair on the previous route, until the parent delivers again.
+    inherited_cause: Option<RepairCause>,
+    /// The supplier on the previous route, which is asked first.
+    inherited_supplier: Option<HostId>,
     /// Hosts to avoid, each until a time.
     exclusions: Vec<(HostId, MonotonicTime)>,
     lease: Option<HeldLease>,
@@ -125,6 +135,10 @@ impl Upstream {
             alternatives: alternatives.filter(|host| *host != parent).collect(),
             parent_activity: Activity::NONE,
             parent_declined: false,
+            outage_since: None,
+            is_starved: false,
+            inherited_cause: None,
+            inherited_supplier: None,
             exclusions: Vec::new(),
             lease: None,
             lease_count: 0,
@@ -134,9 +148,16 @@ impl Upstream {
 
     /// Requests a lease at once if the same parent is being repaired on the `previous` route.
     pub fn inherit_repair(&mut self, now: MonotonicTime, previous: &Self) {
-        self.parent_declined = self.parent == previous.parent
-            && previous.lease.is_some()
-            && !previous.parent_activity.is_current(now);
+        if self.parent != previous.parent || previous.parent_activity.is_current(now) {
+            return;
+        }
+        (self.outage_since, self.is_starved) = (previous.outage_since, previous.is_starved);
+        let lease = previous.lease.as_ref();
+        // Silence is detected for the link, so it needs no inheritance.
+        self.inherited_cause = (lease.map(|lease| lease.cause.min(RepairCause::Declined)))
+            .or(self.is_starved.then_some(RepairCause::Lag));
+        self.inherited_supplier =
+            lease.map(|lease| lease.supplier).filter(|host| self.alternatives.contains(host));
     }
 
     pub fn record_fragment(
@@ -146,6 +167,9 @@ impl Upstream {
         frame: u64,
         captured_at: MonotonicTime,
     ) {
+        if from == self.parent {
+            self.end_outage();
+        }
         // No other supplier is earlier than a publisher that is late.
         let is_publisher_lease = from == self.publisher && from != self.parent;
         if now - captured_at > MAX_TIMELY_AGE && !is_publisher_lease {
@@ -153,6 +177,7 @@ impl Upstream {
         }
         if from == self.parent {
             self.parent_activity.record_fragment(now, frame);
+            self.inherited_cause = None;
             self.parent_declined = self.parent_declined && self.is_excluded(from);
         } else if let Some(lease) = self.lease.as_mut().filter(|lease| lease.supplier == from) {
             lease.activity.record_fragment(now, frame);
@@ -190,8 +215,15 @@ impl Upstream {
         } else if self.parent_declined {
             Some(RepairCause::Declined)
         } else {
-            (is_overdue && !self.parent_activity.is_current(now)).then_some(RepairCause::Lag)
+            let is_lagging = is_overdue && !self.parent_activity.is_current(now);
+            self.inherited_cause.or(is_lagging.then_some(RepairCause::Lag))
         };
+        if cause.is_some() {
+            self.outage_since.get_or_insert(now);
+        } else if self.lease.is_none() && missing.is_none() {
+            self.end_outage();
+        }
+        self.detect_starvation(now);
         let action = match cause {
             _ if self.lease.is_some() => {
                 self.review_lease(links, cause, is_overdue, stream_idle_time)
@@ -200,6 +232,20 @@ impl Upstream {
             None => None,
         };
         action.or_else(|| is_overdue.then(|| self.request_hole(links)).flatten())
+    }
+
+    fn end_outage(&mut self) {
+        (self.outage_since, self.is_starved) = (None, false);
+    }
+
+    fn detect_starvation(&mut self, now: MonotonicTime) {
+        if !self.is_starved
+            && self.outage_since.is_some_and(|since| now - since >= STARVATION_TIMEOUT)
+        {
+            self.is_starved = true;
+            // A backup that has declined ranks the next request higher.
+            self.exclusions.retain(|(host, _)| Some(*host) != self.backup);
+        }
     }
 
     fn is_overdue(&self, links: &Links, missing: MissingFrame) -> bool {
@@ -216,9 +262,10 @@ impl Upstream {
     }
 
     fn request_lease(&mut self, links: &Links, cause: RepairCause) -> Option<RepairAction> {
-        let supplier = *self
-            .backup
+        let inherited_supplier = self.inherited_supplier.take();
+        let supplier = *inherited_supplier
             .iter()
+            .chain(&self.backup)
             .chain(&self.alternatives)
             .find(|host| self.is_available(links, **host))?;
         self.lease = Some(HeldLease {

@@ -284,3 +284,57 @@ fn retransmissions_into_a_failing_link_do_not_delay_other_subscribers() {
     let delay_us = network.hosts[2].frames.last().unwrap().metadata.delay_us;
     assert!(delay_us < 100_000, "delay_us={delay_us}");
 }
+
+fn find_max_delay_us(network: &Network, index: usize, first_sequence: u64) -> u32 {
+    let frames = network.hosts[index].frames.iter().map(|frame| &frame.metadata);
+    frames
+        .filter(|frame| frame.sequence >= first_sequence)
+        .map(|frame| frame.delay_us)
+        .max()
+        .unwrap()
+}
+
+/// Host 2 loses only its link to host 1, so the publisher has no reason to push a repair.
+#[test]
+fn a_lease_continues_on_a_new_route_without_a_round_trip() {
+    let mut network = Network::new(4);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(30);
+    network.drop_rule = Box::new(|source, destination, _| source * destination == 2);
+    network.publish_frames(30);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0)), (3, 2, Some(0))]);
+    network.publish_frames(30);
+    network.assert_all_delivered(&[1, 2]);
+    let delay_us = find_max_delay_us(&network, 2, 60);
+    assert!(delay_us < 30_000, "delay_us={delay_us}");
+}
+
+/// The publisher's uplink carries exactly three copies, so it would never drain a long backfill.
+#[test]
+fn backfills_delay_the_planned_copies_of_a_full_uplink_only_briefly() {
+    let mut network = Network::with_uplink(5, 4_950_000);
+    network.set_route(&[(1, 0, None), (2, 1, None), (3, 2, Some(0)), (4, 2, Some(0))]);
+    network.publish_frames(30);
+    network.drop_rule = Box::new(|_, destination, length| destination == 2 && length > 200);
+    network.publish_frames(60);
+    network.assert_all_delivered(&[1]);
+    assert!(network.get_sequences(4).ends_with(&Vec::from_iter(45..90)));
+    let delay_us = find_max_delay_us(&network, 1, 0);
+    assert!(delay_us < 200_000, "delay_us={delay_us}");
+}
+
+/// The publisher has room for one copy, and declines host 2 after each of its false suspicions.
+#[test]
+fn repeated_false_suspicions_do_not_take_the_copy_of_a_working_child() {
+    let mut network = Network::with_uplink(3, 2_500_000);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    for _ in 0..4 {
+        network.publish_frames(24);
+        network.drop_rule = Box::new(|source, destination, _| (source, destination) == (1, 2));
+        network.publish_frames(5);
+        network.isolate_hosts(&[]);
+    }
+    network.assert_all_delivered(&[1]);
+    assert!(network.get_counters(0).declined_outputs >= 2);
+    assert_eq!(network.get_counters(1).repair_requests, 0);
+}

@@ -21,3 +21,17 @@ fn seeds_that_once_failed_pass() {
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
     assert!(assert_seeds_pass(seeds).schedule_count > 0);
 }
+
+/// Each schedule has one `drop_media` fault next to a publisher whose repairs fill its uplink.
+#[test]
+fn a_repair_on_a_full_uplink_passes_at_any_fault_time() {
+    for (seed, start_ms) in [(58754, 2725), (41381, 1973)] {
+        let (schedule, start) = (generate_schedule(seed), format!("at = \"{start_ms}ms\""));
+        assert_eq!(schedule.matches(&start).count(), 1, "seed={seed}");
+        for shift_ms in [-90, -45, 45, 90, 130] {
+            let shifted = schedule.replace(&start, &format!("at = \"{}ms\"", start_ms + shift_ms));
+            let report = run_schedule(seed, &shifted).unwrap().report;
+            assert!(report.passed, "seed={seed} shift_ms={shift_ms}\n{report}");
+        }
+    }
+}

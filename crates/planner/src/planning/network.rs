@@ -3,6 +3,7 @@
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::route::estimate_signaling_bps;
 
 use crate::PlanInput;
 
@@ -16,10 +17,6 @@ const BUDGET_PERMILLE: i64 = 955;
 /// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
 const CONGESTED_BUDGET_PERMILLE: i64 = 920;
 const CEILING_PERMILLE: i64 = 960;
-/// Heartbeats and routes take a larger share of a slow uplink, within these bounds.
-const SIGNALING_PERCENT: i64 = 6;
-const MIN_SIGNALING_BPS: i64 = 80_000;
-const MAX_SIGNALING_BPS: i64 = 130_000;
 /// Jitter and forwarding time of one hop.
 const HOP_DELAY_MS: f32 = 4.0;
 /// On a slow uplink, a hop instead takes the time to send a small keyframe, up to a limit.
@@ -56,16 +53,14 @@ impl HostCapacity {
         let HostMeasurement { uplink_estimate_bps, uplink_limit_bps, .. } = *measurement;
         let uplink_bps = clamp_bitrate(uplink_estimate_bps.min(uplink_limit_bps));
         let is_congested = uplink_estimate_bps < uplink_limit_bps;
-        let signaling_bps =
-            (uplink_bps * SIGNALING_PERCENT / 100).clamp(MIN_SIGNALING_BPS, MAX_SIGNALING_BPS);
+        let signaling_bps = clamp_bitrate(estimate_signaling_bps(uplink_bps as u64));
         let permille = if is_congested { CONGESTED_BUDGET_PERMILLE } else { BUDGET_PERMILLE };
         Self {
             id,
             is_relay: role == HostRole::Relay,
             is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
             is_congested,
-            budget_bps: (uplink_bps * permille / 1000)
-                .min(uplink_bps - signaling_bps.min(uplink_bps / 8)),
+            budget_bps: (uplink_bps * permille / 1000).min(uplink_bps - signaling_bps),
             ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,
             is_isolated: false,
         }
