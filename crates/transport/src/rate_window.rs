@@ -1,7 +1,8 @@
 //! The hard limit on the IP bytes sent in any second.
 //!
 //! A forward jump of the clock looks like a late wake-up. Bytes therefore stay in the window for
-//! 1 s plus the longest interval between two readings of the clock since they were sent.
+//! 1 s plus the longest interval between two readings of the clock since they were sent, or
+//! plus the latest long intervals if their sum is greater.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +16,10 @@ const WINDOW: Duration = Duration::from_secs(1);
 const RESOLUTION: Duration = Duration::from_millis(1);
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
 const LIMIT_FACTOR: f64 = 0.997;
+/// No timer's period is this long, so a longer interval is idleness, a stall or a jump.
+const MIN_LONG_INTERVAL: Duration = Duration::from_millis(30);
+/// Without this bound, the window of a machine that stalls constantly would never advance.
+const MAX_LONG_INTERVALS: usize = 3;
 
 pub struct RateWindow {
     limit_bytes: usize,
@@ -25,6 +30,8 @@ pub struct RateWindow {
     entries: VecDeque<(MonotonicTime, usize)>,
     /// The end and length of each clock interval after the first entry that exceeds all later ones.
     intervals: VecDeque<(MonotonicTime, Duration)>,
+    /// The end and length of the latest long intervals.
+    long_intervals: [(MonotonicTime, Duration); MAX_LONG_INTERVALS],
     updated_at: MonotonicTime,
 }
 
@@ -37,6 +44,7 @@ impl RateWindow {
             reserved_bytes: 0,
             entries: VecDeque::new(),
             intervals: VecDeque::new(),
+            long_intervals: [(now, Duration::ZERO); _],
             updated_at: now,
         }
     }
@@ -48,6 +56,10 @@ impl RateWindow {
         let interval = now - std::mem::replace(&mut self.updated_at, now);
         while self.intervals.pop_back_if(|(_, length)| *length <= interval).is_some() {}
         self.intervals.push_back((now, interval));
+        if interval >= MIN_LONG_INTERVAL {
+            self.long_intervals.rotate_right(1);
+            self.long_intervals[0] = (now, interval);
+        }
         while let Some(&(sent_at, ip_bytes)) = self.entries.front() {
             while self.intervals.pop_front_if(|(end, _)| *end <= sent_at).is_some() {}
             if self.compute_expiry(sent_at) > now {
@@ -93,6 +105,8 @@ impl RateWindow {
 
     fn compute_expiry(&self, sent_at: MonotonicTime) -> MonotonicTime {
         let longest_interval = self.intervals.front().map_or(Duration::ZERO, |(_, length)| *length);
-        sent_at + WINDOW + RESOLUTION + longest_interval
+        let long_intervals = self.long_intervals.iter().filter(|(end, _)| *end > sent_at);
+        let long_total = long_intervals.map(|(_, length)| length).sum();
+        sent_at + WINDOW + RESOLUTION + longest_interval.max(long_total)
     }
 }

@@ -88,12 +88,13 @@ fn late_wake_ups_exceed_neither_the_limit_nor_a_burst_of_30_ms() {
 }
 
 #[test]
-fn a_forward_clock_jump_does_not_exceed_the_limit() {
-    for jump_ms in [5, 20, 100, 350, 5000] {
+fn forward_clock_jumps_do_not_exceed_the_limit() {
+    for (jump_ms, jump_count) in [(5, 1), (20, 1), (100, 1), (350, 1), (5000, 1), (30, 3), (90, 3)]
+    {
         let mut network = Network::create_connected(3);
         network.capture = Some(Vec::new());
         for elapsed_ms in 0..2400 {
-            if elapsed_ms == 1200 {
+            if [1200, 1400, 1700][..jump_count].contains(&elapsed_ms) {
                 network.nodes[0].clock_offset_us += jump_ms * 1000;
             }
             for index in 0..4 {
