@@ -120,13 +120,14 @@ fn find_copies_over_budget(
     streams: &Streams,
 ) -> BTreeMap<(StreamId, HostId), Restriction> {
     let estimate_bps = links.endpoint.uplink_estimate_bps();
-    let is_congested = links.endpoint.is_uplink_below_limit();
+    let has_decreased = estimate_bps < links.endpoint.confirmed_uplink_estimate_bps();
     let mut candidates = Vec::new();
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
         let outputs = position.outputs.iter().filter(|output| !links.is_absent(output.host));
         candidates.extend(outputs.enumerate().map(|(output_index, output)| {
-            let precedence = if !is_congested && is_bypassed(links.now, position, output) {
+            // Just after a decrease, this uplink's own queue is why an orphan lags.
+            let precedence = if !has_decreased && is_bypassed(links.now, position, output) {
                 Precedence::BypassedChild
             } else {
                 rank_output(links, position, output_index, output)
@@ -148,7 +149,6 @@ fn find_copies_over_budget(
     }
     candidates.sort_unstable();
 
-    let has_decreased = estimate_bps < links.endpoint.confirmed_uplink_estimate_bps();
     let percent = if has_decreased { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
     let mut remaining_bps = estimate_bps / 100 * percent;
     let signaling_headroom_bps =

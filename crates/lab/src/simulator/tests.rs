@@ -53,6 +53,32 @@ fn promises_hold_when_a_host_hangs() {
     assert!(report.metrics.expected_frames > 10_000, "{report}");
 }
 
+/// With `drop_media`, the child still heartbeats. With the higher limit, the publisher is weak only
+/// by its uplink estimate.
+#[test]
+fn weak_publisher_repairs_with_the_copy_of_its_failed_child() {
+    let example = include_str!("../../../../examples/scenarios/weak-publisher-failure.toml");
+    let (fault, uplink) = (r#"kind = "hang""#, r#"uplink = "5 Mbps""#);
+    assert!(example.contains(fault) && example.contains(uplink));
+    let congested = example.replace(uplink, &format!(r#"{uplink}, uplink_limit = "25 Mbps""#));
+    for base in [example.to_owned(), format!("warm_up = \"10s\"\n{congested}")] {
+        for text in [base.replace(fault, r#"kind = "drop_media""#), base] {
+            let scenario = Scenario::parse_toml("weak-publisher-failure", &text).unwrap();
+            for seed in 1..=4 {
+                let workload = scenario.expand(seed, &Overrides::default()).unwrap();
+                let recording = simulate(&workload, None).unwrap();
+                let report = trackmesh_checker::check(&recording, &workload.criteria);
+                assert!(report.passed, "seed={seed}\n{text}\n{report}");
+                assert_eq!(
+                    report.metrics.victim_dependent_subscriptions,
+                    Some(3),
+                    "seed={seed}\n{text}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn repair_does_not_overload_downlinks_with_little_headroom() {
     let text = r#"
