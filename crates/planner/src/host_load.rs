@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::{Plan, StreamRoutes};
 use trackmesh_protocol::route::Route;
 
@@ -47,7 +48,7 @@ pub fn compute_host_loads(plan: &Plan) -> BTreeMap<HostId, HostLoad> {
 }
 
 /// Returns the loads of `plan` after local repair around the hosts for which `is_up` is false.
-/// `weak_publishers` repair one orphan of each of their children with that child's copy.
+/// `weak_publishers` repair one orphan of each of their children with that child's video copy.
 pub(crate) fn compute_failure_loads(
     plan: &Plan,
     is_up: &dyn Fn(HostId) -> bool,
@@ -62,7 +63,7 @@ pub(crate) fn compute_failure_loads(
         for (route_index, route) in std::iter::once(current).chain(previous).enumerate() {
             collect_copies(route, route_index, is_up, &mut copies);
         }
-        if weak_publishers.contains(&current.publisher()) {
+        if current.kind == TrackKind::Video && weak_publishers.contains(&current.publisher()) {
             remove_handovers(current.publisher(), &mut copies);
         }
         copies.sort_unstable();
@@ -84,6 +85,8 @@ pub(crate) fn compute_failure_loads(
     loads
 }
 
+/// Removes one repair for each child of `publisher`. A child that is alive frees its copy only for
+/// an orphan in the same stream, so its copies of other streams still count.
 fn remove_handovers(publisher: HostId, copies: &mut Vec<StreamCopy>) {
     let planned = copies.iter().filter(|copy| (copy.sender, copy.failed_host) == (publisher, None));
     for repair in

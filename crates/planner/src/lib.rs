@@ -2,6 +2,7 @@
 //!
 //! Every function is pure and deterministic. `docs/planner.md` describes the rules.
 
+mod budget;
 mod host_load;
 mod planning;
 mod validation;
@@ -9,10 +10,10 @@ mod validation;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::ids::{HostId, RouteId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::HostMeasurement;
-use trackmesh_protocol::plan::Plan;
+use trackmesh_protocol::plan::{Degradation, Plan};
 
 pub use host_load::{HostLoad, compute_host_loads};
 pub use planning::plan_session;
@@ -41,4 +42,10 @@ pub fn preview_plan(input: &PlanInput) -> Plan {
         plan.apply_delta(&delta);
     }
     plan
+}
+
+fn find_degradation(plan: &Plan, track: TrackId, host: HostId) -> Option<&Degradation> {
+    let entries = &plan.degradations;
+    let index = entries.binary_search_by_key(&(track, host), |entry| (entry.track, entry.host));
+    index.ok().map(|index| &entries[index])
 }

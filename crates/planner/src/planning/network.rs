@@ -3,19 +3,13 @@
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
-use trackmesh_protocol::route::estimate_signaling_bps;
 
 use crate::PlanInput;
+use crate::budget::{MAX_BITRATE_BPS, compute_budget_bps, get_uplink_bps, is_congested};
 
 /// Index in `Network::hosts`.
 pub type HostIndex = usize;
 
-/// Bitrates are clamped to this value, so that their sums cannot overflow.
-const MAX_BITRATE_BPS: u64 = 1 << 40;
-/// Hosts admit repairs up to 97% of the uplink estimate and spend 1.5% on feedback.
-const BUDGET_PERMILLE: i64 = 955;
-/// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
-const CONGESTED_BUDGET_PERMILLE: i64 = 920;
 const CEILING_PERMILLE: i64 = 960;
 /// Jitter and forwarding time of one hop.
 const HOP_DELAY_MS: f32 = 4.0;
@@ -50,18 +44,13 @@ pub struct HostCapacity {
 
 impl HostCapacity {
     fn new(id: HostId, role: HostRole, measurement: &HostMeasurement) -> Self {
-        let HostMeasurement { uplink_estimate_bps, uplink_limit_bps, .. } = *measurement;
-        let uplink_bps = clamp_bitrate(uplink_estimate_bps.min(uplink_limit_bps));
-        let is_congested = uplink_estimate_bps < uplink_limit_bps;
-        let signaling_bps = clamp_bitrate(estimate_signaling_bps(uplink_bps as u64));
-        let permille = if is_congested { CONGESTED_BUDGET_PERMILLE } else { BUDGET_PERMILLE };
         Self {
             id,
             is_relay: role == HostRole::Relay,
             is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
-            is_congested,
-            budget_bps: (uplink_bps * permille / 1000).min(uplink_bps - signaling_bps),
-            ceiling_bps: uplink_bps * CEILING_PERMILLE / 1000,
+            is_congested: is_congested(measurement),
+            budget_bps: clamp_bitrate(compute_budget_bps(measurement)),
+            ceiling_bps: clamp_bitrate(get_uplink_bps(measurement)) * CEILING_PERMILLE / 1000,
             is_isolated: false,
         }
     }

@@ -1,4 +1,8 @@
 //! Checks each uplink, without a failure and after each single host failure.
+//!
+//! For every host and failed host, the load minus the freed copies plus the repairs must fit the
+//! limit. A repair with a freed copy loses frames, so only a publisher whose budget cannot hold a
+//! reserve may count one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,12 +14,11 @@ use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 use super::PlanViolation;
 use super::routes::{find_parent, is_host_up};
 use crate::PlanInput;
+use crate::budget::{compute_budget_bps, get_uplink_bps};
 use crate::host_load::{FailureLoads, compute_failure_loads};
 
 /// The share of the uplink estimate up to which hosts admit repairs.
 const LIMIT_PERCENT: u64 = 97;
-/// The share of a congested uplink that a plan may use.
-const MIN_BUDGET_PERCENT: u64 = 85;
 
 pub fn check_capacity(
     input: &PlanInput,
@@ -35,12 +38,13 @@ fn compare_loads(
     get_failure_allowance_bps: &dyn Fn(HostId) -> u64,
 ) -> Result<(), PlanViolation> {
     let is_up = |host| is_host_up(input, host);
-    let new_loads = compute_failure_loads(new_plan, &is_up, &list_weak_publishers(input));
-    let old_loads =
-        std::cell::LazyCell::new(|| compute_failure_loads(old_plan, &is_up, &BTreeSet::new()));
+    let weak_publishers = list_weak_publishers(input);
+    let compute_loads = |plan| compute_failure_loads(plan, &is_up, &weak_publishers);
+    let new_loads = compute_loads(new_plan);
+    let old_loads = std::cell::LazyCell::new(|| compute_loads(old_plan));
     for &(host, failed_host) in new_loads.keys() {
         let load_bps = get_total_bps(&new_loads, host, failed_host);
-        let limit_bps = scale_uplink_bps(input, host, LIMIT_PERCENT);
+        let limit_bps = get_uplink_bps(&input.measurements[&host]) * LIMIT_PERCENT / 100;
         if load_bps > limit_bps {
             let allowance_bps = failed_host.map_or(0, |_| get_failure_allowance_bps(host));
             if load_bps
@@ -77,33 +81,29 @@ fn retire_routes(plan: &Plan) -> Plan {
     plan
 }
 
-/// Returns the hosts that may be unable to send the lowest rendition of each subscribed track, a
-/// second copy of their audio and a second copy of one video track.
+/// Returns the hosts whose budget is less than the lowest rendition of each of their subscribed
+/// tracks, a second copy of their audio and a second copy of one video track.
 fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
-    let tracks = input.manifest.tracks.values().filter(|track| !track.subscriptions.is_empty());
+    let tracks = (input.manifest.tracks.values())
+        .filter(|track| !track.subscriptions.is_empty() && is_host_up(input, track.publisher));
     let copies = tracks.map(|track| {
         let bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
         (track, estimate_wire_bitrate_bps(track.kind, bitrates.fold(track.bitrate_bps, u64::min)))
     });
     let mut free_bps = BTreeMap::new();
     for (track, copy_bps) in copies.clone() {
-        let budget_bps = scale_uplink_bps(input, track.publisher, MIN_BUDGET_PERCENT);
+        let budget_bps = compute_budget_bps(&input.measurements[&track.publisher]);
         let copy_count = if track.kind == TrackKind::Audio { 2 } else { 1 };
         let free_bps = free_bps.entry(track.publisher).or_insert(budget_bps);
         *free_bps = free_bps.saturating_sub(copy_bps.saturating_mul(copy_count));
     }
-    let weak = copies.filter(|(track, copy_bps)| free_bps[&track.publisher] <= *copy_bps);
+    let weak = copies.filter(|(track, copy_bps)| {
+        track.kind == TrackKind::Video && free_bps[&track.publisher] < *copy_bps
+    });
     weak.map(|(track, _)| track.publisher).collect()
 }
 
 fn get_total_bps(loads: &FailureLoads, host: HostId, failed_host: Option<HostId>) -> u64 {
     let get_entry = |failed_host| loads.get(&(host, failed_host)).copied().unwrap_or(0);
     get_entry(None) + failed_host.map_or(0, |_| get_entry(failed_host))
-}
-
-fn scale_uplink_bps(input: &PlanInput, host: HostId, percent: u64) -> u64 {
-    input.measurements.get(&host).map_or(0, |measurement| {
-        measurement.uplink_estimate_bps.min(measurement.uplink_limit_bps).saturating_mul(percent)
-            / 100
-    })
 }

@@ -1,4 +1,4 @@
-//! Checks a delta before it is committed. Shares no logic with `planning`.
+//! Checks a delta before it is committed. Shares only the budget formula with `planning`.
 
 mod capacity;
 mod routes;
@@ -96,10 +96,7 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
             });
             let delivery = deliveries.next();
             let rendition = delivery.map(|(route, _)| route.stream.rendition);
-            let report_index = plan
-                .degradations
-                .binary_search_by_key(&(track, host), |entry| (entry.track, entry.host));
-            let report = report_index.ok().map(|index| plan.degradations[index]);
+            let report = crate::find_degradation(plan, track, host);
             let is_protected =
                 || delivery.is_some_and(|(route, index)| routes::is_protected(route, index));
             let is_consistent = match report.map(|report| (report.state, report.cause)) {

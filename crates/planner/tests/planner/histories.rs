@@ -6,13 +6,13 @@ use std::sync::Arc;
 use proptest::prelude::{Just, Strategy, any, prop, prop_oneof, proptest};
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
-use trackmesh_planner::{compute_host_loads, plan_session};
+use trackmesh_planner::plan_session;
 use trackmesh_protocol::ids::{HostId, TrackId};
-use trackmesh_protocol::manifest::{HostRole, TrackKind};
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::DegradationState;
-use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
+use crate::capacity_rule::assert_capacity_rule;
 use crate::model::{Parameters, Session};
 
 fn generate_parameters() -> impl Strategy<Value = Parameters> {
@@ -78,21 +78,7 @@ fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<Host
 
 fn assert_settled(session: &Session) {
     assert_eq!(session.count_degradations(DegradationState::Staged), 0);
-    for (host, load) in compute_host_loads(&session.plan) {
-        let limit_bps = session.measurements[&host].uplink_estimate_bps * 97 / 100;
-        let tracks = session.manifest.tracks.values().filter(|track| track.publisher == host);
-        let copies_bps = (tracks.filter(|track| !track.subscriptions.is_empty())).map(|track| {
-            let copy_count = if track.kind == TrackKind::Audio { 2 } else { 1 };
-            copy_count * estimate_wire_bitrate_bps(track.kind, track.bitrate_bps)
-        });
-        let (own_bps, largest_bps) =
-            (copies_bps.clone().sum::<u64>(), copies_bps.max().unwrap_or(0));
-        // A publisher without room for a reserve repairs with the failed child's copies.
-        let is_weak = own_bps + largest_bps > limit_bps * 85 / 97;
-        let handover_bps = if is_weak { own_bps } else { 0 };
-        let reserve_bps = load.reserve_bps.saturating_sub(handover_bps);
-        assert!(load.planned_bps + reserve_bps <= limit_bps, "host={host} {load:?}");
-    }
+    assert_capacity_rule(session);
     for (stream, routes) in &session.plan.streams {
         assert_eq!(routes.previous, []);
         assert!(routes.current.nodes.iter().any(|node| node.subscriber), "{routes:?}");

@@ -1,6 +1,7 @@
 //! Tests through the public interface. `Session::run_planner` validates every delta.
 
 mod admission;
+mod capacity_rule;
 mod histories;
 mod links;
 mod model;

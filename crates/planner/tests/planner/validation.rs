@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_planner::{HostLoad, PlanViolation, compute_host_loads, validate_delta};
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::PlanDelta;
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -148,6 +149,47 @@ fn rejects_overload_with_or_without_a_failure() {
     assert_rejected!(
         session,
         delta,
+        PlanViolation::CapacityExceeded { failed_host: Some(HostId(1)), .. }
+    );
+}
+
+/// Sets the limit of the publisher's uplink to `percent` of one copy of the stream.
+fn limit_publisher(session: &mut Session, percent: u64) {
+    let uplink_bps = create_delta(session, CHAIN).routes[0].wire_bitrate_bps() * percent / 100;
+    let measurement = session.get_measurement_mut(HostId(0));
+    (measurement.uplink_limit_bps, measurement.uplink_estimate_bps) = (uplink_bps, uplink_bps);
+}
+
+#[test]
+fn failed_child_frees_one_video_copy_of_a_weak_publisher() {
+    let two_orphans: Edges = &[(0, None), (1, Some(0)), (1, Some(0))];
+    for (kind, edges) in [(TrackKind::Video, two_orphans), (TrackKind::Audio, CHAIN)] {
+        let mut session = create_session();
+        session.get_track_mut(STREAM.track).kind = kind;
+        limit_publisher(&mut session, 150);
+        assert_rejected!(
+            session,
+            create_delta(&session, edges),
+            PlanViolation::CapacityExceeded { failed_host: Some(HostId(1)), .. }
+        );
+    }
+    let mut session = create_session();
+    limit_publisher(&mut session, 150);
+    commit_route(&mut session, CHAIN);
+    assert_rejected!(
+        session,
+        create_delta(&session, &[(0, None), (1, Some(0)), (2, Some(0))]),
+        PlanViolation::CapacityExceeded { failed_host: Some(HostId(2)), .. }
+    );
+}
+
+#[test]
+fn rejects_a_freed_copy_as_soon_as_a_reserve_fits_the_budget() {
+    let mut session = create_session();
+    limit_publisher(&mut session, 210);
+    assert_rejected!(
+        session,
+        create_delta(&session, &[(0, None), (0, None), (1, Some(0))]),
         PlanViolation::CapacityExceeded { failed_host: Some(HostId(1)), .. }
     );
 }
