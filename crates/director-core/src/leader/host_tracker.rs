@@ -14,6 +14,8 @@ use crate::{Member, MemberStatus};
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The planner does not see a shorter outage of a link, which hosts repair by themselves.
 const MIN_LINK_OUTAGE: Duration = Duration::from_millis(500);
+/// The same for a peer that several hosts have lost. If it has failed, it is declared down sooner.
+const MIN_PEER_OUTAGE: Duration = Duration::from_secs(1);
 
 /// The hosts that are up or down.
 pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
@@ -77,18 +79,6 @@ impl HostTracker {
 
     pub fn get_fresh_measurement(&self, now: MonotonicTime) -> Option<&Arc<HostMeasurement>> {
         self.measurement.as_ref().filter(|_| now < self.measured_at + REPORT_TIMEOUT)
-    }
-
-    /// Returns the fresh measurement without the outages that are shorter than `MIN_LINK_OUTAGE`.
-    pub fn get_debounced_measurement(&self, now: MonotonicTime) -> Option<Arc<HostMeasurement>> {
-        let mut measurement = self.get_fresh_measurement(now)?.clone();
-        for peer in self.iter_recent_outages(now) {
-            Arc::make_mut(&mut measurement)
-                .links
-                .entry(peer)
-                .and_modify(|link| link.reachable = true);
-        }
-        Some(measurement)
     }
 
     pub fn iter_recent_outages(&self, now: MonotonicTime) -> impl Iterator<Item = HostId> {
@@ -160,4 +150,21 @@ pub(super) fn list_up_neighbors<'a>(
 ) -> impl Iterator<Item = (HostId, &'a HostTracker)> {
     let trackers = hosts.iter().map(|(id, tracker)| (*id, tracker));
     trackers.filter(move |(id, tracker)| tracker.is_up && session.may_link(host, *id))
+}
+
+/// Lists each outage that is still too short for the planner to see, as its reporter and the peer.
+pub(super) fn list_hidden_outages(
+    now: MonotonicTime,
+    hosts: &HostTrackers,
+) -> Vec<(HostId, HostId)> {
+    let reporters = hosts.iter().filter(|(_, host)| host.is_up && host.is_reporting(now));
+    let mut outages = Vec::from_iter(reporters.flat_map(|(id, host)| {
+        host.link_outages.iter().map(move |(peer, since)| (*peer, *id, now - *since))
+    }));
+    outages.sort_unstable();
+    let hidden = outages.chunk_by(|left, right| left.0 == right.0).flat_map(|same_peer| {
+        let min_duration = if same_peer.len() > 1 { MIN_PEER_OUTAGE } else { MIN_LINK_OUTAGE };
+        same_peer.iter().filter(move |(.., duration)| *duration < min_duration)
+    });
+    hidden.map(|&(peer, reporter, _)| (reporter, peer)).collect()
 }

@@ -12,7 +12,7 @@ use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Measurements;
-use super::host_tracker::{HostTracker, HostTrackers, list_up_neighbors};
+use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages, list_up_neighbors};
 use super::plan_schedule::PlanCause;
 use crate::Session;
 
@@ -87,13 +87,17 @@ pub(super) fn collect_measurements(
 ) -> Measurements {
     let usable_hosts =
         hosts.iter().filter(|(_, host)| host.is_up && (host.is_planned || !host.is_connecting));
-    usable_hosts
-        .filter_map(|(id, host)| {
-            let reported = host.get_debounced_measurement(now);
-            let estimate = || estimate_measurement(now, session, hosts, *id).map(Arc::new);
-            Some((*id, reported.or_else(estimate)?))
-        })
-        .collect()
+    let mut measurements = Measurements::from_iter(usable_hosts.filter_map(|(id, host)| {
+        let reported = host.get_fresh_measurement(now).cloned();
+        let estimate = || estimate_measurement(now, session, hosts, *id).map(Arc::new);
+        Some((*id, reported.or_else(estimate)?))
+    }));
+    for (reporter, peer) in list_hidden_outages(now, hosts) {
+        if let Some(measurement) = measurements.get_mut(&reporter) {
+            Arc::make_mut(measurement).links.entry(peer).and_modify(|link| link.reachable = true);
+        }
+    }
+    measurements
 }
 
 /// Derives the measurement of a host without a director connection from those of its neighbors.

@@ -10,7 +10,7 @@ use trackmesh_protocol::plan::DegradationState;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
-use super::host_tracker::{HostTracker, HostTrackers};
+use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
 use super::liveness::{find_grace_period_end, find_status_changes};
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
@@ -124,7 +124,7 @@ impl SessionLeader {
             return None;
         }
         self.schedule.start_run(now);
-        if self.hosts.values().any(|host| host.iter_recent_outages(now).next().is_some()) {
+        if !list_hidden_outages(now, &self.hosts).is_empty() {
             self.schedule.request_run(now, PlanCause::LinkLost);
         }
         let measurements = self.get_measurements(now);

@@ -107,6 +107,24 @@ fn planner_sees_a_link_outage_only_after_500_ms() {
     }
 }
 
+/// A failed host's children report it first, and its other peers about 600 ms later.
+#[test]
+fn planner_sees_outages_of_several_links_to_one_host_only_after_one_second() {
+    let mut cluster = Cluster::new(6);
+    let get_measurement = |cluster: &Cluster, index| {
+        (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(index)]).clone()
+    };
+    for index in [1, 2] {
+        let mut measurement = get_measurement(&cluster, index);
+        measurement.links.get_mut(&HostId(0)).unwrap().reachable = false;
+        cluster.send_report(index, HostReport::Measurement(measurement));
+    }
+    for (step_ms, is_reachable) in [(999, true), (1, false)] {
+        cluster.now += Duration::from_millis(step_ms);
+        assert_eq!(get_measurement(&cluster, 1).links[&HostId(0)].reachable, is_reachable);
+    }
+}
+
 #[test]
 fn session_that_floods_changes_gets_20_runs_a_second_and_its_last_change_is_planned() {
     let mut cluster = Cluster::new(3);
