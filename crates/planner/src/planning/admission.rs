@@ -1,9 +1,10 @@
 //! Decides which subscriptions are served, and with which rendition.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
+use trackmesh_protocol::ids::TrackId;
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 
 use super::draft::{Draft, Rank, Stream, StreamIndex};
@@ -74,6 +75,20 @@ impl Draft<'_> {
         self.upgrade_renditions(&requests);
         self.add_preempted_entries(&mut unserved);
         unserved
+    }
+
+    /// Serves the subscriptions of `tracks` that fit without degrading another.
+    pub fn admit_tracks(&mut self, tracks: &BTreeSet<TrackId>) {
+        if tracks.is_empty() || !self.may_fit {
+            return;
+        }
+        let mut failure_counts = vec![0; self.streams.len()];
+        for request in self.collect_requests(&mut Vec::new()) {
+            if tracks.contains(&self.streams[request.renditions.start].id.track) {
+                self.admit_request(&request, self.is_overloaded, &mut failure_counts);
+            }
+        }
+        self.failed_releases.clear();
     }
 
     /// Returns the requests, and adds the subscriptions that no uplink could serve to `unserved`.
@@ -170,11 +185,9 @@ impl Draft<'_> {
 
     /// Returns whether the committed plan reports `request` as shed.
     fn is_shed(&self, request: &Request) -> bool {
-        let key =
-            (self.streams[request.renditions.start].id.track, self.network.hosts[request.host].id);
-        let entries = &self.input.plan.degradations;
-        (entries.binary_search_by_key(&key, |entry| (entry.track, entry.host)))
-            .is_ok_and(|index| entries[index].state == DegradationState::Shed)
+        let track = self.streams[request.renditions.start].id.track;
+        crate::find_degradation(self.input.plan, track, self.network.hosts[request.host].id)
+            .is_some_and(|entry| entry.state == DegradationState::Shed)
     }
 
     /// Returns whether the committed plan serves `request` with any rendition.

@@ -5,6 +5,8 @@ use super::draft::{Draft, Stream};
 /// Above this ratio of full-quality demand to the sum of budgets, subscriptions start at their
 /// lowest rendition and are upgraded with the remaining capacity.
 const MAX_FULL_QUALITY_DEMAND_RATIO: f64 = 0.9;
+/// Above this ratio, reserves and partly used uplinks leave no room for all subscriptions.
+const MAX_FEASIBLE_DEMAND_RATIO: f64 = 0.95;
 /// Up to this ratio, a lost backup can usually be replaced after one retirement.
 const MAX_LIGHT_DEMAND_RATIO: f64 = 0.75;
 /// Relay nodes are rationed above this ratio of demand to the budgets without the largest of them.
@@ -27,13 +29,14 @@ impl Draft<'_> {
         self.is_lightly_loaded = demand_bps <= budget_bps * MAX_LIGHT_DEMAND_RATIO;
         let joined_share = self.network.hosts.len() as f64 / self.input.manifest.hosts.len() as f64;
         let full_demand_bps: f64 = self.iter_primary_streams().map(compute_demand_bps).sum();
-        self.is_reserve_scarce = self.is_overloaded || full_demand_bps * joined_share > budget_bps;
+        self.is_reserve_scarce = self.is_overloaded
+            || full_demand_bps * joined_share > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
         let tracks = self.streams.chunk_by(|left, right| left.id.track == right.id.track);
         let lowest_renditions = tracks.filter_map(|renditions| renditions.last());
         let min_demand_bps: f64 =
             lowest_renditions.map(|stream| self.compute_active_demand_bps(stream)).sum();
-        let may_fit = min_demand_bps <= budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
-        self.remaining_lookaheads = if may_fit { MAX_FAILED_LOOKAHEADS } else { 0 };
+        self.may_fit = min_demand_bps <= budget_bps * MAX_FEASIBLE_DEMAND_RATIO;
+        self.remaining_lookaheads = if self.may_fit { MAX_FAILED_LOOKAHEADS } else { 0 };
         self.min_relayed_subscriber_count = self.ration_relays(budget_bps).unwrap_or(0);
     }
 

@@ -79,6 +79,8 @@ pub struct Draft<'a> {
     pub is_reserve_scarce: bool,
     /// Whether demand leaves enough capacity to replace a backup.
     pub is_lightly_loaded: bool,
+    /// Whether the lowest renditions of all subscriptions may fit, which justifies longer searches.
+    pub may_fit: bool,
     /// How many more calls of `prepare_insertion` may fail.
     pub remaining_lookaheads: u8,
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
@@ -108,6 +110,7 @@ impl<'a> Draft<'a> {
             is_overloaded: false,
             is_reserve_scarce: false,
             is_lightly_loaded: false,
+            may_fit: false,
             remaining_lookaheads: 0,
             min_relayed_subscriber_count: 0,
             streams: Vec::with_capacity(input.manifest.tracks.len()),

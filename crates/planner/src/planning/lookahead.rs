@@ -14,13 +14,19 @@ impl Draft<'_> {
             let mut releases = (0..=1).map(|depth| Release { depth, ..Release::STAGED });
             releases.any(|release| draft.insert_by_moving_edges(stream, node, release))
                 || draft.insert_without_rationing(stream, node)
+                || draft.insert_by_rebuilding_other_tree(stream, node)
         };
-        self.prepare_edit(search, |draft| draft.insert_subscriber(stream, host, true))
+        // The tree with `host` may fit although another tree of the search does not.
+        self.prepare_edit(search, |draft| {
+            draft.streams[stream].tree.find_index(host).is_some()
+                || draft.insert_subscriber(stream, host, true)
+        })
     }
 
-    /// Makes room for a backup of `host`, which this run or a later one assigns.
-    pub fn prepare_backup(&mut self, stream: StreamIndex, host: HostIndex) {
-        let Some(node) = self.streams[stream].tree.find_node(host) else { return };
+    /// Makes room for a backup of `host`, which this run or a later one assigns. Returns false if
+    /// none fits.
+    pub fn prepare_backup(&mut self, stream: StreamIndex, host: HostIndex) -> bool {
+        let Some(node) = self.streams[stream].tree.find_node(host) else { return false };
         let protect = |draft: &mut Self| draft.protect_node(stream, host);
         let release =
             |draft: &mut Self, supplier| draft.release_capacity(supplier, stream, Release::STAGED);
@@ -31,7 +37,7 @@ impl Draft<'_> {
             draft.retry_with_releases(stream, &suppliers, Release::STAGED, &protect)
                 || draft.release_relay_path(stream, host, &release, &protect)
         };
-        self.prepare_edit(search, protect);
+        self.prepare_edit(search, protect)
     }
 
     /// Runs `search` as if all routes had retired, and adopts those of its trees that fit already.

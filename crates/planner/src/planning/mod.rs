@@ -20,8 +20,12 @@ mod release;
 mod repair;
 mod reparenting;
 mod reservation;
+mod retry;
 mod tree;
 
+use std::collections::BTreeSet;
+
+use trackmesh_protocol::ids::TrackId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::PlanDelta;
 
@@ -30,20 +34,39 @@ use draft::Draft;
 
 /// Returns the next change to the plan, or `None` if nothing changes.
 pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
-    let mut draft = Draft::load_plan(input);
-    draft.repair_trees();
-    draft.relieve_overloaded_hosts();
-    // Staged audio may wait for the reserve that it took from video.
-    draft.restore_reservations(Some(TrackKind::Audio));
-    draft.restore_protection();
-    draft.restore_reservations(None);
-    let has_waiting_reservation = draft.activate_staged_nodes();
-    let unserved = draft.admit_subscriptions();
-    // A moved edge could make a staged subscription wait for another retirement.
-    if !has_waiting_reservation && !draft.has_prepared_edit {
-        draft.optimize_trees();
+    let first = Draft::load_plan(input).run_phases(&BTreeSet::new());
+    retry::select_best_attempt(input, first).delta
+}
+
+/// The result of all phases on one draft.
+struct Attempt {
+    delta: Option<PlanDelta>,
+    /// The nodes that get no backup even after a retirement.
+    unprotectable_count: usize,
+    /// See `Draft::may_fit`.
+    may_fit: bool,
+}
+
+impl Draft<'_> {
+    /// Places the subscribers of `preferred_tracks` before the orphans of other tracks.
+    fn run_phases(mut self, preferred_tracks: &BTreeSet<TrackId>) -> Attempt {
+        self.repair_trees(preferred_tracks);
+        self.relieve_overloaded_hosts();
+        // Staged audio may wait for the reserve that it took from video.
+        self.restore_reservations(Some(TrackKind::Audio));
+        let [urgent, postponed] = self.partition_nodes_without_backup();
+        let mut unprotectable_count = self.restore_protection(&urgent);
+        self.restore_reservations(None);
+        let has_waiting_reservation = self.activate_staged_nodes();
+        unprotectable_count += self.restore_protection(&postponed);
+        self.relocate_staged_nodes();
+        let unserved = self.admit_subscriptions();
+        // A moved edge could make a staged subscription wait for another retirement.
+        if !has_waiting_reservation && !self.has_prepared_edit {
+            self.optimize_trees();
+        }
+        self.ledger.release_held_capacity();
+        self.activate_staged_nodes();
+        Attempt { delta: self.build_delta(unserved), unprotectable_count, may_fit: self.may_fit }
     }
-    draft.ledger.release_held_capacity();
-    draft.activate_staged_nodes();
-    draft.build_delta(unserved)
 }

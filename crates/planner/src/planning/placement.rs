@@ -37,6 +37,8 @@ pub struct Constraints {
     pub required_backup: Option<HostIndex>,
     pub excluded_parent: Option<HostIndex>,
     pub excluded_backup: Option<HostIndex>,
+    /// Whether a staged node must enter the route.
+    pub ends_staging: bool,
 }
 
 impl Constraints {
@@ -46,6 +48,7 @@ impl Constraints {
         required_backup: None,
         excluded_parent: None,
         excluded_backup: None,
+        ends_staging: false,
     };
 
     pub fn excluding(host: impl Into<Option<HostIndex>>) -> Self {
@@ -81,6 +84,7 @@ impl Draft<'_> {
             (dependents.iter()).map(|node| state.tree.get_path(node.host)).collect();
         let index = nodes.len();
         nodes.extend(dependents);
+        nodes[index].is_staged &= !constraints.ends_staging;
         let old_node = nodes[index];
         nodes[index] = old_node.to_detached();
         self.run_transaction(|draft| {

@@ -3,9 +3,11 @@
 //! Its parent and backup may both be new to the tree, which takes four copies on up to four
 //! uplinks at once.
 
-use super::draft::{Draft, StreamIndex};
+use super::draft::{Draft, Stream, StreamIndex};
 use super::network::{HostIndex, clamp_bitrate};
-use super::release::MAX_RELEASE_ATTEMPTS;
+use super::optimization::InsertionOrder;
+use super::release::{MAX_RELEASE_ATTEMPTS, Release};
+use super::tree::Node;
 
 impl Draft<'_> {
     /// Calls `release`, which frees one copy at a host, for each possible supplier until `attach`
@@ -27,6 +29,32 @@ impl Draft<'_> {
                 draft.change_budgets(&released, copy_bps);
                 released.extend(is_released.then_some(supplier));
                 is_released && attach(draft)
+            })
+        })
+    }
+
+    /// Adds `node` while another tree with relay nodes is empty, and then rebuilds that tree with
+    /// only the relay nodes that it needs.
+    pub fn insert_by_rebuilding_other_tree(&mut self, stream: StreamIndex, node: Node) -> bool {
+        if self.list_relay_path_suppliers(stream, node.host).is_empty() {
+            return false;
+        }
+        let others = (0..self.streams.len()).filter(|other| {
+            let Stream { kind, tree, .. } = &self.streams[*other];
+            *other != stream
+                && *kind == self.streams[stream].kind
+                && self.network.relays.iter().any(|relay| tree.find_index(*relay).is_some())
+        });
+        Vec::from_iter(others.take(MAX_RELEASE_ATTEMPTS)).into_iter().any(|other| {
+            let nodes = self.streams[other].tree.nodes();
+            let subscribers = nodes.iter().filter(|node| node.is_subscriber);
+            let (root, subscribers) =
+                (nodes[0], Vec::from_iter(subscribers.map(|node| node.to_detached())));
+            self.failed_releases.clear();
+            self.run_transaction(|draft| {
+                draft.set_nodes(other, &[root]);
+                draft.insert_by_moving_edges(stream, node, Release::STAGED)
+                    && draft.rebuild_tree(other, &subscribers, InsertionOrder::MostHeadroom)
             })
         })
     }

@@ -1,16 +1,22 @@
 //! Restores the invariants of committed trees after the manifest or the measurements changed.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use trackmesh_protocol::ids::TrackId;
+use trackmesh_protocol::plan::{Degradation, DegradationState};
 
 use super::draft::{Draft, StreamIndex};
 use super::network::HostIndex;
 use super::placement::{Constraints, Guarantee};
 use super::release::MAX_RELEASE_ATTEMPTS;
 use super::tree::{DELAY_CEILING_MS, Node};
+use crate::find_degradation;
 
 impl Draft<'_> {
-    /// Removes former subscribers and invalid edges, and reattaches the nodes below them.
-    pub fn repair_trees(&mut self) {
+    /// Removes former subscribers and invalid edges, and reattaches the nodes below them. The new
+    /// subscribers of `preferred_tracks` precede the orphans of other tracks.
+    pub fn repair_trees(&mut self, preferred_tracks: &BTreeSet<TrackId>) {
         // All removals come first, so that every orphan can use the capacity that they release.
         for stream in 0..self.streams.len() {
             let state = &self.streams[stream];
@@ -38,10 +44,16 @@ impl Draft<'_> {
                 );
             }
         }
-        for stream in streams {
-            self.reattach_orphans(stream, &Guarantee::ALL, None);
-            self.avoid_broken_links(stream);
-        }
+        let (preferred, others): (Vec<_>, Vec<_>) = (streams.into_iter())
+            .partition(|stream| preferred_tracks.contains(&self.streams[*stream].id.track));
+        preferred.into_iter().for_each(|stream| self.reconnect_tree(stream));
+        self.admit_tracks(preferred_tracks);
+        others.into_iter().for_each(|stream| self.reconnect_tree(stream));
+    }
+
+    fn reconnect_tree(&mut self, stream: StreamIndex) {
+        self.reattach_orphans(stream, &Guarantee::ALL, None);
+        self.avoid_broken_links(stream);
     }
 
     /// Returns the first node with a forbidden or too slow edge, without that edge.
@@ -284,16 +296,34 @@ impl Draft<'_> {
             .max_by_key(|(stream, _)| self.streams[*stream].usage.copy_bps)
     }
 
-    /// Finds a backup for each node without one, changing its parent only if necessary.
-    pub fn restore_protection(&mut self) {
-        for stream in 0..self.streams.len() {
-            self.assign_missing_backups(stream);
-        }
-        for stream in 0..self.streams.len() {
+    /// Returns the nodes without a backup: first those that may displace a staged subscription, and
+    /// then the others. The run that reported those as unprotected staged only what fit beside them.
+    pub fn partition_nodes_without_backup(&self) -> [Vec<(StreamIndex, HostIndex)>; 2] {
+        let plan = self.input.plan;
+        let has_reservation = plan.degradations.iter().any(|entry| entry.reservation.is_some());
+        let mut groups = [Vec::new(), Vec::new()];
+        for (stream, state) in self.streams.iter().enumerate() {
             for host in self.list_hosts_without_backup(stream) {
-                self.prepare_backup(stream, host);
+                let entry = find_degradation(plan, state.id.track, self.network.hosts[host].id);
+                let mut states = entry.into_iter().flat_map(Degradation::iter_states);
+                let is_reported = states.any(|(state, _)| state == DegradationState::Unprotected);
+                groups[usize::from(has_reservation && is_reported)].push((stream, host));
             }
         }
+        groups
+    }
+
+    /// Finds a backup for each of `nodes`, changing its parent only if necessary. Returns the number
+    /// of nodes for which none fits even after a retirement.
+    pub fn restore_protection(&mut self, nodes: &[(StreamIndex, HostIndex)]) -> usize {
+        let mut pending = nodes.to_vec();
+        for protect in [Self::protect_node, Self::prepare_backup] {
+            pending.retain(|&(stream, host)| {
+                self.list_hosts_without_backup(stream).contains(&host)
+                    && !protect(self, stream, host)
+            });
+        }
+        pending.len()
     }
 
     pub fn assign_missing_backups(&mut self, stream: StreamIndex) {

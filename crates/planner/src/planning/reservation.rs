@@ -25,9 +25,9 @@ impl Draft<'_> {
     }
 
     fn find_reservation_version(&self, stream: &Stream, host: HostIndex) -> u64 {
-        let (plan, key) = (self.input.plan, (stream.id.track, self.network.hosts[host].id));
-        let index = plan.degradations.binary_search_by_key(&key, |entry| (entry.track, entry.host));
-        let reservation = index.ok().and_then(|index| plan.degradations[index].reservation);
+        let plan = self.input.plan;
+        let entry = crate::find_degradation(plan, stream.id.track, self.network.hosts[host].id);
+        let reservation = entry.and_then(|entry| entry.reservation);
         reservation.map_or(plan.version, |reservation| reservation.since_version)
     }
 
@@ -138,6 +138,19 @@ impl Draft<'_> {
             }
         }
         !held_nodes.is_empty()
+    }
+
+    /// Serves each staged subscription for which another parent or backup has room now.
+    pub fn relocate_staged_nodes(&mut self) {
+        let constraints = Constraints { ends_staging: true, ..Constraints::PROTECTED };
+        for stream in 0..self.streams.len() {
+            let tree = &self.streams[stream].tree;
+            for host in tree.select_hosts(|node| node.is_staged && node.is_subscriber) {
+                if self.reattach_node(stream, host, constraints) {
+                    self.prune_relays(stream);
+                }
+            }
+        }
     }
 
     /// Clears `is_staged` of `host` and its suppliers. Returns false if one of them does not fit.

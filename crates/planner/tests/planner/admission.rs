@@ -37,6 +37,23 @@ fn scene_changes_near_capacity_shed_nothing() {
 }
 
 #[test]
+fn demand_ratio_of_88_percent_is_served_after_hosts_join_in_groups() {
+    for seed in 0..8 {
+        let mut session = Session::new(Parameters { video_bps: 2_000_000, ..REFERENCE }, seed);
+        let measurements = Vec::from_iter(std::mem::take(&mut session.measurements));
+        for group in measurements.chunks(6) {
+            session.measurements.extend(group.iter().cloned());
+            session.run_planner();
+        }
+        for _ in 0..2 {
+            session.settle_plan();
+            assert_eq!(session.plan.degradations, [], "seed={seed}");
+            session.change_scene(2);
+        }
+    }
+}
+
+#[test]
 fn two_relay_nodes_serve_a_demand_that_barely_fits_with_one() {
     let mut session = Session::new(Parameters { relay_count: 2, ..OVERLOAD }, 0);
     for relay in [40, 41].map(HostId) {

@@ -61,12 +61,17 @@ fn slow_publisher_delays_neither_additions_nor_removals() {
 
 #[test]
 fn staged_subscription_waits_for_one_retirement() {
-    let mut session = create_settled_session(HEAVY);
+    (0..8).for_each(assert_scene_changes_take_one_retirement);
+}
+
+fn assert_scene_changes_take_one_retirement(seed: u64) {
+    let mut session = Session::new(HEAVY, seed);
+    session.settle_plan();
     for _ in 0..5 {
         session.change_scene(2);
         session.run_planner();
         let mut staged = session.plan.degradations.clone();
-        staged.retain(|entry| entry.reservation.is_some());
+        staged.retain(|entry| entry.state == Staged);
         assert!(!staged.is_empty());
         // Publishers adopt their routes at different times.
         let ids = Vec::from_iter(session.plan.iter_previous_routes().map(|route| route.id));
@@ -76,11 +81,8 @@ fn staged_subscription_waits_for_one_retirement() {
         }
         let parents = session.collect_parents();
         staged.retain(|entry| !parents.contains_key(&(StreamId::primary(entry.track), entry.host)));
-        assert_eq!(staged, []);
-        // A subscription that needed a chain of moves waits for one more retirement.
-        session.adopt_routes();
-        session.run_planner();
-        assert_eq!(session.count_degradations(Staged), 0);
+        assert_eq!(staged, [], "seed={seed}");
+        assert_eq!(session.count_degradations(Staged), 0, "seed={seed}");
         session.settle_plan();
         assert_eq!(session.plan.degradations, []);
     }
@@ -133,4 +135,28 @@ fn a_retirement_serves_the_oldest_staged_subscription() {
     session.run_planner();
     let staged_hosts = session.plan.degradations.iter().map(|entry| entry.host);
     assert_eq!(Vec::from_iter(staged_hosts), [HostId(4)]);
+}
+
+/// Each uplink has room for three copies. Hosts 1 to 3 receive `TRACK` and fill theirs.
+#[test]
+fn staged_subscription_does_not_wait_for_a_slow_publisher_if_another_parent_has_room() {
+    let parameters = Parameters { performer_count: 5, video_bps: 7_000_000, ..IDLE };
+    let mut session = Session::new(parameters, 0);
+    let other_tracks = [4, 8, 12].map(TrackId);
+    for (host, track) in (1..).map(HostId).zip(other_tracks) {
+        session.get_track_mut(track).bitrate_bps = 20_000_000;
+        session.add_subscription(HostId(4), track, 1);
+        session.add_subscription(host, TRACK, 0);
+    }
+    session.settle_plan();
+    other_tracks.into_iter().for_each(|track| session.get_track_mut(track).subscriptions.clear());
+    session.get_measurement_mut(HostId(4)).uplink_estimate_bps = 500_000;
+    session.add_subscription(HostId(4), TRACK, 0);
+    session.run_planner();
+    let slow_publisher = session.plan.degradations[0].reservation.unwrap().parent;
+    let adopted =
+        session.plan.iter_previous_routes().filter(|route| route.publisher() != slow_publisher);
+    session.retirable = adopted.map(|route| route.id).collect();
+    session.run_planner();
+    assert_eq!(session.plan.degradations, []);
 }
