@@ -90,15 +90,15 @@ fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
         let bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
         (track, estimate_wire_bitrate_bps(track.kind, bitrates.fold(track.bitrate_bps, u64::min)))
     });
-    let mut free_bps = BTreeMap::new();
+    let mut own_loads_bps = BTreeMap::<HostId, u128>::new();
     for (track, copy_bps) in copies.clone() {
-        let budget_bps = compute_budget_bps(&input.measurements[&track.publisher]);
         let copy_count = if track.kind == TrackKind::Audio { 2 } else { 1 };
-        let free_bps = free_bps.entry(track.publisher).or_insert(budget_bps);
-        *free_bps = free_bps.saturating_sub(copy_bps.saturating_mul(copy_count));
+        *own_loads_bps.entry(track.publisher).or_default() += copy_count * u128::from(copy_bps);
     }
-    let weak = copies.filter(|(track, copy_bps)| {
-        track.kind == TrackKind::Video && free_bps[&track.publisher] < *copy_bps
+    let weak = copies.filter(|&(track, copy_bps)| {
+        let reserve_bps = if track.kind == TrackKind::Video { copy_bps.into() } else { 0 };
+        own_loads_bps[&track.publisher] + reserve_bps
+            > compute_budget_bps(&input.measurements[&track.publisher]).into()
     });
     weak.map(|(track, _)| track.publisher).collect()
 }
