@@ -5,6 +5,7 @@
 
 mod clock;
 mod command;
+mod floor;
 mod gateway;
 mod leader;
 mod preview;
@@ -15,6 +16,7 @@ mod test_harness;
 
 pub use clock::SessionClock;
 pub use command::*;
+pub use floor::{Floor, FloorState, StorageSummary};
 pub use gateway::*;
 pub use leader::*;
 pub use preview::preview_change;

@@ -9,12 +9,13 @@
 //! It stores the vote. Until its log reaches the log ID, it does not campaign and does not vote
 //! for a candidate below that log ID. `journal/startup-floor.md` has the argument.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use trackmesh_director_core::StorageSummary;
 
 use super::membership::list_voter_addresses;
 use super::replica::Consensus;
@@ -34,6 +35,13 @@ pub(super) struct StorageReport {
     is_leader: bool,
 }
 
+impl StorageReport {
+    fn get_summary(&self) -> StorageSummary<Vote, LogId> {
+        let is_voter = self.membership.voter_ids().any(|id| id == self.replica_id);
+        StorageSummary { vote: self.vote, last_log_id: self.last_log_id, is_voter }
+    }
+}
+
 /// The reports of one round of polling by address, the local one included.
 pub(super) type StorageReports = BTreeMap<String, StorageReport>;
 
@@ -42,28 +50,8 @@ pub(super) enum PollResult {
     NoLeader(StorageReports),
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Floor {
-    pub vote: Option<Vote>,
-    pub log_id: Option<LogId>,
-}
-
-impl Floor {
-    fn from_reports(reports: &StorageReports) -> Self {
-        Self {
-            vote: reports
-                .values()
-                .map(|report| report.vote)
-                .fold(None, |max, vote| if vote > max { vote } else { max }),
-            // A learner cannot campaign, so no leader would reach an entry that only it holds.
-            log_id: reports
-                .values()
-                .filter(|report| report.membership.voter_ids().any(|id| id == report.replica_id))
-                .filter_map(|report| report.last_log_id)
-                .max(),
-        }
-    }
-}
+type Floor = trackmesh_director_core::Floor<Vote, LogId>;
+pub(super) type FloorState = trackmesh_director_core::FloorState<String, LogId>;
 
 /// Removes part of the protocol, to show that the simulation detects the resulting data loss.
 #[cfg(test)]
@@ -73,16 +61,6 @@ pub(crate) enum FloorMutation {
     SkipFloor,
     /// Waits for the floor and stores its vote, but then votes for any candidate.
     IgnoreLogId,
-}
-
-#[derive(Default)]
-pub(super) struct FloorState {
-    /// `None` before the floor is known and after the log has reached it.
-    pub log_id: Option<LogId>,
-    /// The voters that did not answer the last poll.
-    pub missing_addresses: BTreeSet<String>,
-    /// The voters that were missing when an operator stated that this disk was not rolled back.
-    waived_addresses: BTreeSet<String>,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -132,7 +110,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn acquire_floor(&self) -> Floor {
         #[cfg(test)]
         if self.inner.config.floor_mutation == Some(FloorMutation::SkipFloor) {
-            return Floor::default();
+            return Floor { vote: None, log_id: None };
         }
         loop {
             let floor = match self.poll_replicas().await {
@@ -165,14 +143,13 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Returns `None` unless `reports` covers every voter of the latest reported membership.
     fn compute_floor(&self, reports: &StorageReports) -> Option<Floor> {
         let latest = reports.values().max_by_key(|report| report.last_log_id)?;
-        let mut missing_addresses = list_voter_addresses(&latest.membership);
-        if missing_addresses.is_empty() {
-            missing_addresses.extend(self.inner.config.seed_addresses.iter().cloned());
+        let mut voter_addresses = list_voter_addresses(&latest.membership);
+        if voter_addresses.is_empty() {
+            voter_addresses.extend(self.inner.config.seed_addresses.iter().cloned());
         }
-        missing_addresses.retain(|address| !reports.contains_key(address));
-        let mut state = self.inner.floor.lock();
-        state.missing_addresses = &missing_addresses - &state.waived_addresses;
-        state.missing_addresses.is_empty().then(|| Floor::from_reports(reports))
+        let summaries =
+            reports.iter().map(|(address, report)| (address.clone(), report.get_summary()));
+        self.inner.floor.lock().compute_floor(voter_addresses, &summaries.collect())
     }
 
     /// Waits until the local log has reached the floor, then removes the floor.
@@ -182,16 +159,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 tokio::time::sleep(POLL_INTERVAL / 5).await;
             }
         };
-        // A polled floor can be an uncommitted entry whose only copy is then lost. No candidate
-        // would ever reach it, so a later complete poll may lower it, as a restart would.
         let lower_floor = async {
             loop {
                 tokio::time::sleep(POLL_TIMEOUT).await;
                 if let PollResult::NoLeader(reports) = self.poll_replicas().await
                     && let Some(floor) = self.compute_floor(&reports)
                 {
-                    let mut state = self.inner.floor.lock();
-                    state.log_id = state.log_id.min(floor.log_id);
+                    self.inner.floor.lock().lower_floor(floor.log_id);
                 }
             }
         };
@@ -204,12 +178,11 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails if a candidate with `last_log_id` may lack an entry that this replica acknowledged.
     pub(super) fn check_floor(&self, last_log_id: Option<LogId>) -> Result<(), ConsensusError> {
-        match self.inner.floor.lock().log_id {
-            Some(floor) if last_log_id < Some(floor) => Err(ConsensusError::Unavailable(format!(
+        self.inner.floor.lock().check_candidate(last_log_id).map_err(|floor| {
+            ConsensusError::Unavailable(format!(
                 "last_log_id={last_log_id:?} is below the start-up floor={floor}"
-            ))),
-            _ => Ok(()),
-        }
+            ))
+        })
     }
 
     /// Lets this start of the replica take its floor without the voters that are missing now.
@@ -222,8 +195,7 @@ impl<S: ReplicatedState> Consensus<S> {
             )));
         }
         tracing::warn!(missing_replicas = ?state.missing_addresses, "an operator declared this disk current");
-        let missing_addresses = std::mem::take(&mut state.missing_addresses);
-        state.waived_addresses.extend(missing_addresses);
+        state.waive_missing_voters();
         Ok(())
     }
 
