@@ -25,6 +25,8 @@ const MIN_DEMAND_RATIO_AFTER_SHEDDING: f64 = 0.5;
 const UPLINK_QUEUE_MS: u64 = 100;
 /// Every fault has ended by this time.
 const FAULT_PERIOD_MS: u64 = 8000;
+/// This long after the last director fault, there is a leader and every replica has caught up.
+const CATCH_UP_MS: u64 = 1000;
 const RECOVERY_MS: u64 = 5000;
 /// How long the recovered session is checked.
 const OBSERVATION_MS: u64 = 2500;
@@ -40,18 +42,33 @@ fn format_duration(milliseconds: u64) -> String {
     format!("{milliseconds}ms")
 }
 
+fn loses_synced_data(kind: &Value) -> bool {
+    kind == "director_disk_loss" || kind == "director_disk_rollback"
+}
+
 struct ScheduleGenerator {
     random: Random,
     replica_count: u64,
     faults: Vec<Value>,
     last_fault_end_ms: u64,
+    /// When every replica has recovered from the director faults that were drawn so far.
+    catch_up_end_ms: u64,
+    /// The disks that were emptied or rolled back since every replica last held all data.
+    lost_disk_count: u64,
 }
 
 impl ScheduleGenerator {
     fn new(seed: u64) -> Self {
         let mut random = derive_random(seed, "campaign schedule", 0);
         let replica_count = if random.random_bool(0.3) { 5 } else { 3 };
-        Self { random, replica_count, faults: Vec::new(), last_fault_end_ms: 0 }
+        Self {
+            random,
+            replica_count,
+            faults: Vec::new(),
+            last_fault_end_ms: 0,
+            catch_up_end_ms: 0,
+            lost_disk_count: 0,
+        }
     }
 
     fn choose_value<T: Clone>(&mut self, values: &[T]) -> T {
@@ -202,7 +219,8 @@ impl ScheduleGenerator {
                 5..8 => self.draw_degradation(),
                 _ => Value::Null,
             };
-            if fault.is_null() {
+            let targets_director = fault.is_null();
+            if targets_director {
                 fault = self.draw_director_fault();
             } else if std::mem::replace(&mut has_host_victim, true) && self.random.random_bool(0.4)
             {
@@ -211,8 +229,28 @@ impl ScheduleGenerator {
             let duration_ms = self.draw_log_uniform(50..FAULT_PERIOD_MS - start_ms);
             let duration_ms =
                 duration_ms.max(self.draw_log_uniform(50..FAULT_PERIOD_MS - start_ms));
+            if targets_director {
+                self.limit_data_loss(&mut fault["kind"], start_ms, duration_ms);
+            }
             self.add_fault(fault, start_ms, duration_ms);
             start_ms = (start_ms + self.draw_log_uniform(10..2500)).min(FAULT_PERIOD_MS - 1000);
+        }
+    }
+
+    /// Replaces `kind` with a crash if a majority could otherwise lack data at one time, which P7
+    /// does not cover. Must be called for each director fault, in order of `start_ms`.
+    fn limit_data_loss(&mut self, kind: &mut Value, start_ms: u64, duration_ms: u64) {
+        if start_ms >= self.catch_up_end_ms {
+            self.lost_disk_count = 0;
+        }
+        self.catch_up_end_ms = self.catch_up_end_ms.max(start_ms + duration_ms + CATCH_UP_MS);
+        if !loses_synced_data(kind) {
+            return;
+        }
+        if self.lost_disk_count < self.replica_count / 2 {
+            self.lost_disk_count += 1;
+        } else {
+            *kind = json!("director_crash");
         }
     }
 
@@ -270,7 +308,7 @@ impl ScheduleGenerator {
         let replica = json!({ "replica": self.random.random_range(0..self.replica_count) });
         let victims = [json!("leader"), replica, json!("all_replicas")];
         // No promise covers the loss of every replica's data.
-        let loses_data = kind == "director_disk_loss" || kind == "director_disk_rollback";
+        let loses_data = loses_synced_data(&kind);
         let victim = self.choose_value(&victims[..victims.len() - usize::from(loses_data)]);
         json!({ "kind": kind, "victim": victim })
     }
