@@ -55,7 +55,8 @@ None was adopted then.
 With batching, user space was 57% of the profile: tokio 11%, transport 9%, host core 9%, encryption 5%,
 allocation 4% and WebSockets 3%. The changes that [sped up the simulator](simulator.md#cache-misses) apply here too.
 Two more are for hosts only: one clock read per `recvmmsg`, and no poll of a reader's WebSocket after each frame.
-A single code change gains less than runs vary, so we measured them together.
+A single code change gains less than runs vary, so we first measured them together, and
+[later each by itself](#each-change-by-itself).
 
 `lab run steady --seed 2 --duration 6s` on an idle 32-core virtual machine; median and range of 4 alternating runs.
 
@@ -87,6 +88,43 @@ Bare UDP is built without LTO and mimalloc, which favors the last two ratios.
 Not tried: `sendmmsg` across destinations, which `quinn-udp` lacks. UDP sends are 16% of the profile, but 14.7 of these
 points are work per message. WebSocket writes (7%) are already one per wake-up, so fewer would add delay. Fewer
 heartbeats would slow failure detection.
+
+## Each change by itself
+
+Consecutive runs differ by several percent, which hides a gain of 1%. Simultaneous runs share most of that drift.
+Commit `4b72a66` has one patch per optimization that removes it, and a script that runs four random builds at once and
+fits one factor per build and one per round:
+
+```sh
+benchmarks/ablation/run /tmp/ablation build
+benchmarks/ablation/run /tmp/ablation measure 720
+```
+
+These are 54 rounds of `lab run steady --seed 2 --duration 6s` on an otherwise idle 32-core AMD EPYC virtual machine. All 216
+runs passed. Four runs keep 23 cores busy, and CPU s/Gbit is about a fifth higher than in the single runs above.
+
+| Removed | Runs | CPU s/Gbit, median and range | Added CPU time, % (95% bootstrap interval) |
+|---|---|---|---|
+| Nothing | 37 | 5.77 (5.64-5.93) | |
+| Nothing: a copy of that binary, as a control | 13 | 5.79 (5.64-5.90) | 0.3 (0.0 to 0.5) |
+| mimalloc | 14 | 5.97 (5.89-6.14) | **3.8** (3.4 to 4.1) |
+| Frames in a ring indexed by number, with an inline fragment | 13 | 5.92 (5.82-5.99) | **2.2** (1.9 to 2.5) |
+| Encryption in place | 13 | 5.91 (5.76-6.06) | **1.7** (1.3 to 2.0) |
+| `SmallMap` instead of `BTreeMap`, in all its uses | 13 | 5.87 (5.79-6.00) | **1.6** (1.3 to 1.9) |
+| Link timers in an array | 12 | 5.83 (5.73-5.91) | **0.8** (0.5 to 1.1) |
+| One buffer per published frame | 13 | 5.80 (5.76-5.97) | 0.5 (0.3 to 0.7) |
+| One clock read per `recvmmsg` | 13 | 5.82 (5.67-5.89) | 0.5 (0.3 to 0.8) |
+| One allocation per delivered frame | 13 | 5.79 (5.65-5.92) | 0.4 (0.1 to 0.7) |
+| No poll of a reader's WebSocket after each frame | 13 | 5.81 (5.72-5.90) | 0.3 (0.0 to 0.5) |
+| No encoding of an unused advertisement | 12 | 5.79 (5.71-5.86) | 0.2 (-0.1 to 0.5) |
+| Linear search in a short `SmallMap` | 12 | 5.79 (5.70-5.90) | 0.1 (-0.1 to 0.4) |
+| An inlined link status | 13 | 5.81 (5.72-5.92) | 0.0 (-0.2 to 0.3) |
+| All but mimalloc | 12 | 6.22 (6.05-6.33) | **7.2** (6.9 to 7.6) |
+
+- Five changes give nearly all of the gain. The largest is mimalloc, which alternating runs could not tell from noise.
+- The next three gain at most about 0.5% each, and their intervals overlap the control's.
+- The last four gain nothing measurable in a host: none exceeds the control. We did not measure them singly in the simulator.
+- Storing a segment without an `Arc` has no patch. Batching, LTO and huge pages are measured by themselves above.
 
 ## Late wake-ups
 
