@@ -1,7 +1,7 @@
 # Clock and disk faults on real processes
 
 The process engine skipped clock offset, drift and steps and a full disk, and its power loss left unsynced writes in
-the page cache. The simulator has no disks, so no run with hosts and a crew exercised redb under these faults.
+the page cache. The simulator does not run redb, so no run with hosts and a crew exercised it under these faults.
 
 ## Options
 

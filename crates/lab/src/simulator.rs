@@ -6,6 +6,7 @@ mod event_queue;
 mod group;
 mod host;
 mod replica;
+mod storage;
 mod trace;
 mod world;
 
@@ -170,7 +171,7 @@ impl<'a> Simulation<'a> {
             FaultTarget::Host { host, .. } => {
                 self.hosts[*host as usize].end_fault(world, fault.kind)?
             }
-            FaultTarget::Replicas(replicas) => self.group.end_fault(world, replicas, fault.kind),
+            FaultTarget::Replicas(replicas) => self.group.end_fault(world, replicas, fault.kind)?,
         }
         Ok(())
     }

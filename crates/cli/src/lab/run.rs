@@ -48,9 +48,6 @@ pub(super) fn run_scenario(arguments: RunArguments) -> anyhow::Result<ExitCode> 
     let mut workload = arguments.workload.load_workload()?;
     if let Engine::Sim = arguments.engine {
         workload.criteria.late_delivery_tolerance_ms = simulator::LATE_DELIVERY_TOLERANCE_MS;
-        for kind in workload.list_fault_kinds().filter(|kind| kind.affects_disk()) {
-            eprintln!("note: the simulator has no disks, so kind={kind} only stops the replica");
-        }
     }
     run_and_check(&workload, arguments.engine, &arguments.output, false, print_brief_progress)
 }

@@ -1,17 +1,18 @@
 //! The director group: the real state machine and leader on a modelled replicated log.
 //!
-//! The model never loses a committed entry. It reproduces the timing of consensus: commit delay,
-//! elections, unknown outcomes, and the wait of a restarted replica for its floor.
+//! Each replica has its own stored log, which decides commits, elections and start-up floors.
+//! Raft's messages are not modelled: an election, a commit and a catch-up are each one step.
 
-use std::ops::Range;
+mod election;
+mod replication;
+
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use rand::RngExt;
-use rand::seq::IndexedRandom;
 use trackmesh_checker::Event;
 use trackmesh_director_core::{
-    Action, Command, CommandResult, DirectorState, ForwardedReport, Leader, LeaderOutput,
-    PLAN_REJECTION_MESSAGE, PlanOutcome,
+    Action, Command, CommandResult, ForwardedReport, Leader, LeaderOutput, PLAN_REJECTION_MESSAGE,
+    PlanOutcome,
 };
 use trackmesh_protocol::control::Hello;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -19,6 +20,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::crew::{CrewInput, RequestId};
 use super::director_link::ConnectionId;
 use super::replica::{Replica, ReplicaInput};
+use super::storage::{LogId, Term};
 use super::world::{World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::random::{Random, derive_random};
@@ -27,8 +29,6 @@ use crate::random::{Random, derive_random};
 const COMMIT_DELAY_US: i64 = 4000;
 const PLANNER_DELAY_US: i64 = 10_000;
 const HEARTBEAT_INTERVAL_US: i64 = 50_000;
-/// The old leader's lease, then an election timeout.
-const ELECTION_DELAY_US: Range<i64> = 550_000..700_000;
 const REQUEST_TIMEOUT_US: i64 = 3_000_000;
 /// A replica sends its hosts to the others after this long without a leader.
 const LEADER_CONTACT_TIMEOUT_US: i64 = 1_500_000;
@@ -42,8 +42,8 @@ pub(super) enum GroupInput {
     Connection(ConnectionId, ReplicaInput),
     Report(ForwardedReport),
     Propose(Proposal),
-    Commit { term: u64, command: Command, proposer: Proposer },
-    PlanFinished { term: u64, outcome: PlanOutcome },
+    Commit { id: LogId, command: Arc<Command>, proposer: Proposer },
+    PlanFinished { term: Term, outcome: PlanOutcome },
     Timer,
     Heartbeat,
 }
@@ -70,38 +70,35 @@ impl Proposal {
 pub(super) struct DirectorGroup {
     pub last_leader: usize,
     leader: Option<Leader>,
-    /// Increases when a leader is lost.
-    term: u64,
-    state: DirectorState,
+    /// The term of `last_leader`.
+    term: Term,
     replicas: Vec<Replica>,
     /// The replicas that apply each entry as it commits, the leader included.
     current_replicas: Vec<usize>,
-    /// Entries of a lost leader that reached a follower. The next leader commits them.
-    inherited_commands: Vec<Command>,
-    /// Whether the entries in flight at the last leader loss reached a follower.
-    inherits_commands: bool,
     election_us: Option<i64>,
     timer_us: i64,
     random: Random,
+    /// Removes the start-up floor, to show that the checker detects the resulting data loss.
+    #[cfg(test)]
+    skips_floor: bool,
 }
 
 impl DirectorGroup {
     pub fn new(world: &mut World) -> Self {
-        let state = DirectorState::default();
         let replica_count = world.workload.replica_count;
+        let replicas: Vec<_> = (0..replica_count).map(|_| Replica::new(world)).collect();
         world.schedule_after(0, GroupInput::Heartbeat);
         Self {
             last_leader: 0,
-            leader: Some(Leader::new(MonotonicTime(world.now_us), &state)),
+            leader: Some(Leader::new(MonotonicTime(world.now_us), &replicas[0].state)),
             term: 0,
-            state,
-            replicas: (0..replica_count).map(|_| Replica::new(world)).collect(),
+            replicas,
             current_replicas: (0..replica_count).collect(),
-            inherited_commands: Vec::new(),
-            inherits_commands: false,
             election_us: None,
             timer_us: i64::MIN,
             random: derive_random(world.workload.seed, "director group", 0),
+            #[cfg(test)]
+            skips_floor: false,
         }
     }
 
@@ -118,26 +115,25 @@ impl DirectorGroup {
                 leader.handle_report(now, report)
             }
             (GroupInput::Propose(Proposal { mut action, proposer, .. }), Some(leader)) => {
-                if let Some((session, publisher)) = action.find_offset_publisher(&self.state) {
+                let state = &self.replicas[self.last_leader].state;
+                if let Some((session, publisher)) = action.find_offset_publisher(state) {
                     action.set_publisher_clock_lead(
                         publisher,
                         &leader.get_measurements(now, session),
                     );
                 }
-                self.append_entry(world, action, proposer)
+                self.propose_action(world, action, proposer)
             }
             (GroupInput::Propose(proposal), None) if world.now_us < proposal.deadline_us => {
                 world.schedule_after(HEARTBEAT_INTERVAL_US, GroupInput::Propose(proposal));
             }
             (GroupInput::Propose(proposal), None) => {
-                self.send_result(world, proposal.proposer, proposal.action, None)
+                self.send_result(world, proposal.proposer, &proposal.action, None)
             }
-            (GroupInput::Commit { term, command, proposer }, _) => {
-                let result = (term == self.term).then(|| self.commit_command(world, &command));
-                if result.is_none() && self.inherits_commands {
-                    self.inherited_commands.push(command.clone());
-                }
-                self.send_result(world, proposer, command.action, result);
+            (GroupInput::Commit { id, command, proposer }, leader) => {
+                let has_same_leader = leader.is_some() && id.term == self.term;
+                let result = if has_same_leader { self.commit_entries(world, id) } else { None };
+                self.send_result(world, proposer, &command.action, result);
             }
             (GroupInput::PlanFinished { term, outcome }, Some(leader)) if term == self.term => {
                 if let Err(violation) = leader.handle_plan_outcome(now, outcome) {
@@ -145,42 +141,20 @@ impl DirectorGroup {
                     world.record_event(Event::HarnessError { message });
                 }
             }
-            (GroupInput::Heartbeat, _) => self.handle_heartbeat(world),
+            (GroupInput::Heartbeat, _) => self.handle_heartbeat(world)?,
             (GroupInput::Report(_) | GroupInput::PlanFinished { .. } | GroupInput::Timer, _) => {}
         }
-        self.run_leader(world)
+        self.run_leader(world)?;
+        // A write to a full disk may have stopped a replica.
+        self.check_quorum();
+        Ok(())
     }
 
-    fn append_entry(&mut self, world: &mut World, action: Action, proposer: Proposer) {
-        let command = Command {
-            timestamp: self.replicas[self.last_leader].get_timestamp(world),
-            token_hash: None,
-            action,
-        };
-        world.schedule_after(
-            COMMIT_DELAY_US,
-            GroupInput::Commit { term: self.term, command, proposer },
-        );
-    }
-
-    pub fn commit_command(&mut self, world: &mut World, command: &Command) -> CommandResult {
-        let (result, changed) = self.state.apply_command(command);
-        for &index in &self.current_replicas {
-            self.replicas[index].state = self.state.clone();
-            if changed.is_some() {
-                self.replicas[index].update_hosts(world, changed, None);
-            }
-        }
-        if let Some(id) = changed {
-            let session = self.state.get_session(id);
-            if let Some(leader) = &mut self.leader {
-                leader.handle_session_changed(MonotonicTime(world.now_us), id, session);
-            }
-            if let Some(session) = session {
-                world.schedule_after(0, CrewInput::SessionChanged(session.clone()));
-            }
-        }
-        result
+    fn propose_action(&mut self, world: &mut World, action: Action, proposer: Proposer) {
+        let timestamp = self.replicas[self.last_leader].get_timestamp(world);
+        let command = Arc::new(Command { timestamp, token_hash: None, action });
+        let id = self.append_command(world, command.clone());
+        world.schedule_after(COMMIT_DELAY_US, GroupInput::Commit { id, command, proposer });
     }
 
     /// `result` is `None` if the proposer cannot know whether `action` takes effect.
@@ -188,14 +162,13 @@ impl DirectorGroup {
         &mut self,
         world: &mut World,
         proposer: Proposer,
-        action: Action,
+        action: &Action,
         result: Option<CommandResult>,
     ) {
         match proposer {
             Proposer::Leader => {}
-            Proposer::Crew(request) => {
-                world.schedule_after(0, CrewInput::Reply { request, action, result })
-            }
+            Proposer::Crew(request) => world
+                .schedule_after(0, CrewInput::Reply { request, action: action.clone(), result }),
             Proposer::Join(id, hello) => {
                 self.replicas[id.replica].finish_join(world, id, &hello, result)
             }
@@ -214,7 +187,9 @@ impl DirectorGroup {
         }
         while let Some(output) = leader.poll_output() {
             match output {
-                LeaderOutput::Propose(action) => self.append_entry(world, action, Proposer::Leader),
+                LeaderOutput::Propose(action) => {
+                    self.propose_action(world, action, Proposer::Leader)
+                }
                 LeaderOutput::Notify(notice) => {
                     for &index in &self.current_replicas {
                         self.replicas[index].update_hosts(
@@ -241,17 +216,20 @@ impl DirectorGroup {
         2 * count > self.replicas.len()
     }
 
-    fn handle_heartbeat(&mut self, world: &mut World) {
+    fn handle_heartbeat(&mut self, world: &mut World) -> Result<()> {
+        if world.now_us <= 0 {
+            self.replicas.iter_mut().for_each(Replica::back_up_storage);
+        }
         if self.leader.is_none() {
+            self.poll_floors(world);
             self.run_election(world);
         }
-        for (index, replica) in self.replicas.iter_mut().enumerate() {
+        for index in 0..self.replicas.len() {
+            let replica = &mut self.replicas[index];
             if self.leader.is_some() && replica.is_reachable() {
                 replica.leader_contact_us = world.now_us;
                 if !self.current_replicas.contains(&index) {
-                    self.current_replicas.push(index);
-                    (replica.state, replica.is_ready) = (self.state.clone(), true);
-                    replica.update_hosts(world, None, None);
+                    self.catch_up_replica(world, index)?;
                 }
             } else if replica.is_running()
                 && world.now_us - replica.leader_contact_us > LEADER_CONTACT_TIMEOUT_US
@@ -262,6 +240,7 @@ impl DirectorGroup {
         }
         self.exchange_clocks(world);
         world.schedule_after(HEARTBEAT_INTERVAL_US, GroupInput::Heartbeat);
+        Ok(())
     }
 
     fn exchange_clocks(&mut self, world: &World) {
@@ -274,40 +253,20 @@ impl DirectorGroup {
         }
     }
 
-    /// Without a leader, a restarted replica votes only if it can poll all others for its floor.
-    fn run_election(&mut self, world: &mut World) {
-        let are_all_reachable = self.replicas.iter().all(Replica::is_reachable);
-        let may_vote =
-            |replica: &Replica| are_all_reachable || replica.is_reachable() && replica.is_ready;
-        let voters: Vec<_> =
-            (0..self.replicas.len()).filter(|&index| may_vote(&self.replicas[index])).collect();
-        if !self.is_majority(voters.len()) {
-            self.election_us = None;
-        } else if self.election_us.is_none() {
-            self.election_us = Some(world.now_us + self.random.random_range(ELECTION_DELAY_US));
-        } else if self.election_us.take_if(|time_us| *time_us <= world.now_us).is_some() {
-            for command in std::mem::take(&mut self.inherited_commands) {
-                // The proposer was told that the outcome is unknown.
-                _ = self.commit_command(world, &command);
-            }
-            self.last_leader = *voters.choose(&mut self.random).expect("a majority is not empty");
-            self.leader = Some(Leader::new(MonotonicTime(world.now_us), &self.state));
-        }
-    }
-
     pub fn start_fault(&mut self, world: &mut World, replicas: &[usize], kind: FaultKind) {
         replicas.iter().for_each(|&index| self.replicas[index].start_fault(world, kind));
-        self.current_replicas.retain(|&index| self.replicas[index].is_reachable());
-        let has_quorum = self.is_majority(self.current_replicas.len())
-            && self.current_replicas.contains(&self.last_leader);
-        if !has_quorum && self.leader.take().is_some() {
-            self.term += 1;
-            self.current_replicas.clear();
-            self.inherits_commands = self.random.random();
-        }
+        self.check_quorum();
     }
 
-    pub fn end_fault(&mut self, world: &mut World, replicas: &[usize], kind: FaultKind) {
-        replicas.iter().for_each(|&index| self.replicas[index].end_fault(world, kind));
+    pub fn end_fault(
+        &mut self,
+        world: &mut World,
+        replicas: &[usize],
+        kind: FaultKind,
+    ) -> Result<()> {
+        replicas.iter().try_for_each(|&index| self.replicas[index].end_fault(world, kind))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,17 +1,20 @@
-//! One director replica: its faults, its copy of the state and its host connections.
+//! One director replica: its faults, its storage, its copy of the state and its host connections.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use anyhow::Result;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
-    CommandError, CommandResult, DirectorState, HostConnection, Notice, SessionClock, SessionId,
-    prepare_hello,
+    CommandError, CommandResult, DirectorState, FloorState, HostConnection, Notice, SessionClock,
+    SessionId, StorageSummary, prepare_hello,
 };
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::director_link::{ConnectionId, ConnectionInput};
 use super::group::{GroupInput, Proposal, Proposer, read_unix_time};
+use super::storage::{LogId, Storage, Term};
 use super::world::World;
 use crate::fault::FaultKind;
 
@@ -49,11 +52,23 @@ impl Connection {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum ProcessStage {
+    Stopped,
+    AwaitingFloor,
+    /// Votes under its floor, but admits no host.
+    CatchingUp,
+    Ready,
+}
+
 pub(super) struct Replica {
-    /// The committed state as of the replica's last contact with a leader.
+    /// The result of the entries that `storage` holds as committed.
     pub state: DirectorState,
-    /// False from a process exit until the replica has caught up.
-    pub is_ready: bool,
+    pub storage: Storage,
+    /// What a rollback restores.
+    backup: Storage,
+    stage: ProcessStage,
+    floor: FloorState<usize, LogId>,
     pub leader_contact_us: i64,
     faults: Vec<FaultKind>,
     connections: BTreeMap<ConnectionId, Connection>,
@@ -63,20 +78,14 @@ pub(super) struct Replica {
     wall_clock_offset_us: i64,
 }
 
-fn refuses_connections(kind: FaultKind) -> bool {
-    use FaultKind::*;
-    matches!(kind, DirectorCrash | DirectorDiskLoss | DirectorDiskRollback | DirectorDiskFull)
-}
-
-fn ends_process(kind: FaultKind) -> bool {
-    refuses_connections(kind) || kind == FaultKind::DirectorPowerLoss
-}
-
 impl Replica {
     pub fn new(world: &World) -> Self {
         Self {
             state: DirectorState::default(),
-            is_ready: true,
+            storage: Storage::default(),
+            backup: Storage::default(),
+            stage: ProcessStage::Ready,
+            floor: FloorState::default(),
             leader_contact_us: world.now_us,
             faults: Vec::new(),
             connections: BTreeMap::new(),
@@ -87,11 +96,58 @@ impl Replica {
     }
 
     pub fn is_reachable(&self) -> bool {
-        self.faults.is_empty()
+        self.is_running() && !self.faults.contains(&FaultKind::DirectorPartition)
     }
 
     pub fn is_running(&self) -> bool {
-        self.faults.iter().all(|kind| *kind == FaultKind::DirectorPartition)
+        self.stage != ProcessStage::Stopped && !self.faults.contains(&FaultKind::DirectorPause)
+    }
+
+    pub fn may_vote(&self) -> bool {
+        self.is_reachable() && self.stage != ProcessStage::AwaitingFloor && self.storage.is_voter()
+    }
+
+    pub fn grants_vote(&self, candidate_log_id: Option<LogId>) -> bool {
+        self.may_vote()
+            && candidate_log_id >= self.storage.get_last_log_id()
+            && self.floor.check_candidate(candidate_log_id).is_ok()
+    }
+
+    /// Acquires or lowers the floor if `summaries` covers all of `voters`.
+    pub fn update_floor(
+        &mut self,
+        world: &mut World,
+        voters: Range<usize>,
+        summaries: &BTreeMap<usize, StorageSummary<Term, LogId>>,
+    ) {
+        let Some(floor) = self.floor.compute_floor(voters, summaries) else { return };
+        if self.stage == ProcessStage::AwaitingFloor {
+            (self.stage, self.floor.log_id) = (ProcessStage::CatchingUp, floor.log_id);
+            self.write_storage(world, |storage| storage.vote = storage.vote.max(floor.vote));
+        } else {
+            self.floor.lower_floor(floor.log_id);
+        }
+    }
+
+    /// The replica must hold the leader's log, which is at or above any floor.
+    pub fn start_serving(&mut self, world: &mut World) {
+        (self.stage, self.floor) = (ProcessStage::Ready, FloorState::default());
+        self.update_hosts(world, None, None);
+    }
+
+    /// Returns whether `write` ran. If the disk is full, the process exits instead.
+    pub fn write_storage(&mut self, world: &mut World, write: impl FnOnce(&mut Storage)) -> bool {
+        let has_space = !self.faults.contains(&FaultKind::DirectorDiskFull);
+        if has_space {
+            write(&mut self.storage);
+        } else {
+            self.stop_process(world);
+        }
+        has_space
+    }
+
+    pub fn back_up_storage(&mut self) {
+        self.backup = self.storage.clone();
     }
 
     fn read_wall_clock(&self, world: &World) -> SessionTimestamp {
@@ -119,7 +175,7 @@ impl Replica {
                 world.schedule_after(RETRANSMISSION_INTERVAL_US, GroupInput::Connection(id, input));
             }
             return;
-        } else if self.faults.iter().copied().any(refuses_connections) {
+        } else if self.stage == ProcessStage::Stopped {
             return id.send_to_host(world, ConnectionInput::Closed);
         } else if !self.is_running() {
             return self.backlog.push(GroupInput::Connection(id, input));
@@ -134,11 +190,12 @@ impl Replica {
             (_, None) => id.send_to_host(world, ConnectionInput::Closed),
             (ReplicaInput::Close, Some(_)) => _ = self.connections.remove(&id),
             (ReplicaInput::Message(HostMessage::Hello(hello)), Some(connection)) => {
+                let is_ready = self.stage == ProcessStage::Ready;
                 match prepare_hello(&self.state, &hello, timestamp) {
-                    Ok(Some(join)) if self.is_ready => {
+                    Ok(Some(join)) if is_ready => {
                         Proposal::submit(world, join, Proposer::Join(id, hello))
                     }
-                    Ok(None) if self.is_ready => self.open_gateway(world, id, &hello, Ok(())),
+                    Ok(None) if is_ready => self.open_gateway(world, id, &hello, Ok(())),
                     Err(rejection) if is_current => connection.reject_host(world, rejection),
                     _ => connection.reject_host(world, create_unavailable_rejection()),
                 }
@@ -215,33 +272,51 @@ impl Replica {
     }
 
     pub fn start_fault(&mut self, world: &mut World, kind: FaultKind) {
-        if let FaultKind::DirectorClockStepMs(step_ms) = kind {
-            self.wall_clock_offset_us += i64::from(step_ms) * 1000;
-            return;
+        match kind {
+            FaultKind::DirectorClockStepMs(step_ms) => {
+                self.wall_clock_offset_us += i64::from(step_ms) * 1000;
+                return;
+            }
+            FaultKind::DirectorPowerLoss => {
+                // The hosts are not notified.
+                self.connections.clear();
+                self.storage.drop_unsynced_entries();
+            }
+            FaultKind::DirectorDiskLoss => self.storage = Storage::default(),
+            FaultKind::DirectorDiskRollback => self.storage = self.backup.clone(),
+            _ => {}
         }
         self.faults.push(kind);
-        if refuses_connections(kind) {
-            self.connections
-                .values()
-                .for_each(|open| open.id.send_to_host(world, ConnectionInput::Closed));
-        }
-        if ends_process(kind) {
-            self.is_ready = false;
-            self.connections.clear();
+        if prevents_start(kind) && kind != FaultKind::DirectorDiskFull {
+            self.stop_process(world);
         }
     }
 
-    pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) {
+    fn stop_process(&mut self, world: &mut World) {
+        self.stage = ProcessStage::Stopped;
+        for id in std::mem::take(&mut self.connections).into_keys() {
+            id.send_to_host(world, ConnectionInput::Closed);
+        }
+    }
+
+    pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
         if let Some(index) = self.faults.iter().position(|active| *active == kind) {
             self.faults.remove(index);
         }
-        if ends_process(kind) {
+        if self.stage == ProcessStage::Stopped && !self.faults.iter().copied().any(prevents_start) {
+            self.stage = ProcessStage::AwaitingFloor;
+            self.state = self.storage.load_state()?;
             self.clock =
                 SessionClock::new(MonotonicTime(world.now_us), self.read_wall_clock(world));
         }
         self.leader_contact_us = world.now_us;
         self.backlog.drain(..).for_each(|input| world.schedule_after(0, input));
+        Ok(())
     }
+}
+
+fn prevents_start(kind: FaultKind) -> bool {
+    kind == FaultKind::DirectorCrash || kind.affects_disk()
 }
 
 fn record_measurement(world: &mut World, host: HostIndex, report: &HostReport) {

@@ -1,0 +1,131 @@
+use trackmesh_checker::{Report, Rule};
+use trackmesh_director_core::{CrewToken, Role};
+use trackmesh_protocol::keys::Secret;
+
+use super::*;
+use crate::scenario::{Overrides, Scenario};
+use crate::simulator::{Simulation, simulate};
+use crate::workload::{DRAIN_US, Workload};
+
+/// Replica 2 misses the changes from 1 s to 3 s, and replica 1 then loses them. Only replica 0
+/// holds them, and it is paused until 6 s.
+const ROLLBACK_BESIDE_STALE_REPLICA: &str = r#"
+    { at = "1s", duration = "2500ms", kind = "director_partition", victim.replica = 2 },
+    { at = "3s", duration = "3s", kind = "director_pause", victim.replica = 0 },
+    { at = "3s", duration = "500ms", kind = "director_disk_rollback", victim.replica = 1 },
+"#;
+
+/// Faults count from time 0, when replica 0 is the leader.
+fn create_workload(faults: &str, seed: u64) -> Workload {
+    let text = format!(
+        r#"
+        warm_up = "0s"
+        duration = "12s"
+        faults = [{faults}]
+        [[sessions]]
+        carries_media = false
+        generator = {{ host_count = 4, change_interval = "200ms", edit_interval = "0s" }}
+        "#
+    );
+    Scenario::parse_toml("disks", &text).unwrap().expand(seed, &Overrides::default()).unwrap()
+}
+
+fn check_faults(faults: &str, skips_floor: bool) -> Report {
+    let workload = create_workload(faults, 1);
+    let mut simulation = Simulation::new(&workload, None).unwrap();
+    simulation.group.skips_floor = skips_floor;
+    let recording = simulation.run_until(workload.end_us + DRAIN_US).unwrap();
+    trackmesh_checker::check(&recording, &workload.criteria)
+}
+
+fn assert_lost_change(report: &Report) {
+    let mut violations = report.violations.iter().filter(|violation| violation.rule == Rule::P1);
+    assert!(violations.any(|violation| violation.message.contains("both saved as")), "{report}");
+}
+
+/// Returns the leader at each of `times_ms`.
+fn list_leaders<const N: usize>(faults: &str, seed: u64, times_ms: [i64; N]) -> [Option<usize>; N] {
+    let workload = create_workload(faults, seed);
+    let mut simulation = Simulation::new(&workload, None).unwrap();
+    times_ms.map(|time_ms| {
+        simulation.run_until(time_ms * 1000).unwrap();
+        simulation.group.leader.as_ref().map(|_| simulation.group.last_leader)
+    })
+}
+
+#[test]
+fn promises_hold_under_disk_faults() {
+    let overrides = Overrides { host_count: Some(6), duration: None };
+    let workload = Scenario::load("disk-faults").unwrap().expand(1, &overrides).unwrap();
+    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    assert!(report.passed, "{report}");
+    assert_eq!(report.faults.len(), 5);
+}
+
+#[test]
+fn a_rollback_loses_a_saved_change_only_without_the_floor() {
+    let report = check_faults(ROLLBACK_BESIDE_STALE_REPLICA, false);
+    assert!(report.passed, "{report}");
+    assert_lost_change(&check_faults(ROLLBACK_BESIDE_STALE_REPLICA, true));
+}
+
+#[test]
+fn only_the_replica_that_reaches_the_floor_is_elected() {
+    for seed in 1..=8 {
+        let leaders = list_leaders(ROLLBACK_BESIDE_STALE_REPLICA, seed, [5900, 7000]);
+        assert_eq!(leaders, [None, Some(0)], "seed={seed}");
+    }
+}
+
+#[test]
+fn a_rollback_of_all_replicas_loses_a_saved_change() {
+    let fault = r#"{ at = "3s", duration = "1s", kind = "director_disk_rollback", victim = "all_replicas" }"#;
+    assert_lost_change(&check_faults(fault, false));
+}
+
+#[test]
+fn an_empty_replica_votes_only_after_it_has_caught_up() {
+    for (second_loss, expects_leader) in [("1500ms", false), ("3s", true)] {
+        let faults = format!(
+            r#"
+            {{ at = "1s", duration = "1s", kind = "director_disk_loss", victim.replica = 1 }},
+            {{ at = "{second_loss}", duration = "1s", kind = "director_disk_loss", victim.replica = 0 }},
+            "#
+        );
+        let [leader] = list_leaders(&faults, 1, [10_000]);
+        assert_eq!(leader.is_some(), expects_leader, "second_loss={second_loss}");
+    }
+}
+
+#[test]
+fn full_disks_refuse_entries_and_votes() {
+    let faults = r#"
+        { at = "1s", duration = "5s", kind = "director_disk_full", victim.replica = 0 },
+        { at = "1400ms", duration = "5s", kind = "director_disk_full", victim.replica = 1 },
+    "#;
+    let leaders = list_leaders(faults, 1, [900, 1400, 2100, 5900, 7500]);
+    assert_eq!(leaders.map(|leader| leader.is_some()), [true, false, false, false, true]);
+}
+
+#[test]
+fn an_unsynced_entry_can_survive_a_crash_but_not_a_power_loss() {
+    let is_entry_committed = |kind: &str, seed| {
+        let fault = format!(
+            r#"{{ at = "1s", duration = "1s", kind = "{kind}", victim = "all_replicas" }}"#
+        );
+        let workload = create_workload(&fault, seed);
+        let mut simulation = Simulation::new(&workload, None).unwrap();
+        let hash = Secret("unsynced".to_owned()).compute_hash();
+        let token = CrewToken { name: "unsynced".to_owned(), role: Role::Administrator };
+        let action = Action::CreateToken { hash, token };
+        let proposal = Proposal { action, proposer: Proposer::Leader, deadline_us: 0 };
+        let time_us = 1_000_000 - COMMIT_DELAY_US / 2;
+        simulation.world.schedule_at(time_us, GroupInput::Propose(proposal));
+        simulation.run_until(3_000_000).unwrap();
+        let group = simulation.group;
+        assert!(group.leader.is_some(), "kind={kind} seed={seed}: no leader was elected");
+        group.replicas[group.last_leader].state.find_token(&hash).is_some()
+    };
+    assert!((1..=8).any(|seed| is_entry_committed("director_crash", seed)));
+    assert!(!(1..=8).any(|seed| is_entry_committed("director_power_loss", seed)));
+}
