@@ -46,6 +46,8 @@ on time instead of 99.8-99.9%. Less is shed, so slightly more frames arrive in t
 
 ## Shedding for a slow downlink
 
+[Probes](downlink-estimator.md) later replaced most of this detector.
+
 The receiver sees the delay of every packet, so it needs no feedback. A saturated link delivers at a constant rate, which separates
 it from random loss and from a longer path. Probing would need padding from peers; it was not built, because keyframes already exceed the
 mean rate. Seeds 1 and 2; a cap on some hosts lasts 11 s.

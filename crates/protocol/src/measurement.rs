@@ -34,6 +34,9 @@ pub struct HostMeasurement {
     /// A recent, lower uplink estimate. It may prove brief, so it moves load but sheds none.
     #[serde(default)]
     pub unconfirmed_uplink_bps: Option<u64>,
+    /// The part of `downlink_estimate_bps` that must stay free of video, to end or avoid an overload.
+    #[serde(default)]
+    pub downlink_reserve_bps: u64,
 }
 
 impl HostMeasurement {
@@ -41,12 +44,14 @@ impl HostMeasurement {
         self.unconfirmed_uplink_bps.unwrap_or(self.uplink_estimate_bps)
     }
 
-    /// Returns the confirmed uplink, the latest uplink and the downlink.
-    pub fn get_capacities_bps(&self) -> [u64; 3] {
+    /// Returns the confirmed uplink, the latest uplink, the downlink and its unreserved part.
+    pub fn get_capacities_bps(&self) -> [u64; 4] {
+        let downlink_bps = self.downlink_estimate_bps.unwrap_or(u64::MAX);
         [
             self.uplink_estimate_bps,
             self.get_latest_uplink_bps(),
-            self.downlink_estimate_bps.unwrap_or(u64::MAX),
+            downlink_bps,
+            downlink_bps.saturating_sub(self.downlink_reserve_bps),
         ]
     }
 }

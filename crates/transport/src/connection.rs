@@ -13,12 +13,13 @@ use crate::endpoint::Context;
 use crate::estimator::{DelayReport, QUEUE_THRESHOLD};
 use crate::frame::{
     FEEDBACK_BYTES, Feedback, Fragment, Frame, MAX_FRAGMENT_BYTES, MessageFrame, NACK_ACK_BYTES,
-    Preamble, decode_plaintext, get_free_bytes,
+    PaddingRequest, Preamble, decode_plaintext, get_free_bytes, is_padding_response,
 };
 use crate::handshake::Identity;
 use crate::liveness::{Arrival, Liveness};
 use crate::loss_detector::LossDetector;
 use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, compute_ip_bytes, expand_truncated};
+use crate::padding::PaddingSchedule;
 use crate::reassembly::Reassembler;
 use crate::receive_history::ReceiveHistory;
 use crate::retransmission::{ResendTarget, RetransmissionCache};
@@ -46,6 +47,8 @@ pub struct Connection {
     pub sent: SendHistory,
     /// Whether a packet that requests feedback must be sent at once.
     pub requests_feedback: bool,
+    /// Sent at once, and not repeated.
+    pub padding_request: Option<PaddingRequest>,
     cache: RetransmissionCache,
     received: ReceiveHistory,
     outbound_standing_delay: StandingDelay,
@@ -74,6 +77,7 @@ impl Connection {
             queue: SendQueue::default(),
             sent: SendHistory::new(now),
             requests_feedback: true,
+            padding_request: None,
             cache: RetransmissionCache::default(),
             received: ReceiveHistory::new(now),
             outbound_standing_delay: StandingDelay::new(now),
@@ -143,7 +147,10 @@ impl Connection {
 
     /// Returns when a packet must be sent even if no reliable message is queued.
     pub fn get_signaling_time(&self) -> MonotonicTime {
-        if self.requests_feedback || self.received.feedback_required {
+        if self.requests_feedback
+            || self.received.feedback_required
+            || self.padding_request.is_some()
+        {
             return MonotonicTime::MIN;
         }
         (self.liveness.get_heartbeat_time())
@@ -179,6 +186,7 @@ impl Connection {
             ip_bytes: compute_ip_bytes(self.address, datagram_bytes),
             queue_delay,
             lost_count: (number - expected_number).max(-1),
+            is_requested_padding: is_padding_response(plaintext),
         };
         context.downlink.record_packet(now, &packet, &context.stalls);
         // The peer would attribute either delay to its uplink.
@@ -217,6 +225,11 @@ impl Connection {
                 Frame::NackAck { first_number } => {
                     self.loss_detector.handle_nack_ack(self.expand_received_number(first_number));
                 }
+                Frame::PaddingRequest(request) => {
+                    context.padding_schedules.retain(|schedule| schedule.peer != self.peer);
+                    context.padding_schedules.push(PaddingSchedule::new(now, self.peer, request));
+                }
+                Frame::PaddingResponse => {}
             }
         }
         // The flag may predate the end of a local stall, so only a failed probe causes suspicion.
@@ -325,14 +338,9 @@ impl Connection {
         }
     }
 
-    /// Fills `context.plaintext` with due signaling and the queued messages up to `max_class`.
-    pub fn write_plaintext(
-        &mut self,
-        now: MonotonicTime,
-        max_class: MessageClass,
-        context: &mut Context,
-    ) {
-        context.plaintext.clear();
+    /// Replaces `plaintext` with the preamble of the next packet.
+    pub fn start_plaintext(&mut self, now: MonotonicTime, plaintext: &mut Vec<u8>) {
+        plaintext.clear();
         let preamble = Preamble {
             fast_heartbeats: self.liveness.sends_fast_heartbeats,
             feedback_requested: std::mem::take(&mut self.requests_feedback)
@@ -340,7 +348,19 @@ impl Connection {
             receiver_silent: self.liveness.silent,
             timestamp: to_ticks(now) as u32,
         };
-        preamble.encode(&mut context.plaintext);
+        preamble.encode(plaintext);
+    }
+
+    /// Appends due signaling and the queued messages up to `max_class` to `context.plaintext`.
+    pub fn write_frames(
+        &mut self,
+        now: MonotonicTime,
+        max_class: MessageClass,
+        context: &mut Context,
+    ) {
+        if let Some(request) = self.padding_request.take() {
+            Frame::PaddingRequest(request).encode(&mut context.plaintext);
+        }
         if self.received.feedback_required {
             self.write_feedback(now, &mut context.plaintext);
         }

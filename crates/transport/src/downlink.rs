@@ -1,100 +1,108 @@
 //! Detects a downlink that is slower than what the peers send, and measures its capacity.
 //!
-//! An overloaded downlink delays or drops the packets of every link, and delivers at a constant
-//! rate, which is its capacity. The estimator sends nothing: once demand fits, bursts such as
-//! keyframes either meet the bottleneck again or prove that the capacity has grown.
+//! An overloaded downlink delays or drops the packets of every link. A growing queue identifies it
+//! directly. Loss can have other causes, so it starts a probe: peers add padding, which raises the
+//! receive rate unless the downlink is the bottleneck. Smaller probes later show whether the
+//! capacity has grown, before any subscription is restored.
 
+mod history;
+mod loss_probing;
+mod probe;
+mod reserve;
 mod sample;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::history::{BOTTLENECK_DELAY, SampleHistory};
+use self::loss_probing::LossProbing;
+pub use self::probe::PROBE_DURATION;
+use self::probe::{Probe, ProbePurpose};
+use self::reserve::Reserve;
 pub use self::sample::InboundPacket;
 use self::sample::Sample;
-use crate::estimator::{DECREASE_THRESHOLD, QUEUE_THRESHOLD};
 use crate::stall_history::StallHistory;
 
-const SAMPLE_DURATION: Duration = Duration::from_millis(50);
-/// Overload must last this many samples. Senders clear their own queues sooner.
-const OVERLOAD_SAMPLE_COUNT: usize = 14;
-/// This many samples show that a queue has formed, or that a decrease has ended the overload.
-const RECENT_SAMPLE_COUNT: usize = 4;
-/// A shorter queue that drops nothing leaves frames on time.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
-/// A queue this long would stay beyond the deadline for seconds, so less of the estimate is usable.
-const MIN_DRAINED_DELAY: Duration = Duration::from_millis(250);
-const DRAINING_SHARE: f64 = 0.5;
-/// Until an overload has ended, its retransmissions and keyframes take the rest of the estimate.
-const OVERLOADED_SHARE: f64 = 0.75;
-const MAX_QUEUED_LOSS_RATIO: f64 = 0.01;
-const HEAVY_LOSS_RATIO: f64 = 0.08;
-/// The mean deviation of the rate up to which it is constant, with and without a queue.
-const MAX_QUEUED_DEVIATION: f64 = 0.05;
-const MAX_UNQUEUED_DEVIATION: f64 = 0.025;
-/// A period of which local stalls took more than one part in this many is not evaluated.
-const MAX_STALL_DIVISOR: u32 = 5;
 /// A rate within this share of the estimate does not contradict it.
 const RATE_TOLERANCE: f64 = 0.1;
-/// A sample at the estimate in which every packet waited this long has met the bottleneck.
-const BOTTLENECK_DELAY: Duration = Duration::from_millis(5);
+/// While bursts reach the estimate, loss is an overload if the mean rate is at least this share of it.
+const MIN_OVERLOAD_SHARE: f64 = 0.7;
+/// The padding of a probe for loss, as a multiple of what the peers already send.
+const LOSS_PADDING_FACTOR: f64 = 1.5;
+/// The total rate of a probe for an increase, as a multiple of the estimate. The first adds 30 ms
+/// to the queue of an unchanged bottleneck. The second follows a probe that met none.
+const FIRST_PROBE_FACTOR: f64 = 1.25;
+const REPEATED_PROBE_FACTOR: f64 = 1.5;
+/// The retransmissions of what a probe displaced can cause further loss for this long.
+const PROBE_RECOVERY_TIME: Duration = Duration::from_millis(400);
+const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+/// The estimate expires after this many consecutive probes that neither exceeded it nor met a
+/// bottleneck, as when the peers have no spare uplink.
+const MAX_INCONCLUSIVE_PROBE_COUNT: u32 = 6;
+/// An estimate of this multiple of the demand limits nothing, and is withdrawn.
+const SUFFICIENT_DEMAND_FACTOR: f64 = 1.5;
 /// How long a decrease holds. The time doubles with each increase that brings the overload back.
 const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
-const MAX_HOLD_TIME: Duration = Duration::from_secs(32);
-const FAILED_INCREASE_TIME: Duration = Duration::from_secs(10);
-/// An estimate expires if no sample has met the bottleneck for this multiple of the hold time.
-const EXPIRY_FACTOR: u32 = 3;
-/// After a decrease that did not end the overload, none is detected for this long.
-const SUSPENSION: Duration = Duration::from_secs(10);
+const MAX_HOLD_TIME: Duration = Duration::from_secs(64);
+const FAILED_INCREASE_TIME: Duration = Duration::from_secs(5);
+
+struct Estimate {
+    capacity_bps: f64,
+    reserve: Reserve,
+    next_probe_at: MonotonicTime,
+    loss_ignored_until: MonotonicTime,
+    probe_factor: f64,
+    /// Whether the last probe exceeded `capacity_bps`. An increase needs two such probes.
+    was_exceeded: bool,
+    inconclusive_probe_count: u32,
+}
 
 pub struct DownlinkEstimator {
-    estimate_bps: Option<u64>,
+    /// The IP rate of all the host's subscriptions, whether or not they are served.
+    pub demand_bps: u64,
     /// Whether the latest packets waited at this downlink rather than at their senders' uplinks.
     pub is_queue_occupied: bool,
-    /// Whether the queue has exceeded `MIN_DRAINED_DELAY` and not yet fallen to `MAX_QUEUE_DELAY`.
-    is_draining: bool,
-    sample: Sample,
-    sample_started_at: MonotonicTime,
-    /// The queueing delay of the last packet before `sample`.
-    initial_queue_delay: Duration,
-    recent_samples: VecDeque<Sample>,
-    /// The loss ratio that caused the last decrease, until the overload has ended.
-    trial_loss_ratio: Option<f64>,
+    pub decrease_count: u64,
+    estimate: Option<Estimate>,
+    history: SampleHistory,
+    probe: Option<Probe>,
+    unrequested_padding_bps: Option<u64>,
+    loss_probing: LossProbing,
     hold_time: Duration,
-    decreased_at: MonotonicTime,
     increased_at: MonotonicTime,
-    bottleneck_met_at: MonotonicTime,
-    suspended_until: MonotonicTime,
 }
 
 impl DownlinkEstimator {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
-            estimate_bps: None,
+            demand_bps: 0,
             is_queue_occupied: false,
-            is_draining: false,
-            sample: Sample::EMPTY,
-            sample_started_at: now,
-            initial_queue_delay: Duration::ZERO,
-            recent_samples: VecDeque::new(),
-            trial_loss_ratio: None,
+            decrease_count: 0,
+            estimate: None,
+            history: SampleHistory::new(now),
+            probe: None,
+            unrequested_padding_bps: None,
+            loss_probing: LossProbing::new(),
             hold_time: MIN_HOLD_TIME,
-            decreased_at: MonotonicTime::MIN,
             increased_at: MonotonicTime::MIN,
-            bottleneck_met_at: MonotonicTime::MIN,
-            suspended_until: MonotonicTime::MIN,
         }
     }
 
     /// Returns `None` while the downlink is not known to limit anything.
-    pub fn get_usable_bps(&self) -> Option<u64> {
-        let share = match self.trial_loss_ratio {
-            _ if self.is_draining => DRAINING_SHARE,
-            Some(_) => OVERLOADED_SHARE,
-            None => 1.0,
-        };
-        self.estimate_bps.map(|bps| (bps as f64 * share) as u64)
+    pub fn get_capacity_bps(&self) -> Option<u64> {
+        self.estimate.as_ref().map(|estimate| estimate.capacity_bps as u64)
+    }
+
+    /// Returns the part of the capacity that must stay free of video.
+    pub fn get_reserve_bps(&self) -> u64 {
+        (self.estimate.as_ref())
+            .map_or(0, |estimate| (estimate.capacity_bps * estimate.reserve.get_share()) as u64)
+    }
+
+    /// Returns the rate of the padding that the caller must now request for `PROBE_DURATION`.
+    pub fn take_padding_request_bps(&mut self) -> Option<u64> {
+        self.unrequested_padding_bps.take()
     }
 
     pub fn record_packet(
@@ -103,121 +111,151 @@ impl DownlinkEstimator {
         packet: &InboundPacket,
         stalls: &StallHistory,
     ) {
-        self.is_queue_occupied &= packet.queue_delay >= BOTTLENECK_DELAY;
-        self.sample = self.sample.merge_with(&Sample::from_packet(packet));
-        if now < self.sample_started_at + SAMPLE_DURATION {
-            return;
-        }
-        let mut sample = std::mem::replace(&mut self.sample, Sample::EMPTY);
-        sample.duration = now - std::mem::replace(&mut self.sample_started_at, now);
-        let initial_delay = std::mem::replace(&mut self.initial_queue_delay, packet.queue_delay);
-        if self.recent_samples.len() == OVERLOAD_SAMPLE_COUNT {
-            self.recent_samples.pop_front();
-        }
-        self.recent_samples.push_back(sample);
-        self.is_draining &= sample.min_queue_delay > MAX_QUEUE_DELAY;
-        self.is_queue_occupied = self.detect_queue(&sample);
-        match self.find_overload(now, stalls) {
-            Some(period) => self.handle_overload(now, &period),
-            None => self.review_estimate(now, sample, initial_delay),
-        }
-    }
-
-    fn merge_recent_samples(&self, count: usize) -> Sample {
-        self.recent_samples.iter().rev().take(count).fold(Sample::EMPTY, Sample::merge_with)
-    }
-
-    fn detect_queue(&self, latest: &Sample) -> bool {
-        let recent = self.merge_recent_samples(RECENT_SAMPLE_COUNT);
-        match self.estimate_bps {
-            Some(_) => latest.min_queue_delay >= BOTTLENECK_DELAY,
-            None => {
-                self.recent_samples.len() >= RECENT_SAMPLE_COUNT
-                    && recent.min_queue_delay >= BOTTLENECK_DELAY
-                    && recent.has_several_peers()
-                    && self.has_constant_rate(RECENT_SAMPLE_COUNT, MAX_UNQUEUED_DEVIATION)
+        if let Some(probe) = self.probe.take_if(|probe| now >= probe.ends_at) {
+            match probe.purpose {
+                ProbePurpose::Loss => self.finish_loss_probe(now, &probe, stalls),
+                ProbePurpose::Increase => self.finish_increase_probe(now, &probe),
             }
         }
+        if self.history.try_finish_sample(now) {
+            self.evaluate_history(now, stalls);
+        }
+        self.is_queue_occupied &= packet.queue_delay >= BOTTLENECK_DELAY;
+        self.history.record_packet(now, packet);
+        if let Some(probe) = &mut self.probe {
+            probe.record_packet(now, packet);
+        }
     }
 
-    /// Returns the sum of the recent samples, if they show an overloaded downlink.
-    fn find_overload(&self, now: MonotonicTime, stalls: &StallHistory) -> Option<Sample> {
-        let latest = self.recent_samples.get(OVERLOAD_SAMPLE_COUNT - 1)?;
-        let period = self.merge_recent_samples(OVERLOAD_SAMPLE_COUNT);
-        let loss_ratio = period.compute_loss_ratio();
-        let is_constant =
-            |max_deviation| self.has_constant_rate(OVERLOAD_SAMPLE_COUNT, max_deviation);
-        let is_overloaded = if period.min_queue_delay >= DECREASE_THRESHOLD {
-            let is_harmful =
-                loss_ratio > MAX_QUEUED_LOSS_RATIO || latest.min_queue_delay > MAX_QUEUE_DELAY;
-            (loss_ratio >= HEAVY_LOSS_RATIO && period.is_mostly_video())
-                || (is_harmful && is_constant(MAX_QUEUED_DEVIATION))
-        } else {
-            loss_ratio >= HEAVY_LOSS_RATIO
-                && period.has_shared_loss()
-                && is_constant(MAX_UNQUEUED_DEVIATION)
+    fn evaluate_history(&mut self, now: MonotonicTime, stalls: &StallHistory) {
+        self.is_queue_occupied = match &mut self.estimate {
+            Some(estimate) => {
+                estimate.reserve.handle_sample(now, &self.history);
+                self.history.get_queue_delay() >= BOTTLENECK_DELAY
+            }
+            None => self.history.has_new_queue(),
         };
-        (is_overloaded
-            && period.has_several_peers()
-            && now >= self.suspended_until
-            && stalls.measure_overlap(now - period.duration..now)
-                <= period.duration / MAX_STALL_DIVISOR)
-            .then_some(period)
+        let is_valid = |period: &Sample| !period.is_distorted_by_stalls(now, stalls);
+        if let Some(period) = self.history.find_standing_queue().filter(is_valid) {
+            self.handle_overload(now, period.compute_rate_bps());
+        } else if self.probe.is_none()
+            && let Some(period) = self.history.find_sustained_loss().filter(is_valid)
+        {
+            self.handle_loss(now, period);
+        }
+        if self.probe.is_none() && !self.history.is_receiving_padding() {
+            self.review_estimate(now);
+        }
     }
 
-    /// Audio alone has a constant rate on any link, and does not count.
-    fn has_constant_rate(&self, sample_count: usize, max_deviation: f64) -> bool {
-        let period = self.merge_recent_samples(sample_count);
-        let ratios = (self.recent_samples.iter().rev().take(sample_count))
-            .map(|sample| sample.compute_rate_bps() / period.compute_rate_bps());
-        let deviation = ratios.map(|ratio| (ratio - 1.0).abs()).sum::<f64>() / sample_count as f64;
-        period.is_mostly_video() && deviation <= max_deviation
+    fn handle_loss(&mut self, now: MonotonicTime, period: Sample) {
+        let rate_bps = period.compute_rate_bps();
+        let max_sent_bps = match &self.estimate {
+            Some(estimate) if now < estimate.loss_ignored_until => return,
+            &Some(Estimate { capacity_bps, .. })
+                if self.history.compute_peak_rate_bps()
+                    >= capacity_bps * (1.0 - RATE_TOLERANCE) =>
+            {
+                if (MIN_OVERLOAD_SHARE..=1.0 + RATE_TOLERANCE).contains(&(rate_bps / capacity_bps))
+                {
+                    let is_saturated = period.has_shared_queue();
+                    self.handle_overload(now, if is_saturated { rate_bps } else { capacity_bps });
+                }
+                return;
+            }
+            // A larger probe would cause heavy loss if the capacity has not decreased.
+            Some(estimate) => estimate.capacity_bps / 2.0,
+            // The gap of an outage counts as loss too, and must not inflate the probe.
+            None => rate_bps.max(self.demand_bps as f64 * SUFFICIENT_DEMAND_FACTOR),
+        };
+        if self.loss_probing.try_start_probe(now, period.compute_loss_ratio()) {
+            let sent_bps = max_sent_bps.min(rate_bps / (1.0 - period.compute_loss_ratio()));
+            self.start_probe(now, ProbePurpose::Loss, period, sent_bps * LOSS_PADDING_FACTOR);
+        }
     }
 
-    fn handle_overload(&mut self, now: MonotonicTime, period: &Sample) {
-        let (rate_bps, loss_ratio) = (period.compute_rate_bps(), period.compute_loss_ratio());
-        let old_bps = self.estimate_bps.replace(rate_bps as u64);
-        self.is_draining |= self.merge_recent_samples(1).min_queue_delay >= MIN_DRAINED_DELAY;
-        self.recent_samples.clear();
-        (self.decreased_at, self.bottleneck_met_at) = (now, now);
-        if old_bps.is_some_and(|old_bps| rate_bps > old_bps as f64 * (1.0 - RATE_TOLERANCE)) {
-            return;
+    fn start_probe(
+        &mut self,
+        now: MonotonicTime,
+        purpose: ProbePurpose,
+        baseline: Sample,
+        padding_bps: f64,
+    ) {
+        self.probe = Some(Probe::new(now, purpose, baseline));
+        self.unrequested_padding_bps = Some(padding_bps as u64);
+    }
+
+    fn finish_loss_probe(&mut self, now: MonotonicTime, probe: &Probe, stalls: &StallHistory) {
+        if let Some(period) = probe.find_saturated_period(now, stalls)
+            && self.loss_probing.confirm_bottleneck(now, &period)
+        {
+            self.handle_overload(now, period.compute_rate_bps());
         }
-        // The symptoms of a bottleneck end when less arrives. Random loss and a longer path stay.
-        if self.trial_loss_ratio.take().is_some_and(|old_ratio| loss_ratio >= old_ratio * 0.6) {
-            (self.estimate_bps, self.suspended_until) = (None, now + SUSPENSION);
-            return;
+    }
+
+    fn handle_overload(&mut self, now: MonotonicTime, capacity_bps: f64) {
+        let queue_delay = self.history.get_queue_delay();
+        self.history.clear();
+        self.probe = None;
+        if let Some(estimate) = &mut self.estimate
+            && capacity_bps > estimate.capacity_bps * (1.0 - RATE_TOLERANCE)
+        {
+            return estimate.reserve.handle_overload(now, queue_delay);
         }
-        self.trial_loss_ratio = Some(loss_ratio);
-        let has_failed_increase = now - self.increased_at < FAILED_INCREASE_TIME;
+        let increased_at = std::mem::replace(&mut self.increased_at, MonotonicTime::MIN);
+        let has_failed_increase = now - increased_at < FAILED_INCREASE_TIME;
         self.hold_time =
             if has_failed_increase { MAX_HOLD_TIME.min(self.hold_time * 2) } else { MIN_HOLD_TIME };
+        self.decrease_count += 1;
+        self.estimate = Some(Estimate {
+            capacity_bps,
+            reserve: Reserve::after_overload(now, queue_delay),
+            next_probe_at: now + self.hold_time,
+            loss_ignored_until: now,
+            probe_factor: FIRST_PROBE_FACTOR,
+            was_exceeded: false,
+            inconclusive_probe_count: 0,
+        });
     }
 
-    /// Raises or discards the estimate. `initial_delay` is the queueing delay before `sample`.
-    fn review_estimate(&mut self, now: MonotonicTime, mut sample: Sample, initial_delay: Duration) {
-        let Some(estimate_bps) = self.estimate_bps.map(|bps| bps as f64) else { return };
-        let recent = self.merge_recent_samples(RECENT_SAMPLE_COUNT);
-        if self.recent_samples.len() >= RECENT_SAMPLE_COUNT
-            && recent.min_queue_delay < QUEUE_THRESHOLD
-            && recent.compute_loss_ratio() < HEAVY_LOSS_RATIO / 3.0
+    /// Withdraws the estimate or probes for an increase, if that is due.
+    fn review_estimate(&mut self, now: MonotonicTime) {
+        let is_due = |estimate: &&Estimate| {
+            now >= estimate.next_probe_at && !estimate.reserve.is_overloaded()
+        };
+        let Some(estimate) = self.estimate.as_ref().filter(is_due) else { return };
+        let baseline = self.history.merge_all_samples();
+        let rate_bps = baseline.compute_unpadded_rate_bps();
+        let sufficient_bps = rate_bps.max(self.demand_bps as f64) * SUFFICIENT_DEMAND_FACTOR;
+        if estimate.capacity_bps * (1.0 - estimate.reserve.get_share()) >= sufficient_bps
+            || estimate.inconclusive_probe_count >= MAX_INCONCLUSIVE_PROBE_COUNT
         {
-            self.trial_loss_ratio = None;
+            (self.estimate, self.increased_at) = (None, now);
+        } else {
+            let total_bps = estimate.capacity_bps.max(rate_bps) * estimate.probe_factor;
+            self.start_probe(now, ProbePurpose::Increase, baseline, total_bps - rate_bps);
         }
-        let is_saturated = sample.min_queue_delay >= BOTTLENECK_DELAY
-            && sample.compute_rate_bps() >= estimate_bps * (1.0 - RATE_TOLERANCE);
-        if is_saturated || sample.compute_loss_ratio() >= HEAVY_LOSS_RATIO {
-            self.bottleneck_met_at = now;
+    }
+
+    fn finish_increase_probe(&mut self, now: MonotonicTime, probe: &Probe) {
+        let Some(estimate) = &mut self.estimate else { return };
+        let rate_bps = probe.compute_sustained_rate_bps();
+        let is_exceeded = rate_bps > estimate.capacity_bps * (1.0 + RATE_TOLERANCE);
+        if std::mem::replace(&mut estimate.was_exceeded, is_exceeded) && is_exceeded {
+            (estimate.capacity_bps, estimate.reserve) = (rate_bps, Reserve::NONE);
+            self.increased_at = now;
         }
-        // Packets that waited behind the bottleneck, as in the socket, can exceed its rate.
-        sample.duration += initial_delay;
-        if now - self.bottleneck_met_at >= self.hold_time * EXPIRY_FACTOR {
-            (self.estimate_bps, self.trial_loss_ratio, self.increased_at) = (None, None, now);
-        } else if now - self.decreased_at >= self.hold_time
-            && sample.compute_rate_bps() > estimate_bps * (1.0 + RATE_TOLERANCE)
-        {
-            (self.estimate_bps, self.increased_at) = (Some(sample.compute_rate_bps() as u64), now);
-        }
+        let has_met_bottleneck = probe.has_met_bottleneck();
+        estimate.probe_factor =
+            if has_met_bottleneck { FIRST_PROBE_FACTOR } else { REPEATED_PROBE_FACTOR };
+        (estimate.next_probe_at, estimate.inconclusive_probe_count) = if is_exceeded {
+            (now, 0)
+        } else if has_met_bottleneck {
+            estimate.loss_ignored_until = now + PROBE_RECOVERY_TIME;
+            (now + PROBE_INTERVAL, 0)
+        } else {
+            (now + PROBE_DURATION, estimate.inconclusive_probe_count + 1)
+        };
     }
 }
 

@@ -1,5 +1,6 @@
 //! The public state machine over all links of one socket.
 
+mod downlink;
 mod transmit;
 mod traversal;
 
@@ -23,6 +24,7 @@ use crate::estimator::{Evaluation, PROBE_PEER_COUNT, UplinkEstimator};
 use crate::link::Link;
 use crate::pacer::Pacer;
 use crate::packet::{Header, LinkId, compute_ip_bytes};
+use crate::padding::PaddingSchedule;
 use crate::scheduler::Scheduler;
 use crate::stall_history::StallHistory;
 use crate::{
@@ -47,6 +49,8 @@ pub(crate) struct Context {
     pub counters: TransportCounters,
     pub estimator: UplinkEstimator,
     pub downlink: DownlinkEstimator,
+    /// The padding that peers have requested; at most one entry for each.
+    pub padding_schedules: Vec<PaddingSchedule>,
     pub stalls: StallHistory,
     /// The packet under construction.
     pub plaintext: Vec<u8>,
@@ -94,6 +98,7 @@ impl Endpoint {
                 counters: TransportCounters::default(),
                 estimator: UplinkEstimator::new(config.uplink_limit_bps),
                 downlink: DownlinkEstimator::new(now),
+                padding_schedules: Vec::new(),
                 stalls: StallHistory::default(),
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
@@ -133,6 +138,7 @@ impl Endpoint {
     pub fn remove_peer(&mut self, host: HostId) {
         if let Some(index) = self.link_indexes.remove(&host) {
             self.links[index] = None;
+            self.context.padding_schedules.retain(|schedule| schedule.peer != host);
             self.reschedule_link(index);
         }
     }
@@ -178,6 +184,9 @@ impl Endpoint {
     ) -> Result<(), DatagramError> {
         let now = self.advance_clock(now);
         let result = self.dispatch_datagram(now, source, datagram);
+        if let Some(padding_bps) = self.context.downlink.take_padding_request_bps() {
+            self.request_padding(padding_bps);
+        }
         let counters = &mut self.context.counters;
         counters.received_datagrams += 1;
         counters.received_ip_bytes += compute_ip_bytes(source, datagram.len()) as u64;
@@ -199,7 +208,8 @@ impl Endpoint {
     pub fn poll_timeout(&self) -> MonotonicTime {
         let timeout = self.scheduler.get_next_timer().min(self.context.estimator.poll_timeout());
         if self.context.handshakes.is_empty() && self.select_link().is_none() {
-            return timeout;
+            let schedules = self.context.padding_schedules.iter();
+            return schedules.map(|schedule| schedule.next_packet_at).fold(timeout, Ord::min);
         }
         timeout.min(self.pacer.get_next_send_time())
     }
@@ -235,11 +245,6 @@ impl Endpoint {
     /// Returns the estimate without a recent decrease, which may still prove brief.
     pub fn confirmed_uplink_estimate_bps(&self) -> u64 {
         self.context.estimator.estimate.get_confirmed_bps(self.now)
-    }
-
-    /// Returns the IP rate that the downlink sustains, if it has recently been a bottleneck.
-    pub fn downlink_estimate_bps(&self) -> Option<u64> {
-        self.context.downlink.get_usable_bps()
     }
 
     /// Returns the share of the uplink that stalls of this process cost in the last 2 s.
@@ -286,7 +291,8 @@ impl Endpoint {
     }
 
     pub fn counters(&self) -> TransportCounters {
-        self.context.counters
+        let downlink_estimate_decreases = self.context.downlink.decrease_count;
+        TransportCounters { downlink_estimate_decreases, ..self.context.counters }
     }
 
     fn dispatch_datagram(

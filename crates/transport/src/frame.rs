@@ -26,6 +26,8 @@ const FRAGMENT: u8 = 0x20;
 const FEEDBACK: u8 = 0x30;
 const NACK: u8 = 0x40;
 const NACK_ACK: u8 = 0x50;
+const PADDING_REQUEST: u8 = 0x60;
+const PADDING_RESPONSE: u8 = 0x70;
 const RETRANSMITTED: u8 = 0x08;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,12 +79,24 @@ pub struct Feedback {
     pub received_bytes: u32,
 }
 
+/// Asks the peer for padded packets, which it sends only with spare uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaddingRequest {
+    /// From the arrival of the request to the first packet.
+    pub delay_ms: u8,
+    pub duration_ms: u8,
+    /// Includes the IP headers.
+    pub rate_kbps: u16,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Frame<'a> {
     Message(MessageFrame<'a>),
     Feedback(Feedback),
     Nack { first_number: u32, count: u16 },
     NackAck { first_number: u32 },
+    PaddingRequest(PaddingRequest),
+    PaddingResponse,
 }
 
 impl<'a> Frame<'a> {
@@ -104,6 +118,11 @@ impl<'a> Frame<'a> {
                 buffer.put_u8(NACK_ACK);
                 write_counter(buffer, first_number);
             }
+            Self::PaddingRequest(request) => {
+                buffer.extend([PADDING_REQUEST, request.delay_ms, request.duration_ms]);
+                buffer.put_u16(request.rate_kbps);
+            }
+            Self::PaddingResponse => buffer.put_u8(PADDING_RESPONSE),
         }
     }
 
@@ -119,6 +138,12 @@ impl<'a> Frame<'a> {
                 count: input.try_get_u16().ok()?,
             },
             NACK_ACK => Self::NackAck { first_number: read_counter(input).ok()? },
+            PADDING_REQUEST => Self::PaddingRequest(PaddingRequest {
+                delay_ms: input.try_get_u8().ok()?,
+                duration_ms: input.try_get_u8().ok()?,
+                rate_kbps: input.try_get_u16().ok()?,
+            }),
+            PADDING_RESPONSE => Self::PaddingResponse,
             first @ MESSAGE..FEEDBACK => Self::Message(MessageFrame::decode(first, input)?),
             _ => return None,
         })
@@ -179,10 +204,18 @@ pub fn decode_plaintext(
     Ok((preamble, std::iter::from_fn(move || Frame::decode(&mut frames))))
 }
 
+/// Returns whether `plaintext` answers a padding request. That frame must be the first.
+pub fn is_padding_response(plaintext: &[u8]) -> bool {
+    plaintext.get(PREAMBLE_BYTES) == Some(&PADDING_RESPONSE)
+}
+
 pub fn get_free_bytes(plaintext: &[u8]) -> usize {
     MAX_PLAINTEXT_BYTES - plaintext.len()
 }
 
-pub fn pad_plaintext(plaintext: &mut Vec<u8>) {
-    plaintext.resize(MAX_PLAINTEXT_BYTES, PADDING);
+/// Extends `plaintext` to at least `length` bytes, and returns the count of added bytes.
+pub fn pad_plaintext(plaintext: &mut Vec<u8>, length: usize) -> usize {
+    let padding_bytes = length.saturating_sub(plaintext.len());
+    plaintext.put_bytes(PADDING, padding_bytes);
+    padding_bytes
 }

@@ -18,6 +18,7 @@ mod liveness;
 mod loss_detector;
 mod pacer;
 mod packet;
+mod padding;
 mod path;
 mod rate_window;
 mod reassembly;

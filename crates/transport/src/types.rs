@@ -124,6 +124,11 @@ pub struct TransportCounters {
     pub suspicions: u64,
     pub local_stalls: u64,
     pub uplink_estimate_decreases: u64,
+    #[serde(default)]
+    pub downlink_estimate_decreases: u64,
+    /// How often this host requested padding to measure its downlink.
+    #[serde(default)]
+    pub downlink_probes: u64,
 }
 
 /// Why a datagram was discarded.

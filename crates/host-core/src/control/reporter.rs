@@ -21,7 +21,7 @@ pub(crate) struct Reporter {
     last_report: Option<HostMeasurement>,
     last_report_at: MonotonicTime,
     last_sent_ip_bytes: u64,
-    estimates_bps: [u64; 3],
+    estimates_bps: [u64; 4],
 }
 
 impl Reporter {
@@ -31,7 +31,7 @@ impl Reporter {
             last_report: None,
             last_report_at: now,
             last_sent_ip_bytes: 0,
-            estimates_bps: [0; 3],
+            estimates_bps: [0; 4],
         }
     }
 
@@ -49,7 +49,7 @@ impl Reporter {
     }
 
     /// Starts a review at once if one of `estimates_bps` differs from the previous call.
-    pub fn handle_estimates(&mut self, now: MonotonicTime, estimates_bps: [u64; 3]) {
+    pub fn handle_estimates(&mut self, now: MonotonicTime, estimates_bps: [u64; 4]) {
         if std::mem::replace(&mut self.estimates_bps, estimates_bps) != estimates_bps {
             self.next_review_at = now;
         }

@@ -304,6 +304,7 @@ impl Member {
             uplink_estimate_bps: confirmed_bps,
             unconfirmed_uplink_bps: (latest_bps < confirmed_bps).then_some(latest_bps),
             downlink_estimate_bps: self.endpoint.downlink_estimate_bps(),
+            downlink_reserve_bps: self.endpoint.downlink_reserve_bps(),
             ..HostMeasurement::default()
         }
     }

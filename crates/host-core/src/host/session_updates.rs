@@ -7,7 +7,7 @@ use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
 use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::route::Route;
+use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::member::{Member, Outputs};
@@ -140,6 +140,10 @@ impl Member {
         self.publisher.apply_manifest(&manifest);
         self.relay.delivery.remove_ended_tracks(now, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
+        let bitrates_bps = (manifest.tracks.values())
+            .filter(|track| track.subscriptions.contains_key(&self.host))
+            .map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps));
+        self.endpoint.set_downlink_demand(bitrates_bps.fold(0, u64::saturating_add));
         self.manifest = manifest.clone();
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));
     }

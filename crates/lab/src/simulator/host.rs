@@ -120,6 +120,11 @@ impl SimulatedHost {
         self.core.as_ref()?.get_session_timestamp(self.read_clock(world))
     }
 
+    #[cfg(test)]
+    pub fn get_status(&self, world: &World) -> Option<trackmesh_host_core::HostStatus> {
+        Some(self.core.as_ref()?.get_status(self.read_clock(world)))
+    }
+
     pub fn publish_frame(&mut self, world: &mut World, frame: CapturedFrame) -> Result<()> {
         let timestamp = self.get_session_timestamp(world);
         world.record_event(frame.to_event(timestamp));

@@ -1,3 +1,5 @@
+mod downlink;
+
 use std::time::Duration;
 
 use super::*;

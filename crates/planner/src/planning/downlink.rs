@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::draft::Rank;
@@ -12,6 +12,11 @@ use crate::PlanInput;
 
 /// The rest of a downlink carries feedback and repairs, and drains the queue after a keyframe.
 const BUDGET_PERCENT: u64 = 90;
+/// The heartbeats of a link without media.
+const LINK_SIGNALING_BPS: u64 = 2000;
+/// The least margin of a subscription, for its advertisements and the heartbeats between its frames.
+const MIN_AUDIO_MARGIN_BPS: u64 = 12_000;
+const MIN_VIDEO_MARGIN_BPS: u64 = 30_000;
 
 /// The index of the best permitted rendition of each subscription at a host with a slow downlink.
 /// An index past the last rendition permits none.
@@ -22,7 +27,9 @@ impl DownlinkLimits {
         let mut limits = Self(BTreeMap::new());
         for (host, measurement) in input.measurements {
             if let Some(estimate_bps) = measurement.downlink_estimate_bps {
-                limits.add_host(input, *host, estimate_bps / 100 * BUDGET_PERCENT);
+                let signaling_bps = measurement.links.len() as u64 * LINK_SIGNALING_BPS;
+                let capacity_bps = estimate_bps.saturating_sub(signaling_bps);
+                limits.add_host(input, *host, capacity_bps, measurement.downlink_reserve_bps);
             }
         }
         limits
@@ -37,22 +44,33 @@ impl DownlinkLimits {
     }
 
     /// Admits subscriptions at their lowest rendition, then upgrades them in the same order.
-    fn add_host(&mut self, input: &PlanInput, host: HostId, mut remaining_bps: u64) {
+    fn add_host(
+        &mut self,
+        input: &PlanInput,
+        host: HostId,
+        mut remaining_bps: u64,
+        reserve_bps: u64,
+    ) {
+        // Audio has no bursts, so it needs only half of the reserve.
+        let get_reserve_bps = |track: &Track| match track.kind {
+            TrackKind::Audio => reserve_bps / 2,
+            TrackKind::Video => reserve_bps,
+        };
         let mut admitted = Vec::new();
         for (id, track) in list_tracks_by_rank(input, host) {
-            let bitrates_bps = list_wire_bitrates_bps(track);
+            let bitrates_bps = list_required_bitrates_bps(track);
             let lowest_bps = bitrates_bps[track.renditions.len()];
-            if lowest_bps <= remaining_bps {
+            if lowest_bps <= remaining_bps.saturating_sub(get_reserve_bps(track)) {
                 remaining_bps -= lowest_bps;
-                admitted.push((id, bitrates_bps, lowest_bps));
+                admitted.push((id, track, bitrates_bps, lowest_bps));
             } else {
                 self.0.insert((id, host), bitrates_bps.len());
             }
         }
-        for (id, bitrates_bps, lowest_bps) in admitted {
-            remaining_bps += lowest_bps;
-            let rendition = bitrates_bps.iter().take_while(|bps| **bps > remaining_bps).count();
-            remaining_bps -= bitrates_bps[rendition];
+        for (id, track, bitrates_bps, lowest_bps) in admitted {
+            let max_bps = lowest_bps + remaining_bps.saturating_sub(get_reserve_bps(track));
+            let rendition = bitrates_bps.iter().take_while(|bps| **bps > max_bps).count();
+            remaining_bps = remaining_bps + lowest_bps - bitrates_bps[rendition];
             self.0.insert((id, host), rendition);
         }
     }
@@ -74,9 +92,15 @@ fn list_tracks_by_rank<'a>(input: &PlanInput<'a>, host: HostId) -> Vec<(TrackId,
     tracks
 }
 
-fn list_wire_bitrates_bps(track: &Track) -> Vec<u64> {
+/// Lists the downlink that each rendition of `track` needs, with its margin.
+fn list_required_bitrates_bps(track: &Track) -> Vec<u64> {
+    let min_margin_bps = match track.kind {
+        TrackKind::Audio => MIN_AUDIO_MARGIN_BPS,
+        TrackKind::Video => MIN_VIDEO_MARGIN_BPS,
+    };
     let lower_bitrates_bps = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
     (std::iter::once(track.bitrate_bps).chain(lower_bitrates_bps))
         .map(|bitrate_bps| estimate_wire_bitrate_bps(track.kind, bitrate_bps))
+        .map(|wire_bps| (wire_bps * 100 / BUDGET_PERCENT).max(wire_bps + min_margin_bps))
         .collect()
 }

@@ -150,6 +150,23 @@ fn preview_equals_the_settled_plan() {
 }
 
 #[test]
+fn audio_yields_to_half_of_the_downlink_reserve_and_video_to_all_of_it() {
+    // Ten audio tracks need 1.04 Mbps, each video 1.77 Mbps, and the links 0.08 Mbps.
+    for (reserve_bps, expected_shed_count) in [(0, 9), (2_000_000, 10), (4_000_000, 12)] {
+        let mut session = create_settled_session(REFERENCE);
+        let measurement = session.get_measurement_mut(HostId(3));
+        measurement.downlink_estimate_bps = Some(3_000_000);
+        measurement.downlink_reserve_bps = reserve_bps;
+        session.settle_plan();
+        assert_eq!(
+            session.count_degradations(Shed),
+            expected_shed_count,
+            "reserve_bps={reserve_bps}"
+        );
+    }
+}
+
+#[test]
 fn slow_downlink_degrades_only_its_host_by_priority_until_capacity_returns() {
     let host = HostId(3);
     for (rendition_bps, expected_counts) in [(None, [5, 0]), (Some(500_000), [0, 8])] {

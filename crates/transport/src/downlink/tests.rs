@@ -7,6 +7,7 @@ use super::*;
 const PACKET_BYTES: usize = 1250;
 const TRACK_BPS: u64 = 1_680_000;
 const TRACK_COUNT: usize = 10;
+const ROUND_TRIP_MS: i64 = 40;
 
 /// Video from one peer for each track, through a tail-drop queue, shed as the planner would.
 struct Downlink {
@@ -16,28 +17,36 @@ struct Downlink {
     queue_us: i64,
     path_delay_us: i64,
     loss_probability: f64,
+    sends_padding: bool,
     now_ms: i64,
     idle_at_us: i64,
     lost_counts: [i64; TRACK_COUNT],
+    /// The send times of the requested padding packets, latest first.
+    padding_times_ms: Vec<i64>,
 }
 
 impl Downlink {
     fn new(capacity_bps: u64, queue_us: i64) -> Self {
+        let mut estimator = DownlinkEstimator::new(MonotonicTime(0));
+        estimator.demand_bps = TRACK_COUNT as u64 * TRACK_BPS;
         Self {
-            estimator: DownlinkEstimator::new(MonotonicTime(0)),
+            estimator,
             rng: ChaCha8Rng::seed_from_u64(1),
             capacity_bps,
             queue_us,
             path_delay_us: 0,
             loss_probability: 0.0,
+            sends_padding: true,
             now_ms: 0,
             idle_at_us: 0,
             lost_counts: [0; TRACK_COUNT],
+            padding_times_ms: Vec::new(),
         }
     }
 
     fn count_served_tracks(&self) -> usize {
-        let budget_bps = self.estimator.get_usable_bps().unwrap_or(u64::MAX) / 10 * 9;
+        let capacity_bps = self.estimator.get_capacity_bps().unwrap_or(u64::MAX);
+        let budget_bps = (capacity_bps - self.estimator.get_reserve_bps()) / 10 * 9;
         (budget_bps / TRACK_BPS).min(TRACK_COUNT as u64) as usize
     }
 
@@ -53,13 +62,31 @@ impl Downlink {
                     time_ms if time_ms % 33 == 0 => self.rng.random_range(3..=7),
                     _ => 0,
                 };
-                (0..packet_count).for_each(|_| self.send_packet(track));
+                (0..packet_count).for_each(|_| self.send_packet(track, false));
             }
+            self.send_padding();
         }
         unrestricted_ms
     }
 
-    fn send_packet(&mut self, track: usize) {
+    fn send_padding(&mut self) {
+        if let Some(padding_bps) = self.estimator.take_padding_request_bps()
+            && self.sends_padding
+        {
+            let duration_ms = PROBE_DURATION.as_millis() as i64;
+            let packet_count = padding_bps as i64 * duration_ms / 8000 / PACKET_BYTES as i64;
+            self.padding_times_ms = (0..packet_count)
+                .rev()
+                .map(|index| self.now_ms + ROUND_TRIP_MS + index * duration_ms / packet_count)
+                .collect();
+        }
+        while self.padding_times_ms.pop_if(|time_ms| *time_ms <= self.now_ms).is_some() {
+            let track = self.rng.random_range(0..TRACK_COUNT);
+            self.send_packet(track, true);
+        }
+    }
+
+    fn send_packet(&mut self, track: usize, is_requested_padding: bool) {
         let now_us = self.now_ms * 1000;
         if self.rng.random_bool(self.loss_probability) || self.idle_at_us - now_us > self.queue_us {
             self.lost_counts[track] += 1;
@@ -73,6 +100,7 @@ impl Downlink {
             ip_bytes: PACKET_BYTES,
             queue_delay: arrived_at - MonotonicTime(now_us),
             lost_count: std::mem::take(&mut self.lost_counts[track]),
+            is_requested_padding,
         };
         self.estimator.record_packet(arrived_at, &packet, &StallHistory::default());
     }
@@ -90,7 +118,7 @@ fn bottleneck_is_measured_and_held_until_it_ends() {
         let mut downlink = Downlink::new(capacity_bps, queue_us);
         downlink.advance_ms(1200);
         for _ in 0..300 {
-            let percent = downlink.estimator.estimate_bps.unwrap_or(0) * 100 / capacity_bps;
+            let percent = downlink.estimator.get_capacity_bps().unwrap_or(0) * 100 / capacity_bps;
             assert!((95..=100).contains(&percent), "capacity_bps={capacity_bps} percent={percent}");
             downlink.advance_ms(100);
         }
@@ -115,4 +143,30 @@ fn decrease_that_leaves_the_loss_unchanged_is_reverted() {
     (downlink.loss_probability, downlink.path_delay_us) = (0.2, 60_000);
     let unrestricted_ms = downlink.advance_ms(10_000);
     assert!((9000..10_000).contains(&unrestricted_ms), "unrestricted_ms={unrestricted_ms}");
+}
+
+#[test]
+fn estimate_expires_if_no_peer_has_uplink_for_padding() {
+    let mut downlink = Downlink::new(6_000_000, 100_000);
+    downlink.advance_ms(5000);
+    assert_eq!(downlink.count_served_tracks(), 3);
+    (downlink.capacity_bps, downlink.sends_padding) = (100_000_000, false);
+    downlink.advance_ms(6000);
+    assert_eq!(downlink.estimator.get_capacity_bps(), None);
+}
+
+#[test]
+fn estimate_follows_the_capacity_despite_random_loss() {
+    for (queue_us, loss_probability) in [(100_000, 0.0), (100_000, 0.15), (20_000, 0.03)] {
+        let mut downlink = Downlink { loss_probability, ..Downlink::new(100_000_000, queue_us) };
+        for capacity_bps in [8_000_000, 14_000_000, 6_000_000] {
+            downlink.capacity_bps = capacity_bps;
+            downlink.advance_ms(8000);
+            let percent = downlink.estimator.get_capacity_bps().unwrap_or(0) * 100 / capacity_bps;
+            assert!(
+                (84..=100).contains(&percent),
+                "loss_probability={loss_probability} capacity_bps={capacity_bps} percent={percent}"
+            );
+        }
+    }
 }

@@ -5,10 +5,12 @@ use std::net::SocketAddr;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Endpoint;
-use crate::frame::{get_free_bytes, pad_plaintext};
+use crate::frame::{Frame, pad_plaintext};
 use crate::link::Link;
 use crate::pacer::Pacer;
-use crate::packet::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
+use crate::packet::{
+    DATA_OVERHEAD_BYTES, MAX_DATAGRAM_BYTES, MAX_PLAINTEXT_BYTES, compute_ip_bytes,
+};
 use crate::{MessageClass, Transmit, TransportCounters};
 
 /// Keeps a run below the 64 KiB limit of UDP segmentation offload.
@@ -19,7 +21,12 @@ const MAX_RUN_BYTES: usize = 48 * MAX_DATAGRAM_BYTES;
 pub(super) enum SendReason {
     Signaling,
     Message(MessageClass, MonotonicTime),
+    /// For a probe of this host's uplink.
     Padding,
+    /// For a probe of the peer's downlink.
+    RequestedPadding {
+        schedule_index: usize,
+    },
 }
 
 impl Endpoint {
@@ -27,6 +34,7 @@ impl Endpoint {
     pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let now = self.advance_clock(now);
         self.pacer.refill_tokens(now, self.context.estimator.get_pacing_rate_bps(now));
+        self.context.padding_schedules.retain(|schedule| now < schedule.ends_at);
         let transmit = self.write_transmit(now, buffer);
         if transmit.is_none() {
             self.pacer.end_batch();
@@ -67,6 +75,9 @@ impl Endpoint {
             if reason == SendReason::Padding {
                 self.padding_links.pop_front();
                 self.padding_links.extend(transmit.is_some().then_some(index));
+            } else if let SendReason::RequestedPadding { schedule_index } = reason {
+                let schedule = &mut self.context.padding_schedules[schedule_index];
+                schedule.next_packet_at += schedule.packet_interval;
             }
             if transmit.is_some() {
                 return transmit;
@@ -83,7 +94,16 @@ impl Endpoint {
             return Some((index, SendReason::Message(class, send_by)));
         }
         (signaling.map(|index| (index, SendReason::Signaling)))
+            .or_else(|| self.select_requested_padding())
             .or_else(|| Some((*self.padding_links.front()?, SendReason::Padding)))
+    }
+
+    fn select_requested_padding(&self) -> Option<(usize, SendReason)> {
+        let (schedule_index, schedule) = (self.context.padding_schedules.iter().enumerate())
+            .filter(|(_, schedule)| schedule.next_packet_at <= self.now)
+            .min_by_key(|(_, schedule)| schedule.next_packet_at)?;
+        let index = *self.link_indexes.get(&schedule.peer)?;
+        Some((index, SendReason::RequestedPadding { schedule_index }))
     }
 
     /// Returns `None` if the selection is outdated: its message expired or its connection closed.
@@ -105,11 +125,19 @@ impl Endpoint {
             if reason == SendReason::Signaling { MessageClass::Audio } else { MessageClass::Video };
         let (start, destination) = (buffer.len(), connection.address);
         loop {
-            connection.write_plaintext(now, max_class, context);
-            if reason == SendReason::Padding {
-                context.counters.sent_padding_bytes += get_free_bytes(&context.plaintext) as u64;
-                pad_plaintext(&mut context.plaintext);
-            }
+            connection.start_plaintext(now, &mut context.plaintext);
+            let padded_length = match reason {
+                SendReason::Padding => MAX_PLAINTEXT_BYTES,
+                SendReason::RequestedPadding { schedule_index } => {
+                    Frame::PaddingResponse.encode(&mut context.plaintext);
+                    let ip_bytes = context.padding_schedules[schedule_index].packet_ip_bytes;
+                    ip_bytes.saturating_sub(compute_ip_bytes(destination, DATA_OVERHEAD_BYTES))
+                }
+                SendReason::Signaling | SendReason::Message(..) => 0,
+            };
+            connection.write_frames(now, max_class, context);
+            context.counters.sent_padding_bytes +=
+                pad_plaintext(&mut context.plaintext, padded_length) as u64;
             let offset = buffer.len();
             key.encrypt_packet(connection.sent.next_number, &context.plaintext, buffer);
             let datagram_bytes = buffer.len() - offset;

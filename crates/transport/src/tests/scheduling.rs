@@ -209,3 +209,15 @@ fn new_video_overtakes_deferred_video() {
     assert!(index < 30, "index={index}");
     assert_eq!(messages.len(), 301);
 }
+
+#[test]
+fn peers_share_the_requested_padding_and_then_stop() {
+    let mut network = Network::create_connected(4);
+    network.nodes[0].endpoint.request_padding(6_000_000);
+    network.advance_ms(1000);
+    for index in 1..4 {
+        // 2 Mbps for 120 ms are 30,000 bytes with the headers.
+        let padding_bytes = network.get_counters(index).sent_padding_bytes;
+        assert!((27_000..30_000).contains(&padding_bytes), "padding_bytes={padding_bytes}");
+    }
+}
