@@ -138,11 +138,10 @@ fn random_loss_or_a_longer_path_is_no_bottleneck() {
 }
 
 #[test]
-fn decrease_that_leaves_the_loss_unchanged_is_reverted() {
+fn heavy_loss_on_a_longer_path_is_no_bottleneck() {
     let mut downlink = Downlink::new(100_000_000, 100_000);
     (downlink.loss_probability, downlink.path_delay_us) = (0.2, 60_000);
-    let unrestricted_ms = downlink.advance_ms(10_000);
-    assert!((9000..10_000).contains(&unrestricted_ms), "unrestricted_ms={unrestricted_ms}");
+    assert_eq!(downlink.advance_ms(10_000), 10_000);
 }
 
 #[test]
