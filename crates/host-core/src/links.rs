@@ -136,11 +136,11 @@ impl Links<'_> {
         self.endpoint.get_link_status(peer).is_some_and(|link| !link.suspected)
     }
 
-    /// Returns whether `peer` has been silent for so long that nothing queued for it matters.
+    /// Returns whether `peer` has been unreachable for so long that nothing queued for it matters.
     pub fn is_absent(&self, peer: HostId) -> bool {
         let status = self.endpoint.get_link_status(peer);
         status.is_none_or(|link| {
-            link.suspected && self.now - link.last_received_at > DELIVERY_DEADLINE
+            link.suspected && self.now - link.last_contact_at > DELIVERY_DEADLINE
         })
     }
 
@@ -148,7 +148,7 @@ impl Links<'_> {
     pub fn is_recently_suspected(&self, peer: HostId) -> bool {
         let status = self.endpoint.get_link_status(peer);
         status.is_some_and(|link| {
-            link.suspected && self.now - link.last_received_at < MAX_REPLANNING_DELAY
+            link.suspected && self.now - link.last_contact_at < MAX_REPLANNING_DELAY
         })
     }
 

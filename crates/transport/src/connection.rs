@@ -7,6 +7,7 @@ use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::black_hole::BlackHoleDetector;
 use crate::clock::{LinkClock, StandingDelay, TICK_MICROSECONDS, to_ticks};
 use crate::downlink::InboundPacket;
 use crate::endpoint::Context;
@@ -43,6 +44,9 @@ pub struct Connection {
     pub address: SocketAddr,
     pub clock: LinkClock,
     pub liveness: Liveness,
+    pub black_hole: BlackHoleDetector,
+    /// Whether the peer's newest packet had a `BlackHole` frame.
+    has_inbound_black_hole: bool,
     pub queue: SendQueue,
     pub sent: SendHistory,
     /// Whether a packet that requests feedback must be sent at once.
@@ -74,6 +78,8 @@ impl Connection {
             address,
             clock,
             liveness: Liveness::new(now),
+            black_hole: BlackHoleDetector::new(),
+            has_inbound_black_hole: false,
             queue: SendQueue::default(),
             sent: SendHistory::new(now),
             requests_feedback: true,
@@ -96,6 +102,7 @@ impl Connection {
             suspected: self.liveness.is_suspected(),
             fast_heartbeats: self.liveness.receives_fast_heartbeats,
             last_received_at: self.liveness.last_received_at,
+            last_contact_at: self.liveness.get_last_contact_time(),
             round_trip: self.clock.get_round_trip(),
             min_round_trip: self.clock.get_min_round_trip(),
             inbound_queue_delay: self.clock.get_inbound_queue_delay(),
@@ -156,6 +163,7 @@ impl Connection {
         (self.liveness.get_heartbeat_time())
             .min(self.loss_detector.get_nack_time())
             .min(self.queue.get_advisory_deadline())
+            .min(self.black_hole.next_probe_at)
     }
 
     pub fn expand_received_number(&self, truncated_number: u32) -> i64 {
@@ -208,6 +216,7 @@ impl Connection {
                     && now >= self.inbound_congested_until,
             };
             self.liveness.record_received(now, arrival);
+            self.has_inbound_black_hole = false;
         } else {
             self.loss_detector.record_late_packet(now, number);
         }
@@ -219,6 +228,7 @@ impl Connection {
                 Frame::Feedback(feedback) => {
                     self.handle_feedback(now, peer_time, feedback, context)
                 }
+                Frame::BlackHole => self.has_inbound_black_hole |= is_newest,
                 Frame::Nack { first_number, count } => {
                     self.handle_nack(now, first_number, count, context)
                 }
@@ -232,6 +242,7 @@ impl Connection {
                 Frame::PaddingResponse => {}
             }
         }
+        self.liveness.has_black_hole = self.has_inbound_black_hole || self.black_hole.is_blocked();
         // The flag may predate the end of a local stall, so only a failed probe causes suspicion.
         if is_newest && preamble.receiver_silent {
             self.start_probe(now);
@@ -273,7 +284,13 @@ impl Connection {
             return;
         }
         self.liveness.record_acknowledgement(number);
-        if let Some(interval) = self.sent.acknowledge_packet(number, feedback.received_bytes)
+        let interval = self.sent.acknowledge_packet(number, feedback.received_bytes);
+        if let Some(interval) = &interval {
+            let is_congested = self.clock.outbound_queue_delay >= QUEUE_THRESHOLD;
+            context.has_new_black_hole |=
+                self.black_hole.handle_report(now, interval, is_congested);
+        }
+        if let Some(interval) = interval
             && feedback.hold_ticks < u16::MAX
         {
             let arrival_time = peer_time - i64::from(feedback.hold_ticks) * TICK_MICROSECONDS;
@@ -372,6 +389,9 @@ impl Connection {
         let plaintext = &mut context.plaintext;
         has_advisory |= self.queue.write_advisory(now, plaintext);
         self.write_feedback(now, plaintext);
+        if self.black_hole.is_blocked() && get_free_bytes(plaintext) > 0 {
+            Frame::BlackHole.encode(plaintext);
+        }
         while get_free_bytes(plaintext) >= NACK_ACK_BYTES
             && let Some(first_number) = self.pending_nack_acks.pop()
         {

@@ -52,6 +52,8 @@ pub(crate) struct Context {
     /// The padding that peers have requested; at most one entry for each.
     pub padding_schedules: Vec<PaddingSchedule>,
     pub stalls: StallHistory,
+    /// Whether the datagram that is being handled has revealed a black hole on its link.
+    pub has_new_black_hole: bool,
     /// The packet under construction.
     pub plaintext: Vec<u8>,
     pub receive_block: BytesMut,
@@ -100,6 +102,7 @@ impl Endpoint {
                 downlink: DownlinkEstimator::new(now),
                 padding_schedules: Vec::new(),
                 stalls: StallHistory::default(),
+                has_new_black_hole: false,
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
                 handshakes: VecDeque::new(),
@@ -191,6 +194,9 @@ impl Endpoint {
         counters.received_datagrams += 1;
         counters.received_ip_bytes += compute_ip_bytes(source, datagram.len()) as u64;
         counters.rejected_datagrams += u64::from(result.is_err());
+        if std::mem::take(&mut self.context.has_new_black_hole) {
+            self.verify_packet_size(now);
+        }
         result
     }
 
@@ -322,6 +328,19 @@ impl Endpoint {
             }
         };
         index.and_then(|index| self.modify_link(index, handle_body)).unwrap_or(Err(unknown))
+    }
+
+    /// Probes all links with full-size packets, unless one shows that the uplink passes them.
+    fn verify_packet_size(&mut self, now: MonotonicTime) {
+        let mut connections = (0..self.links.len()).filter_map(|index| self.find_connection(index));
+        if connections.any(|connection| connection.black_hole.has_recent_delivery(now)) {
+            return;
+        }
+        for index in 0..self.links.len() {
+            self.modify_connection(index, |connection| {
+                connection.black_hole.start_verification(now)
+            });
+        }
     }
 
     fn can_admit(&self, message: &OutboundMessage) -> bool {

@@ -28,6 +28,7 @@ const NACK: u8 = 0x40;
 const NACK_ACK: u8 = 0x50;
 const PADDING_REQUEST: u8 = 0x60;
 const PADDING_RESPONSE: u8 = 0x70;
+const BLACK_HOLE: u8 = 0x80;
 const RETRANSMITTED: u8 = 0x08;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,10 +94,17 @@ pub struct PaddingRequest {
 pub enum Frame<'a> {
     Message(MessageFrame<'a>),
     Feedback(Feedback),
-    Nack { first_number: u32, count: u16 },
-    NackAck { first_number: u32 },
+    Nack {
+        first_number: u32,
+        count: u16,
+    },
+    NackAck {
+        first_number: u32,
+    },
     PaddingRequest(PaddingRequest),
     PaddingResponse,
+    /// The full-size packets of the sender do not reach the receiver.
+    BlackHole,
 }
 
 impl<'a> Frame<'a> {
@@ -109,6 +117,7 @@ impl<'a> Frame<'a> {
                 buffer.put_u16(feedback.hold_ticks);
                 write_counter(buffer, feedback.received_bytes);
             }
+            Self::BlackHole => buffer.put_u8(BLACK_HOLE),
             Self::Nack { first_number, count } => {
                 buffer.put_u8(NACK);
                 write_counter(buffer, first_number);
@@ -133,6 +142,7 @@ impl<'a> Frame<'a> {
                 hold_ticks: input.try_get_u16().ok()?,
                 received_bytes: read_counter(input).ok()?,
             }),
+            BLACK_HOLE => Self::BlackHole,
             NACK => Self::Nack {
                 first_number: read_counter(input).ok()?,
                 count: input.try_get_u16().ok()?,

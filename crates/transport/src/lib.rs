@@ -4,6 +4,7 @@
 //! performs no I/O and reads no clock, so one seed gives one trace. `docs/wire-format.md`
 //! specifies the datagrams.
 
+mod black_hole;
 mod cipher;
 mod clock;
 mod connection;

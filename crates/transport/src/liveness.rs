@@ -48,6 +48,7 @@ pub struct Arrival {
 struct Probe {
     /// Feedback for this packet number or a later one completes the probe.
     first_number: i64,
+    started_at: MonotonicTime,
     deadline: MonotonicTime,
     failed: bool,
 }
@@ -55,6 +56,8 @@ struct Probe {
 pub struct Liveness {
     pub sends_fast_heartbeats: bool,
     pub receives_fast_heartbeats: bool,
+    /// Whether either direction drops all full-size packets.
+    pub has_black_hole: bool,
     pub last_received_at: MonotonicTime,
     /// Whether the silence timeout has expired.
     pub silent: bool,
@@ -78,6 +81,7 @@ impl Liveness {
         Self {
             sends_fast_heartbeats: false,
             receives_fast_heartbeats: false,
+            has_black_hole: false,
             last_received_at: now,
             silent: false,
             silence_start: now,
@@ -93,7 +97,16 @@ impl Liveness {
     }
 
     pub fn is_suspected(&self) -> bool {
-        self.silent || self.probe.as_ref().is_some_and(|probe| probe.failed)
+        self.silent || self.has_black_hole || self.probe.as_ref().is_some_and(|probe| probe.failed)
+    }
+
+    /// Returns the time after which the link may not have carried media in both directions.
+    pub fn get_last_contact_time(&self) -> MonotonicTime {
+        match &self.probe {
+            _ if self.has_black_hole => MonotonicTime::MIN,
+            Some(probe) => probe.started_at.min(self.last_received_at),
+            None => self.last_received_at,
+        }
     }
 
     pub fn needs_feedback(&self) -> bool {
@@ -161,7 +174,7 @@ impl Liveness {
     /// Has no effect while an earlier probe is unanswered.
     pub fn start_probe(&mut self, now: MonotonicTime, first_number: i64, round_trip: Duration) {
         let deadline = now + round_trip + PROBE_MARGIN;
-        self.probe.get_or_insert(Probe { first_number, deadline, failed: false });
+        self.probe.get_or_insert(Probe { first_number, started_at: now, deadline, failed: false });
     }
 
     pub fn record_acknowledgement(&mut self, packet_number: i64) {

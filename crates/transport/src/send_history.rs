@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
-use crate::packet::{COUNTER_BITS, expand_truncated};
+use crate::packet::{COUNTER_BITS, MAX_DATAGRAM_BYTES, expand_truncated};
 
 pub const PACKET_RETENTION: Duration = Duration::from_secs(2);
 /// Capacity of the packet records and of each retransmission cache. The oldest entry is evicted.
@@ -23,6 +23,8 @@ pub struct SentPacket {
     pub sent_at: MonotonicTime,
     /// UDP payload bytes sent on this connection, up to and including this packet.
     connection_bytes: i64,
+    /// The same for the count of packets of `MAX_DATAGRAM_BYTES`.
+    full_packet_count: i64,
     /// IP bytes sent on all links, up to and including this packet.
     pub uplink_bytes: u64,
 }
@@ -32,6 +34,7 @@ pub struct DeliveryInterval {
     pub started_at: MonotonicTime,
     pub last_packet: SentPacket,
     pub sent_bytes: i64,
+    pub full_packet_count: i64,
     /// Negative if packets that an earlier interval counted as lost were reordered.
     pub lost_bytes: i64,
 }
@@ -42,6 +45,7 @@ pub struct SendHistory {
     /// The unacknowledged packets that directly precede `next_number`.
     packets: VecDeque<SentPacket>,
     sent_bytes: i64,
+    full_packet_count: i64,
     last_reported: SentPacket,
     reported_received_bytes: i64,
     window_sent_bytes: i64,
@@ -55,7 +59,13 @@ impl SendHistory {
             acknowledged_number: -1,
             packets: VecDeque::new(),
             sent_bytes: 0,
-            last_reported: SentPacket { sent_at: now, connection_bytes: 0, uplink_bytes: 0 },
+            full_packet_count: 0,
+            last_reported: SentPacket {
+                sent_at: now,
+                connection_bytes: 0,
+                full_packet_count: 0,
+                uplink_bytes: 0,
+            },
             reported_received_bytes: 0,
             window_sent_bytes: 0,
             window_lost_bytes: 0,
@@ -65,8 +75,13 @@ impl SendHistory {
     pub fn record_packet(&mut self, now: MonotonicTime, datagram_bytes: usize, uplink_bytes: u64) {
         self.next_number += 1;
         self.sent_bytes += datagram_bytes as i64;
-        let connection_bytes = self.sent_bytes;
-        self.packets.push_back(SentPacket { sent_at: now, connection_bytes, uplink_bytes });
+        self.full_packet_count += i64::from(datagram_bytes == MAX_DATAGRAM_BYTES);
+        self.packets.push_back(SentPacket {
+            sent_at: now,
+            connection_bytes: self.sent_bytes,
+            full_packet_count: self.full_packet_count,
+            uplink_bytes,
+        });
         let retention_start = now - PACKET_RETENTION;
         evict_entries(&mut self.packets, |packet| packet.sent_at < retention_start);
     }
@@ -114,7 +129,13 @@ impl SendHistory {
             self.window_lost_bytes * excess_bytes / self.window_sent_bytes.max(1);
         self.window_lost_bytes -= self.window_lost_bytes.signum();
         self.window_sent_bytes -= excess_bytes;
-        Some(DeliveryInterval { started_at: previous.sent_at, last_packet, sent_bytes, lost_bytes })
+        Some(DeliveryInterval {
+            started_at: previous.sent_at,
+            last_packet,
+            sent_bytes,
+            full_packet_count: last_packet.full_packet_count - previous.full_packet_count,
+            lost_bytes,
+        })
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! Tests of whole endpoints on a virtual clock and network.
 
+mod black_hole;
 mod clock;
 mod delivery;
 mod estimator;

@@ -75,6 +75,8 @@ pub struct LinkStatus {
     /// Whether the peer promises fast heartbeats to this endpoint.
     pub fast_heartbeats: bool,
     pub last_received_at: MonotonicTime,
+    /// The same, or the earlier start of an unanswered probe. `MonotonicTime::MIN` in a black hole.
+    pub last_contact_at: MonotonicTime,
     /// Smoothed.
     pub round_trip: Duration,
     pub min_round_trip: Duration,

@@ -125,8 +125,13 @@ impl Endpoint {
             if reason == SendReason::Signaling { MessageClass::Audio } else { MessageClass::Video };
         let (start, destination) = (buffer.len(), connection.address);
         loop {
+            let is_size_probe = connection.black_hole.take_probe(now);
+            if is_size_probe {
+                connection.start_probe(now);
+            }
             connection.start_plaintext(now, &mut context.plaintext);
             let padded_length = match reason {
+                _ if is_size_probe => MAX_PLAINTEXT_BYTES,
                 SendReason::Padding => MAX_PLAINTEXT_BYTES,
                 SendReason::RequestedPadding { schedule_index } => {
                     Frame::PaddingResponse.encode(&mut context.plaintext);

@@ -101,6 +101,8 @@ pub struct Network {
     pub loss_probability: f64,
     /// Datagrams from the first node to the second are dropped.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// The same for datagrams of over 1,000 bytes.
+    pub black_holes: BTreeSet<(usize, usize)>,
     /// The number of further datagrams to drop from the first node to the second.
     pub loss_bursts: BTreeMap<(usize, usize), u32>,
     pub drops_handshakes: bool,
@@ -121,6 +123,7 @@ impl Network {
             jitter_us: 0.0,
             loss_probability: 0.0,
             cuts: BTreeSet::new(),
+            black_holes: BTreeSet::new(),
             loss_bursts: BTreeMap::new(),
             drops_handshakes: false,
             capture: None,
@@ -290,6 +293,7 @@ impl Network {
             && let Some(receiver) =
                 self.nodes.iter().position(|node| node.address == datagram.destination)
             && !self.cuts.contains(&(sender, receiver))
+            && !(datagram.payload.len() > 1000 && self.black_holes.contains(&(sender, receiver)))
             && !self.consume_loss_burst(sender, receiver)
             && (!self.drops_handshakes
                 || matches!(Header::decode(&datagram.payload), Ok((Header::Data { .. }, _))))
