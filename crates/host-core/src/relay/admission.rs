@@ -22,8 +22,11 @@ const CONGESTED_BUDGET_PERCENT: u64 = 75;
 /// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
 const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
-/// A bypassed child then gets its copy back, without which it could not show that it has recovered.
-const MAX_BYPASS_DURATION: Duration = Duration::from_millis(1500);
+/// A bypassed child then gets its copy back. It may be a working subscriber, and otherwise could not
+/// show that it has recovered.
+const MAX_BYPASS_DURATION: Duration = Duration::from_millis(1200);
+/// The shortest time from the start of one bypass to the next.
+const BYPASS_PERIOD: Duration = Duration::from_secs(2);
 /// Stalls cluster, so the share of one deadline that they take reaches this multiple of their mean.
 const STALL_PEAK_FACTOR: f64 = 2.0;
 
@@ -33,6 +36,8 @@ enum Restriction {
     /// The copy fits only into the reserve for stalls. It is declined, and sent after all others.
     Deferred,
     Shed,
+    /// The copy is shed in favor of an orphan of its receiver.
+    Bypassed,
 }
 
 /// Why a copy is sent, in the order of admission.
@@ -89,9 +94,14 @@ pub(super) fn admit_outputs(
             position.outputs.retain_mut(|output| {
                 let restriction = restrictions.get(&(stream.id, output.host)).copied();
                 let restriction = restriction.filter(|_| Some(route) == current_route);
-                let is_shed = restriction == Some(Restriction::Shed);
+                let is_shed =
+                    matches!(restriction, Some(Restriction::Shed | Restriction::Bypassed));
                 output.is_deferred = restriction == Some(Restriction::Deferred);
                 let declined = is_shed || output.is_deferred || (leaving && is_relayed);
+                let is_bypass = restriction == Some(Restriction::Bypassed);
+                if is_bypass && links.now - stream.bypass_started_at >= BYPASS_PERIOD {
+                    stream.bypass_started_at = links.now;
+                }
                 if declined && !output.declined && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
                 }
@@ -124,10 +134,12 @@ fn find_copies_over_budget(
     let mut candidates = Vec::new();
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
+        let may_bypass =
+            !(MAX_BYPASS_DURATION..BYPASS_PERIOD).contains(&(links.now - stream.bypass_started_at));
         let outputs = position.outputs.iter().filter(|output| !links.is_absent(output.host));
         candidates.extend(outputs.enumerate().map(|(output_index, output)| {
             // Just after a decrease, this uplink's own queue is why an orphan lags.
-            let precedence = if !has_decreased && is_bypassed(links.now, position, output) {
+            let precedence = if !has_decreased && may_bypass && is_bypassed(position, output) {
                 Precedence::BypassedChild
             } else {
                 rank_output(links, position, output_index, output)
@@ -161,6 +173,8 @@ fn find_copies_over_budget(
         let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
             select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
+        } else if candidate.precedence == Precedence::BypassedChild {
+            Some(Restriction::Bypassed)
         } else {
             Some(Restriction::Shed)
         };
@@ -202,11 +216,9 @@ fn select_reserve_restriction(candidate: &Candidate) -> Option<Restriction> {
 
 /// Returns whether an orphan of `output` needs its copy. The plan leaves a weak publisher no other
 /// reserve.
-fn is_bypassed(now: MonotonicTime, position: &RoutePosition, output: &Output) -> bool {
+fn is_bypassed(position: &RoutePosition, output: &Output) -> bool {
     let is_orphan = |other: &Output| {
-        other
-            .lease
-            .is_some_and(|lease| lease.is_starved && now - lease.granted_at < MAX_BYPASS_DURATION)
+        other.lease.is_some_and(|lease| lease.is_starved)
             && position.find_node(other.host).is_some_and(|node| {
                 node.backup == Some(position.index)
                     && node.parent == position.route.find_index(output.host)

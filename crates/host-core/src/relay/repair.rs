@@ -1,6 +1,7 @@
 //! The repair messages of one stream: advertisements, requests, leases and backfill.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
@@ -87,7 +88,9 @@ impl Stream {
         match action {
             RepairAction::Request { supplier, cause } => {
                 // The supplier may have depended on the same failed host for this route.
-                self.send_segments(links, supplier, route);
+                if let Some(live) = self.segments.values().find(|live| live.route_id == route) {
+                    links.send_segment(supplier, live.started_at, &live.encoded);
+                }
                 links.verify_liveness(supplier);
                 let frame = self.send_request(links, supplier, route, cause);
                 links.events.counters.repair_requests += 1;
@@ -263,7 +266,6 @@ impl Stream {
         request: &RepairRequest,
         end_frame: u64,
     ) {
-        self.send_segments(links, peer, request.route);
         let one_way_delay = links.get_round_trip(peer) / 2;
         let arrival_time = links.now + one_way_delay;
         // On a congested link, a long backfill would keep the live frames late.
@@ -273,6 +275,14 @@ impl Stream {
             FRAME_LIFETIME
         };
         let mut free_bytes = links.compute_free_queue_bytes(MAX_BACKFILL_QUEUE_DELAY);
+        // A new lease also needs the segment of the frames that follow.
+        let newest_segment =
+            self.segments.values().rev().find(|live| live.route_id == request.route);
+        let mut segment_numbers = BTreeSet::from_iter(
+            newest_segment
+                .filter(|_| request.cause != RepairCause::Hole)
+                .map(|live| live.segment.number),
+        );
         let frames = self.window.iter_frames(request.first_frame).rev();
         for (number, frame) in frames.skip_while(|(number, _)| *number >= end_frame) {
             let Some(route) = self.segments.get(&frame.segment).map(|live| &live.segment.route)
@@ -298,15 +308,13 @@ impl Stream {
                 break;
             }
             free_bytes -= frame_bytes;
+            segment_numbers.insert(frame.segment);
             for body in iter_missing_bodies() {
                 let urgency = Urgency::Lead(one_way_delay);
                 links.send_fragment(peer, route.kind, frame.captured_at, urgency, body);
             }
         }
-    }
-
-    fn send_segments(&self, links: &mut Links, peer: HostId, route: RouteId) {
-        for live in self.segments.values().filter(|live| live.route_id == route) {
+        for live in segment_numbers.iter().map(|number| &self.segments[number]) {
             links.send_segment(peer, live.started_at, &live.encoded);
         }
     }

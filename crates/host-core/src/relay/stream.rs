@@ -55,6 +55,8 @@ pub(super) struct Stream {
     pub missing_since: Option<(u64, MonotonicTime)>,
     /// Until this time, a repair that this host requested may cause duplicates.
     pub repair_active_until: MonotonicTime,
+    /// When this publisher last began to withhold a child's copy for the sake of an orphan.
+    pub bypass_started_at: MonotonicTime,
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     repetitions: RepetitionQueue,
@@ -74,6 +76,7 @@ impl Stream {
             last_message_at: now,
             missing_since: None,
             repair_active_until: MonotonicTime::MIN,
+            bypass_started_at: MonotonicTime::MIN,
             first_live_segment: 0,
             repetitions: RepetitionQueue::default(),
             parity_sender: ParitySender::new(now),

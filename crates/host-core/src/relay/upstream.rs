@@ -83,6 +83,12 @@ struct HeldLease {
     activity: Activity,
 }
 
+impl HeldLease {
+    fn new(now: MonotonicTime, supplier: HostId, cause: RepairCause) -> Self {
+        Self { supplier, cause, requested_at: now, renewed_at: now, activity: Activity::NONE }
+    }
+}
+
 pub(crate) struct Upstream {
     pub parent: HostId,
     pub backup: Option<HostId>,
@@ -103,6 +109,8 @@ pub(crate) struct Upstream {
     /// Hosts to avoid, each until a time.
     exclusions: Vec<(HostId, MonotonicTime)>,
     lease: Option<HeldLease>,
+    /// A second request, to the backup, while a starved host tries other suppliers.
+    standby_lease: Option<HeldLease>,
     lease_count: u32,
     next_fetch_at: MonotonicTime,
 }
@@ -141,6 +149,7 @@ impl Upstream {
             inherited_supplier: None,
             exclusions: Vec::new(),
             lease: None,
+            standby_lease: None,
             lease_count: 0,
             next_fetch_at: MonotonicTime::MIN,
         })
@@ -179,7 +188,12 @@ impl Upstream {
             self.parent_activity.record_fragment(now, frame);
             self.inherited_cause = None;
             self.parent_declined = self.parent_declined && self.is_excluded(from);
-        } else if let Some(lease) = self.lease.as_mut().filter(|lease| lease.supplier == from) {
+        } else if let Some(lease) = self
+            .lease
+            .iter_mut()
+            .chain(&mut self.standby_lease)
+            .find(|lease| lease.supplier == from)
+        {
             lease.activity.record_fragment(now, frame);
         }
     }
@@ -223,7 +237,10 @@ impl Upstream {
         } else if self.lease.is_none() && missing.is_none() {
             self.end_outage();
         }
-        self.detect_starvation(now);
+        self.is_starved = self.outage_since.is_some_and(|since| now - since >= STARVATION_TIMEOUT);
+        if let Some(action) = self.review_standby_lease(links, cause) {
+            return Some(action);
+        }
         let action = match cause {
             _ if self.lease.is_some() => {
                 self.review_lease(links, cause, is_overdue, stream_idle_time)
@@ -238,14 +255,38 @@ impl Upstream {
         (self.outage_since, self.is_starved) = (None, false);
     }
 
-    fn detect_starvation(&mut self, now: MonotonicTime) {
-        if !self.is_starved
-            && self.outage_since.is_some_and(|since| now - since >= STARVATION_TIMEOUT)
-        {
-            self.is_starved = true;
-            // A backup that has declined ranks the next request higher.
-            self.exclusions.retain(|(host, _)| Some(*host) != self.backup);
+    /// A backup that has declined or stalled is often being repaired itself, and holds the only
+    /// reserve. It stays requested until another supplier delivers, so a subtree resumes at once.
+    fn review_standby_lease(
+        &mut self,
+        links: &Links,
+        cause: Option<RepairCause>,
+    ) -> Option<RepairAction> {
+        let (now, supplier) = (links.now, self.backup?);
+        let is_needed = self.is_starved
+            && links.is_reachable(supplier)
+            && self.lease.as_ref().map_or(!self.is_available(links, supplier), |lease| {
+                lease.supplier != supplier && !lease.activity.is_current(now)
+            });
+        let Some(standby) = &mut self.standby_lease else {
+            let cause = cause.filter(|_| is_needed)?;
+            self.standby_lease = Some(HeldLease::new(now, supplier, cause));
+            return Some(RepairAction::Request { supplier, cause });
+        };
+        if standby.activity.is_current(now) {
+            self.exclusions.retain(|(host, _)| *host != supplier);
+            let replaced = std::mem::replace(&mut self.lease, self.standby_lease.take())?;
+            return Some(RepairAction::Release { supplier: replaced.supplier });
         }
+        let Some(cause) = cause.filter(|_| is_needed) else {
+            self.standby_lease = None;
+            return Some(RepairAction::Release { supplier });
+        };
+        if now - standby.renewed_at < LEASE_RENEWAL_INTERVAL {
+            return None;
+        }
+        (standby.renewed_at, standby.cause) = (now, cause);
+        Some(RepairAction::Renew { supplier, cause })
     }
 
     fn is_overdue(&self, links: &Links, missing: MissingFrame) -> bool {
@@ -268,13 +309,7 @@ impl Upstream {
             .chain(&self.backup)
             .chain(&self.alternatives)
             .find(|host| self.is_available(links, **host))?;
-        self.lease = Some(HeldLease {
-            supplier,
-            cause,
-            requested_at: links.now,
-            renewed_at: links.now,
-            activity: Activity::NONE,
-        });
+        self.lease = Some(HeldLease::new(links.now, supplier, cause));
         self.delay_next_fetch(links, supplier);
         Some(RepairAction::Request { supplier, cause })
     }
@@ -344,6 +379,7 @@ impl Upstream {
     }
 
     fn is_available(&self, links: &Links, host: HostId) -> bool {
-        !self.is_excluded(host) && links.is_reachable(host)
+        let is_standby = self.standby_lease.as_ref().is_some_and(|lease| lease.supplier == host);
+        !is_standby && !self.is_excluded(host) && links.is_reachable(host)
     }
 }

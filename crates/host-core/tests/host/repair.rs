@@ -338,3 +338,58 @@ fn repeated_false_suspicions_do_not_take_the_copy_of_a_working_child() {
     assert!(network.get_counters(0).declined_outputs >= 2);
     assert_eq!(network.get_counters(1).repair_requests, 0);
 }
+
+/// Returns the span of each freeze of host `index`, in frames. Misses under 500 ms apart are one freeze.
+fn list_freeze_lengths(network: &Network, index: usize) -> Vec<u64> {
+    let sequences = network.get_sequences(index);
+    let missed = Vec::from_iter(
+        (0..network.published_count).filter(|sequence| !sequences.contains(sequence)),
+    );
+    let freezes = missed.chunk_by(|earlier, later| later - earlier <= 16);
+    freezes.map(|freeze| freeze[freeze.len() - 1] - freeze[0] + 1).collect()
+}
+
+/// The publisher has room for one copy, and its two subscribers cannot reach each other.
+#[test]
+fn a_bypass_for_a_failed_link_freezes_neither_end_for_two_seconds() {
+    let mut network = Network::with_uplink(3, 2_500_000);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(30);
+    network.drop_rule = Box::new(|source, destination, _| source * destination == 2);
+    for _ in 0..8 {
+        network.publish_frames(25);
+        network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    }
+    network.isolate_hosts(&[]);
+    network.publish_frames(90);
+    network.advance_time(500);
+    for index in [1, 2] {
+        let freeze_lengths = list_freeze_lengths(&network, index);
+        assert!(
+            freeze_lengths.len() >= 3 && freeze_lengths.iter().all(|length| *length <= 45),
+            "index={index}: freeze_lengths={freeze_lengths:?}"
+        );
+    }
+}
+
+/// Host 3's backup is host 2, which the publisher supplies only once it bypasses host 1.
+#[test]
+fn an_orphan_resumes_together_with_a_backup_that_was_starved_too() {
+    let mut network = Network::with_uplink(4, 2_500_000);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0)), (3, 1, Some(2))]);
+    network.publish_frames(30);
+    let is_cut = |source, destination| source == 1 && destination > 1;
+    network.drop_rule = Box::new(move |source, destination, _| {
+        is_cut(source, destination) || (source, destination) == (0, 2)
+    });
+    network.publish_frames(21);
+    network.drop_rule = Box::new(move |source, destination, _| is_cut(source, destination));
+    network.publish_frames(30);
+    let [backup_sequence, orphan_sequence] = [2, 3].map(|index| {
+        network.get_sequences(index).into_iter().find(|sequence| *sequence > 35).unwrap()
+    });
+    assert!(
+        orphan_sequence <= backup_sequence + 3,
+        "backup_sequence={backup_sequence} orphan_sequence={orphan_sequence}"
+    );
+}
