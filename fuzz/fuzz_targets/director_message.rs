@@ -77,6 +77,7 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
         DirectorMessage::Welcome { host: network.get_host_id(0), incarnation, timestamp },
         DirectorMessage::Rejected(Rejection::Expired),
         DirectorMessage::ReportRequested,
+        DirectorMessage::MarkedDown,
         DirectorMessage::Snapshot(Box::new(snapshot)),
         DirectorMessage::Pong { sent_at: network.now, timestamp },
         DirectorMessage::EditQuery(Edit { target: Some(timestamp), ..edit }),

@@ -33,7 +33,8 @@ pub(crate) struct DirectorConnection {
     silence_timeout: Duration,
     /// Doubles with each timeout before a first round trip, so that a slow path eventually connects.
     initial_silence_timeout: Duration,
-    has_round_trip: bool,
+    /// The latest measurement on this connection.
+    pub round_trip: Option<Duration>,
     next_ping_at: MonotonicTime,
 }
 
@@ -45,7 +46,7 @@ impl DirectorConnection {
             last_received_at: now,
             silence_timeout: MIN_SILENCE_TIMEOUT,
             initial_silence_timeout: MIN_SILENCE_TIMEOUT,
-            has_round_trip: false,
+            round_trip: None,
             next_ping_at: now,
         }
     }
@@ -64,7 +65,7 @@ impl DirectorConnection {
         // On a path that delayed the connection, the welcome may take as long again.
         let path_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + connect_duration);
         self.silence_timeout = self.initial_silence_timeout.max(path_timeout);
-        self.has_round_trip = false;
+        self.round_trip = None;
         self.last_received_at = now;
         self.outgoing.clear();
         self.enqueue_message(HostMessage::Hello(Box::new(hello)));
@@ -87,7 +88,7 @@ impl DirectorConnection {
     pub fn record_round_trip(&mut self, round_trip: Duration) {
         self.silence_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + round_trip);
         self.initial_silence_timeout = MIN_SILENCE_TIMEOUT;
-        self.has_round_trip = true;
+        self.round_trip = Some(round_trip);
     }
 
     pub fn send_ping(&mut self, now: MonotonicTime) {
@@ -133,7 +134,7 @@ impl DirectorConnection {
     pub fn handle_timeout(&mut self, now: MonotonicTime) -> bool {
         if self.state != State::Disconnected && now - self.last_received_at >= self.silence_timeout
         {
-            if !self.has_round_trip {
+            if self.round_trip.is_none() {
                 self.initial_silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
             }
             self.handle_disconnected();

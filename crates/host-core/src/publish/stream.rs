@@ -48,6 +48,8 @@ pub(super) struct DeferredRoute {
 pub(super) struct PublishedStream {
     pub route: Option<Arc<Route>>,
     pub deferred: Option<DeferredRoute>,
+    /// Replaces `route` until the given time; see `Publisher::prolong_routes`.
+    pub prolonged_route: Option<(Arc<Route>, MonotonicTime)>,
     pub meter: BitrateMeter,
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
@@ -75,8 +77,10 @@ impl PublishedStream {
 
     /// Passes `frame` to the relay, if the stream has a route.
     pub fn send_frame(&mut self, links: &mut Links, relay: &mut Relay, frame: &OutgoingFrame) {
-        let Some(route) = &self.route else { return };
         let now = links.now;
+        self.prolonged_route.take_if(|(_, expires_at)| *expires_at <= now);
+        let prolonged_route = self.prolonged_route.as_ref().map(|(route, _)| route);
+        let Some(route) = prolonged_route.or(self.route.as_ref()) else { return };
         links.events.push_trace(|| TraceEvent::Published {
             stream: route.stream,
             track: route.track_name.clone(),

@@ -102,3 +102,42 @@ fn the_session_clock_is_withheld_after_a_gap_and_omits_a_jump_of_the_monotonic_c
         assert_eq!(timestamp.0 - start.0, expected_us);
     }
 }
+
+/// After 30 frames, the publisher hears that it was marked down, and its route is withdrawn.
+fn mark_publisher_down(director_round_trip: Duration) -> Network {
+    let mut network = Network::new(3);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(30);
+    let (sent_at, timestamp) = (network.now - director_round_trip, network.get_timestamp());
+    for message in [DirectorMessage::Pong { sent_at, timestamp }, DirectorMessage::MarkedDown] {
+        network.hosts[0].core.handle_director_message(network.now, message);
+    }
+    network.set_route(&[]);
+    network
+}
+
+#[test]
+fn a_host_that_is_marked_down_publishes_for_two_more_director_round_trips() {
+    for (round_trip_ms, expected_count) in [(0, 30), (990, 90)] {
+        let mut network = mark_publisher_down(Duration::from_millis(round_trip_ms));
+        network.publish_frames(90);
+        assert_eq!(network.get_sequences(1), Vec::from_iter(0..expected_count));
+    }
+}
+
+#[test]
+fn the_next_plan_or_an_unsubscription_ends_a_prolonged_route() {
+    for is_replanned in [false, true] {
+        let mut network = mark_publisher_down(Duration::from_secs(2));
+        network.publish_frames(30);
+        if is_replanned {
+            network.set_route(&[(2, 0, None)]);
+        } else {
+            // The manifest of this network lists no subscription.
+            let operations = [Operation::RemoveHost { host: "h2".into() }].into();
+            network.send_update(0, SessionUpdate::ManifestChanged { version: 2, operations });
+        }
+        network.publish_frames(30);
+        assert_eq!(network.get_sequences(1), Vec::from_iter(0..60), "is_replanned={is_replanned}");
+    }
+}
