@@ -6,7 +6,6 @@ use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::{CONGESTED_QUEUE_DELAY, Endpoint, MessageClass, OutboundMessage};
 
@@ -171,12 +170,6 @@ impl Links<'_> {
     pub fn was_outbound_congested(&self, peer: HostId) -> bool {
         let status = self.endpoint.get_link_status(peer);
         status.is_some_and(|link| self.now < link.outbound_congested_until)
-    }
-
-    /// Returns the bytes that can be queued before the uplink's queue reaches `max_queue_delay`.
-    pub fn compute_free_queue_bytes(&self, max_queue_delay: Duration) -> usize {
-        let free_time = max_queue_delay.saturating_sub(self.endpoint.estimate_video_delay());
-        compute_transfer_bytes(self.endpoint.uplink_estimate_bps(), free_time)
     }
 
     /// Makes sure that a failure of `peer` is detected within about one round trip.

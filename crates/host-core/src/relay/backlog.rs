@@ -1,16 +1,31 @@
-//! Detects a standing queue on the uplink.
+//! Prevents and detects a standing queue on the uplink.
 //!
 //! Leases can fill a slow uplink, which then never drains their backfill. Because the oldest frame
 //! is sent first, every later frame would leave too late for its receiver to relay it.
 
 use std::time::Duration;
 
+use trackmesh_protocol::route::{Route, compute_transfer_bytes};
 use trackmesh_protocol::time::MonotonicTime;
+
+use crate::links::Links;
 
 /// A shorter queue leaves a frame enough time for the remaining hops.
 const MIN_STANDING_DELAY: Duration = Duration::from_millis(180);
 /// An uplink with spare capacity drains a keyframe or a backfill sooner.
 const MIN_STANDING_DURATION: Duration = Duration::from_millis(300);
+const MAX_BACKFILL_QUEUE_DELAY: Duration = Duration::from_millis(120);
+/// An uplink with room for this many copies of a stream sends its longest backfill in 55 ms.
+const MIN_COPY_COUNT_FOR_FULL_BACKFILL: u64 = 7;
+
+pub(super) fn compute_backfill_limit_bytes(links: &Links, route: &Route) -> usize {
+    let uplink_bps = links.endpoint.uplink_estimate_bps();
+    if route.wire_bitrate_bps() <= uplink_bps / MIN_COPY_COUNT_FOR_FULL_BACKFILL {
+        return usize::MAX;
+    }
+    let free_time = MAX_BACKFILL_QUEUE_DELAY.saturating_sub(links.endpoint.estimate_video_delay());
+    compute_transfer_bytes(uplink_bps, free_time)
+}
 
 #[derive(Default)]
 pub(super) struct BacklogMonitor {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 
+use super::backlog::compute_backfill_limit_bytes;
 use super::position::{Lease, Output, compute_provisional_expiry};
 use super::stream::Stream;
 use super::upstream::{MissingFrame, RepairAction};
@@ -22,9 +23,6 @@ const HOLE_FRAME_COUNT: u64 = 2;
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// The frames that a failed parent has typically not forwarded by the time that it is suspected.
 const PUSH_WINDOW: Duration = Duration::from_millis(140);
-/// A backfill fills the uplink's queue at most to this delay. A full uplink drains it slowly, and
-/// every copy is that much later meanwhile.
-const MAX_BACKFILL_QUEUE_DELAY: Duration = Duration::from_millis(120);
 
 /// What a supplier does next with a repair request.
 pub(super) enum RequestOutcome {
@@ -258,7 +256,7 @@ impl Stream {
     }
 
     /// Sends the cached fragments before `end_frame` that `peer` lacks and that can arrive in time.
-    /// If they exceed `MAX_BACKFILL_QUEUE_DELAY`, it omits the oldest frames.
+    /// If they exceed the backfill limit, it omits the oldest frames.
     pub fn send_backfill(
         &self,
         links: &mut Links,
@@ -274,7 +272,8 @@ impl Stream {
         } else {
             FRAME_LIFETIME
         };
-        let mut free_bytes = links.compute_free_queue_bytes(MAX_BACKFILL_QUEUE_DELAY);
+        let mut free_bytes =
+            compute_backfill_limit_bytes(links, &self.positions[&request.route].route);
         // A new lease also needs the segment of the frames that follow.
         let newest_segment =
             self.segments.values().rev().find(|live| live.route_id == request.route);
