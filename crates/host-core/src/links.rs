@@ -10,7 +10,9 @@ use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::{CONGESTED_QUEUE_DELAY, Endpoint, MessageClass, OutboundMessage};
 
 use crate::event::EventSink;
-use crate::message::{Observation, Signal, encode_observation, encode_signal};
+use crate::message::{
+    Observation, PeerMessage, Signal, decode_message, encode_observation, encode_signal,
+};
 
 /// The age at which a frame is dropped. The rest of the deadline covers the error of the link
 /// clock offsets and the hand-over to the local reader.
@@ -70,6 +72,16 @@ impl Links<'_> {
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);
+    }
+
+    /// Sends the outstanding video of `stream` to `peer` only with spare uplink.
+    pub fn defer_stream(&mut self, peer: HostId, stream: StreamId) {
+        self.endpoint.defer_video_to_peer(peer, |body| {
+            matches!(
+                decode_message(body),
+                Some(PeerMessage::Fragment(header) | PeerMessage::Parity(header)) if header.stream == stream
+            )
+        });
     }
 
     /// `started_at` is the capture time of the segment's first frame.

@@ -138,6 +138,11 @@ impl Connection {
         }
     }
 
+    pub fn defer_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
+        self.queue.defer_video(&predicate);
+        self.cache.defer_video(&predicate);
+    }
+
     pub fn start_probe(&mut self, now: MonotonicTime) {
         self.requests_feedback |= !self.liveness.needs_feedback();
         self.liveness.start_probe(now, self.sent.next_number, self.clock.get_round_trip());

@@ -290,9 +290,17 @@ impl Endpoint {
             if let Some(connection) =
                 self.links[index].as_mut().and_then(|link| link.connection.as_mut())
             {
-                connection.queue.defer_video();
+                connection.queue.defer_video(|_| true);
                 self.reschedule_link(index);
             }
+        }
+    }
+
+    /// Defers the `Video` messages for `peer` whose body matches `predicate`: those in the queue,
+    /// and the retransmissions of those already sent.
+    pub fn defer_video_to_peer(&mut self, peer: HostId, predicate: impl Fn(&[u8]) -> bool) {
+        if let Some(&index) = self.link_indexes.get(&peer) {
+            self.modify_connection(index, |connection| connection.defer_video(predicate));
         }
     }
 

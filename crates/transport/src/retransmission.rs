@@ -85,11 +85,12 @@ impl ResendTarget<'_> {
             QueuedMessage { speculative, requested: !speculative, ..cached.queued.clone() };
         queued.message.retransmitted = true;
         let is_media = queued.message.class != MessageClass::Control;
-        queued.message.send_by = if is_media && self.loss_permille >= HEAVY_LOSS_PERMILLE {
-            queued.message.expires_at
-        } else {
-            queued.message.send_by - RESEND_LEAD
-        };
+        queued.message.send_by =
+            if is_media && (queued.is_deferred() || self.loss_permille >= HEAVY_LOSS_PERMILLE) {
+                queued.message.expires_at
+            } else {
+                queued.message.send_by - RESEND_LEAD
+            };
         self.queue.push_message(queued);
         cached.latest_arrival_time = self.arrival_time;
     }
@@ -133,6 +134,10 @@ impl RetransmissionCache {
             copy_count: 0,
             latest_arrival_time: MonotonicTime::MIN,
         });
+    }
+
+    pub fn defer_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
+        self.media.iter_mut().for_each(|cached| cached.queued.defer_video(&predicate));
     }
 
     pub fn remove_expired(&mut self, now: MonotonicTime) {

@@ -40,11 +40,23 @@ impl QueuedMessage {
         self.message.body.len() + ESTIMATED_OVERHEAD_BYTES
     }
 
-    /// Returns the entries of `QueuedBytes` that count this message. A deferred message has its
-    /// expiry as `send_by`, so newer ones pass it.
+    /// A deferred message has its expiry as `send_by`, so newer ones pass it.
+    pub fn is_deferred(&self) -> bool {
+        self.message.send_by == self.message.expires_at
+    }
+
+    /// Defers the message if it is `Video` and its body matches `predicate`.
+    pub fn defer_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
+        if self.message.class == MessageClass::Video && predicate(&self.message.body) {
+            self.message.send_by = self.message.expires_at;
+        }
+    }
+
+    /// Returns the entries of `QueuedBytes` that count this message.
     fn iter_counter_indexes(&self) -> impl Iterator<Item = usize> {
-        let is_deferred = self.message.send_by == self.message.expires_at;
-        [self.message.class as usize].into_iter().chain(is_deferred.then_some(DEFERRED_BYTES_INDEX))
+        [self.message.class as usize]
+            .into_iter()
+            .chain(self.is_deferred().then_some(DEFERRED_BYTES_INDEX))
     }
 
     /// Appends the frame to `plaintext`, or returns `false` if it does not fit.
@@ -127,13 +139,11 @@ impl SendQueue {
         Some(queued)
     }
 
-    /// Moves the `send_by` time of each `Video` message to its expiry.
-    pub fn defer_video(&mut self) {
+    /// Defers the `Video` messages whose body matches `predicate`.
+    pub fn defer_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
         self.queued_bytes = QueuedBytes::default();
         for mut queued in std::mem::take(&mut self.reliable) {
-            if queued.message.class == MessageClass::Video {
-                queued.message.send_by = queued.message.expires_at;
-            }
+            queued.defer_video(&predicate);
             self.push_message(queued);
         }
     }

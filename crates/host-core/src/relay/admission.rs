@@ -105,6 +105,10 @@ pub(super) fn admit_outputs(
                 if declined && !output.declined && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
                 }
+                if is_shed && is_relayed && output.sending {
+                    // Its backlog would delay the admitted copies, and another supplier backfills it.
+                    links.defer_stream(output.host, stream.id);
+                }
                 output.declined = declined;
                 output.sending = !is_shed && !links.is_absent(output.host);
                 output.one_way_delay = links.get_round_trip(output.host) / 2;

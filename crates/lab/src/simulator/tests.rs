@@ -110,6 +110,17 @@ fn repair_does_not_overload_stalling_uplinks() {
 }
 
 #[test]
+fn backlog_of_shed_copies_does_not_freeze_the_tracks_of_a_slowed_uplink() {
+    let overrides = Overrides { host_count: Some(16), duration: Some(Duration::from_secs(4)) };
+    let missed_counts = [3, 4, 5].map(|seed| {
+        let workload = Scenario::load("lossy").unwrap().expand(seed, &overrides).unwrap();
+        let recording = simulate(&workload, None).unwrap();
+        trackmesh_checker::check(&recording, &workload.criteria).metrics.missed_frames
+    });
+    assert!(missed_counts.iter().sum::<u64>() < 100, "missed_counts={missed_counts:?}");
+}
+
+#[test]
 fn wire_bytes_include_the_director_connection() {
     let text = r#"
         duration = "3s"
