@@ -20,6 +20,7 @@ const BUDGET_PERCENT: u64 = 97;
 /// The share just after the estimate has decreased, which lets the queue drain.
 const CONGESTED_BUDGET_PERCENT: u64 = 75;
 /// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
+/// A starved holder is exempt, so that it fits where the copy of its failed parent did.
 const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
 /// A bypassed child then gets its copy back. It may be a working subscriber, and otherwise could not
@@ -58,7 +59,10 @@ enum Precedence {
     },
     /// A child of the publisher that is alive but does not supply its own child.
     BypassedChild,
-    OtherLease(Reverse<RepairCause>),
+    OtherLease {
+        is_starved: Reverse<bool>,
+        cause: Reverse<RepairCause>,
+    },
     UnrequestedLease,
 }
 
@@ -151,7 +155,7 @@ fn find_copies_over_budget(
             Candidate {
                 is_unplanned: matches!(
                     precedence,
-                    Precedence::OtherLease(_) | Precedence::UnrequestedLease
+                    Precedence::OtherLease { .. } | Precedence::UnrequestedLease
                 ),
                 kind: position.route.kind,
                 precedence,
@@ -198,8 +202,9 @@ fn select_headroom_bps(candidate: &Candidate, signaling_headroom_bps: u64) -> u6
         | Precedence::CorroboratedFailure => 0,
         Precedence::PlannedBackup { .. }
         | Precedence::BypassedChild
+        | Precedence::OtherLease { is_starved: Reverse(true), .. }
         | Precedence::UnrequestedLease => signaling_headroom_bps,
-        Precedence::OtherLease(_) => UNPLANNED_LEASE_HEADROOM_BPS,
+        Precedence::OtherLease { is_starved: Reverse(false), .. } => UNPLANNED_LEASE_HEADROOM_BPS,
     }
 }
 
@@ -213,7 +218,7 @@ fn select_reserve_restriction(candidate: &Candidate) -> Option<Restriction> {
         | Precedence::CorroboratedFailure => None,
         Precedence::Child => Some(Restriction::Deferred),
         Precedence::PlannedBackup { .. }
-        | Precedence::OtherLease(_)
+        | Precedence::OtherLease { .. }
         | Precedence::UnrequestedLease => Some(Restriction::Shed),
     }
 }
@@ -257,6 +262,9 @@ fn rank_output(
                 depth,
             }
         }
-        Some(lease) => Precedence::OtherLease(Reverse(lease.cause)),
+        Some(lease) => Precedence::OtherLease {
+            is_starved: Reverse(lease.is_starved),
+            cause: Reverse(lease.cause),
+        },
     }
 }

@@ -375,21 +375,43 @@ fn a_bypass_for_a_failed_link_freezes_neither_end_for_two_seconds() {
 /// Host 3's backup is host 2, which the publisher supplies only once it bypasses host 1.
 #[test]
 fn an_orphan_resumes_together_with_a_backup_that_was_starved_too() {
-    let mut network = Network::with_uplink(4, 2_500_000);
-    network.set_route(&[(1, 0, None), (2, 1, Some(0)), (3, 1, Some(2))]);
-    network.publish_frames(30);
-    let is_cut = |source, destination| source == 1 && destination > 1;
-    network.drop_rule = Box::new(move |source, destination, _| {
-        is_cut(source, destination) || (source, destination) == (0, 2)
-    });
-    network.publish_frames(21);
-    network.drop_rule = Box::new(move |source, destination, _| is_cut(source, destination));
-    network.publish_frames(30);
-    let [backup_sequence, orphan_sequence] = [2, 3].map(|index| {
-        network.get_sequences(index).into_iter().find(|sequence| *sequence > 35).unwrap()
-    });
-    assert!(
-        orphan_sequence <= backup_sequence + 3,
-        "backup_sequence={backup_sequence} orphan_sequence={orphan_sequence}"
-    );
+    for cut_frame_count in [15, 21, 27, 33] {
+        let mut network = Network::with_uplink(4, 2_500_000);
+        network.set_route(&[(1, 0, None), (2, 1, Some(0)), (3, 1, Some(2))]);
+        network.publish_frames(30);
+        let is_cut = |source, destination| source == 1 && destination > 1;
+        network.drop_rule = Box::new(move |source, destination, _| {
+            is_cut(source, destination) || (source, destination) == (0, 2)
+        });
+        network.publish_frames(cut_frame_count);
+        network.drop_rule = Box::new(move |source, destination, _| is_cut(source, destination));
+        network.publish_frames(60);
+        let [backup_sequence, orphan_sequence] = [2, 3].map(|index| {
+            network.get_sequences(index).into_iter().find(|sequence| *sequence > 35).unwrap()
+        });
+        assert!(
+            orphan_sequence <= backup_sequence + 3,
+            "cut_frame_count={cut_frame_count}: backup_sequence={backup_sequence} orphan_sequence={orphan_sequence}"
+        );
+    }
+}
+
+/// The publisher's uplink carries exactly two copies, and host 3 has no link to host 2.
+#[test]
+fn an_orphan_without_a_backup_gets_the_copy_of_its_failed_parent() {
+    for is_one_way in [false, true] {
+        let mut network = Network::with_uplink(4, 3_330_000);
+        network.set_route(&[(1, 0, None), (2, 0, None), (3, 1, None)]);
+        network.publish_frames(30);
+        network.drop_rule = Box::new(move |source, destination, _| {
+            source * destination == 6 || destination == 1 || source == 1 && !is_one_way
+        });
+        network.publish_frames(90);
+        network.advance_time(500);
+        let sequences = network.get_sequences(3);
+        assert!(
+            sequences.ends_with(&Vec::from_iter(75..120)),
+            "is_one_way={is_one_way}: sequences={sequences:?}"
+        );
+    }
 }
