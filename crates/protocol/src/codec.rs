@@ -3,6 +3,8 @@
 //! The wire form omits field names, so types sent on the wire must not skip fields when they
 //! serialize. The stored form keeps field names, so that a later release can add fields.
 
+use std::io;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,15 +25,12 @@ pub fn encode_wire<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Encodes `value` for storage.
 pub fn encode_stored<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    encode_stored_with_capacity(value, 0)
+    rmp_serde::to_vec_named(value).expect("protocol types serialize to MessagePack")
 }
 
-/// As [`encode_stored`]. A result of at most `capacity` bytes is never reallocated.
-pub fn encode_stored_with_capacity<T: Serialize + ?Sized>(value: &T, capacity: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(capacity);
-    rmp_serde::encode::write_named(&mut bytes, value)
-        .expect("protocol types serialize to MessagePack");
-    bytes
+/// Writes the output of [`encode_stored`] to `writer`, without holding it in memory.
+pub fn write_stored(writer: &mut impl io::Write, value: &impl Serialize) -> io::Result<()> {
+    rmp_serde::encode::write_named(writer, value).map_err(io::Error::other)
 }
 
 /// Decodes the output of [`encode_wire`] or [`encode_stored`].

@@ -8,6 +8,7 @@ mod edit_store;
 mod edits;
 mod idempotency;
 mod membership;
+mod packed_operations;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use trackmesh_protocol::validation::{validate_name, validate_range};
 pub use self::bounded_log::BoundedLog;
 pub use self::edit_store::{EditRecord, EditStore};
 pub use self::membership::{Member, MemberStatus, Uplink};
+pub use self::packed_operations::PackedOperations;
 pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
 pub use self::token::{CrewToken, Role};
 use crate::command::{Action, Command, CommandError, CommandResult, Response};

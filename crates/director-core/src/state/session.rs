@@ -14,7 +14,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
-use super::{BoundedLog, EditStore, Member, Uplink};
+use super::{BoundedLog, EditStore, Member, PackedOperations, Uplink};
 use crate::command::{CommandError, CommandResult, Response};
 use crate::rate_limit::RequestLimit;
 
@@ -79,7 +79,7 @@ pub struct ChangeRecord {
     pub version: u64,
     pub timestamp: SessionTimestamp,
     pub author: String,
-    pub operations: Arc<[Operation]>,
+    pub operations: PackedOperations,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -184,7 +184,7 @@ impl Session {
             version,
             timestamp: self.updated_at,
             author: author.to_owned(),
-            operations: operations.clone(),
+            operations: operations.into(),
         };
         self.history.push(version, record, 1 + operations.len());
         let update = SessionUpdate::ManifestChanged { version, operations: operations.clone() };

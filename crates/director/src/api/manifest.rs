@@ -140,6 +140,6 @@ pub(super) fn describe_change(record: &ChangeRecord) -> HistoryEntry {
         version: record.version,
         timestamp_us: record.timestamp,
         author: record.author.clone(),
-        operations: record.operations.to_vec(),
+        operations: record.operations.clone().into(),
     }
 }

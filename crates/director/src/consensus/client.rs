@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use trackmesh_protocol::codec::encode_stored;
 
 use super::replica::Consensus;
 use super::rpc::{LeaderRequest, Reply, Request, decode_reply};
@@ -42,7 +41,7 @@ impl<S: ReplicatedState> Consensus<S> {
         command: &S::Command,
         deadline: Instant,
     ) -> Result<(u64, S::Response), ConsensusError> {
-        let request = LeaderRequest::Propose(EncodedCommand(encode_stored(command).into()));
+        let request = LeaderRequest::Propose(EncodedCommand::new(command));
         let (index, response): (u64, Bytes) = self.execute_on_leader(request, deadline).await?;
         Ok((index, decode_reply(Ok(response))?))
     }
@@ -53,7 +52,7 @@ impl<S: ReplicatedState> Consensus<S> {
         term: u64,
         command: &S::Command,
     ) -> Result<S::Response, ConsensusError> {
-        let commit = self.commit_command(term, EncodedCommand(encode_stored(command).into()));
+        let commit = self.commit_command(term, EncodedCommand::new(command));
         let (_, response) =
             timeout(REQUEST_TIMEOUT, commit).await.map_err(|_| create_timeout_error())??;
         decode_reply(Ok(response))

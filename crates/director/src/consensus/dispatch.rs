@@ -56,9 +56,10 @@ impl<S: ReplicatedState> Consensus<S> {
                 self.check_floor(request.last_log_id)?;
                 encode_result(raft.vote(request).await)
             }
-            RaftRequest::InstallSnapshot { vote, meta, state } => encode_result(
-                raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await,
-            ),
+            RaftRequest::InstallSnapshot { vote, meta, state } => {
+                let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(state) }) };
+                encode_result(raft.install_full_snapshot(vote, snapshot).await)
+            }
             RaftRequest::TransferLeader(request) => {
                 // The target of a transfer campaigns even while elections are disabled.
                 self.check_floor(self.inner.log_store.get_last_log_id())?;
@@ -106,8 +107,8 @@ impl<S: ReplicatedState> Consensus<S> {
             LeaderRequest::ExportState => {
                 let barrier = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
                 barrier.map_err(ConsensusError::from_rejection)?;
-                let snapshot = self.inner.state_machine.encode_snapshot().await;
-                encode_result(snapshot.map(|snapshot| snapshot.snapshot))
+                let state = self.read_local(S::clone);
+                encode_result(self.inner.state_machine.encode_state(state).await)
             }
         }
     }

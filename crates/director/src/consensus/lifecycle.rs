@@ -24,7 +24,7 @@ const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// The log is held in memory, so it is also compacted when its commands approach both this size
-/// and the snapshot's. The second bound keeps the cost of snapshots proportional to the writes.
+/// and half the snapshot's, which keeps the cost of snapshots proportional to the writes.
 const LOG_COMPACTION_BYTES: usize = 32 << 20;
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -126,7 +126,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Differs among the replicas, so that a majority does not write its snapshots at once.
     fn compute_compaction_bytes(&self) -> usize {
-        let max_bytes = LOG_COMPACTION_BYTES.max(self.inner.state_machine.get_snapshot_bytes());
+        let max_bytes = LOG_COMPACTION_BYTES.max(self.inner.state_machine.get_snapshot_bytes() / 2);
         max_bytes / 1024 * (768 + (self.replica_id().0 % 256) as usize)
     }
 

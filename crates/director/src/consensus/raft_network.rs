@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
@@ -13,12 +12,14 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
-use serde::de::DeserializeOwned;
+use openraft::{
+    BasicNode, ErrorSubject, ErrorVerb, RaftNetworkFactory, RaftNetworkV2, StorageError,
+};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use super::rpc::{RaftRequest, Request, Transport, call_replica};
-use super::types::{LogId, ReplicaId, Snapshot, TypeConfig, Vote};
+use super::types::{LogId, ReplicaId, Snapshot, SnapshotData, TypeConfig, Vote};
 
 /// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,8 +27,6 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_APPENDS_IN_FLIGHT: usize = 4;
 /// The slowest snapshot transfer that does not time out.
 const MIN_SNAPSHOT_BYTES_PER_SECOND: usize = 500_000;
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-const SNAPSHOT_RELOAD_INTERVAL: Duration = Duration::from_secs(30);
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
@@ -59,22 +58,15 @@ impl RaftClient {
         result.map_err(|error| Unreachable::new(&error))
     }
 
-    /// openraft loads the snapshot again for each attempt, so a transfer to a replica that is down
-    /// must not fail at once.
-    async fn wait_until_reachable(&self) -> Result<(), Unreachable<TypeConfig>> {
-        let send_probe = || self.transport.send_request(&self.address, Request::GetStatus);
-        let repeat_probes = async {
-            while !matches!(tokio::time::timeout(RPC_TIMEOUT, send_probe()).await, Ok(Ok(_))) {
-                tokio::time::sleep(PROBE_INTERVAL).await;
-            }
-        };
-        let result = tokio::time::timeout(SNAPSHOT_RELOAD_INTERVAL, repeat_probes).await;
-        result.map_err(|error| Unreachable::new(&error))
+    async fn probe_target(&self) -> Result<(), Unreachable<TypeConfig>> {
+        let result =
+            call_replica(&*self.transport, &self.address, Request::GetStatus, RPC_TIMEOUT).await;
+        result.map(|IgnoredAny| ()).map_err(|error| Unreachable::new(&error))
     }
 }
 
 impl RaftNetworkV2<TypeConfig> for RaftClient {
-    type SnapshotData = Bytes;
+    type SnapshotData = SnapshotData;
 
     async fn append_entries(
         &mut self,
@@ -128,22 +120,27 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        Snapshot { meta, snapshot: state }: Snapshot,
+        Snapshot { meta, snapshot }: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
-        let transfer_time =
-            Duration::from_secs((state.len() / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
-        let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
-        let request = RaftRequest::InstallSnapshot { vote, meta, state };
         let transfer = async {
-            self.wait_until_reachable().await?;
-            self.call_target(request, timeout).await
+            // openraft repeats a failed transfer at once, and each would read the whole snapshot.
+            self.probe_target().await?;
+            let state = snapshot.await.map_err(|error| {
+                StorageError::from_io_error(ErrorSubject::Snapshot(None), ErrorVerb::Read, error)
+            })?;
+            let transfer_time =
+                Duration::from_secs((state.len() / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
+            let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
+            Ok(self
+                .call_target(RaftRequest::InstallSnapshot { vote, meta, state }, timeout)
+                .await?)
         };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            result = transfer => Ok(result?),
+            result = transfer => result,
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Types shared by the consensus module and its users.
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use openraft::type_config::alias;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use trackmesh_protocol::codec::encode_stored;
 
 /// A deterministic state machine. It is cloned for each snapshot while commits wait, so `clone`
 /// must be cheap.
@@ -98,6 +100,13 @@ impl ConsensusError {
 #[display("command of {} bytes", _0.len())]
 pub(crate) struct EncodedCommand(pub Bytes);
 
+impl EncodedCommand {
+    /// Keeps no spare capacity, because the log retains the allocation.
+    pub fn new(command: &impl Serialize) -> Self {
+        Self(Bytes::copy_from_slice(&encode_stored(command)))
+    }
+}
+
 #[cfg(not(test))]
 pub(crate) type Runtime = openraft::TokioRuntime;
 /// Unit tests draw election timeouts from the seed of their schedule.
@@ -113,6 +122,8 @@ pub(crate) type LogId = alias::LogIdOf<TypeConfig>;
 pub(crate) type Membership = alias::MembershipOf<TypeConfig>;
 pub(crate) type Metrics = openraft::RaftMetrics<TypeConfig>;
 pub(crate) type Raft<S> = openraft::Raft<TypeConfig, super::storage::StateMachine<S>>;
-pub(crate) type Snapshot = alias::SnapshotOf<TypeConfig, Bytes>;
+pub(crate) type Snapshot = alias::SnapshotOf<TypeConfig, SnapshotData>;
+/// Yields the encoded state, which thus takes memory only while it is transferred.
+pub(crate) type SnapshotData = BoxFuture<'static, std::io::Result<Bytes>>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;

@@ -2,18 +2,17 @@
 
 use axum::Router;
 use axum::http::{StatusCode, header};
-use futures_util::{TryStreamExt, poll, stream};
+use futures_util::{poll, stream};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
-use trackmesh_protocol::codec::decode;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, split_stream,
-    write_frames,
+    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, read_frame,
+    split_stream, write_frames,
 };
 use crate::consensus::rpc::TrafficClass;
 use crate::consensus::{Consensus, ReplicatedState};
@@ -51,8 +50,8 @@ async fn serve_connection<S: ReplicatedState>(
     let replies = stream::poll_fn(|context| replies.poll_recv(context));
     let read_requests = async {
         let mut handlers = JoinSet::new();
-        while let Some(frame) = reader.try_next().await? {
-            let RequestFrame { request_id, request } = decode(&frame)?;
+        loop {
+            let RequestFrame { request_id, request } = read_frame(&mut reader).await?;
             let Some(request_id) = request_id else {
                 // Notifications are executed here to keep their order.
                 consensus.handle_request(request).await.ok();
@@ -73,7 +72,6 @@ async fn serve_connection<S: ReplicatedState>(
             }
             while handlers.try_join_next().is_some() {}
         }
-        Ok(())
     };
     tokio::select! {
         result = read_requests => result,

@@ -7,12 +7,16 @@ mod handshake;
 mod inbound;
 mod outbound;
 
-use bytes::Bytes;
+use std::pin::pin;
+
+use anyhow::ensure;
 use futures_util::{Stream, StreamExt};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
-use trackmesh_protocol::codec::encode_stored;
+use tokio::io::{
+    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf,
+};
+use trackmesh_protocol::codec::{decode, encode_stored};
 
 pub(crate) use handshake::GroupKey;
 pub(crate) use inbound::create_replica_router;
@@ -27,6 +31,7 @@ const UPGRADE_PROTOCOL: &str = "trackmesh-replica/1";
 const MAX_FRAME_BYTES: usize = 2 << 30;
 /// Limit on the queued frames of a connection, and on its requests in flight.
 const QUEUE_CAPACITY: usize = 32_768;
+const MAX_FRAMES_PER_FLUSH: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct RequestFrame {
@@ -41,19 +46,38 @@ struct ReplyFrame {
     reply: Reply,
 }
 
-type FrameReader<T> = FramedRead<ReadHalf<T>, LengthDelimitedCodec>;
-type FrameWriter<T> = FramedWrite<WriteHalf<T>, LengthDelimitedCodec>;
-
-fn split_stream<T: AsyncRead + AsyncWrite>(stream: T) -> (FrameReader<T>, FrameWriter<T>) {
+/// The buffers have a fixed size. Those of a codec would keep the size of the largest snapshot.
+fn split_stream<T: AsyncRead + AsyncWrite>(
+    stream: T,
+) -> (BufReader<ReadHalf<T>>, BufWriter<WriteHalf<T>>) {
     let (reader, writer) = tokio::io::split(stream);
-    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-    (FramedRead::new(reader, codec.clone()), FramedWrite::new(writer, codec))
+    (BufReader::new(reader), BufWriter::new(writer))
+}
+
+/// Not safe to cancel.
+async fn read_frame<T: DeserializeOwned>(
+    reader: &mut (impl AsyncRead + Unpin),
+) -> anyhow::Result<T> {
+    let length = reader.read_u32().await? as usize;
+    ensure!(length <= MAX_FRAME_BYTES, "frame length={length} exceeds {MAX_FRAME_BYTES} bytes");
+    let mut frame = vec![0; length];
+    reader.read_exact(&mut frame).await?;
+    Ok(decode(&frame)?)
 }
 
 /// Writes `frames` until the stream ends, with one flush per burst.
-async fn write_frames<T: AsyncWrite>(
-    writer: FrameWriter<T>,
+async fn write_frames(
+    mut writer: impl AsyncWrite + Unpin,
     frames: impl Stream<Item: Serialize>,
 ) -> anyhow::Result<()> {
-    Ok(frames.map(|frame| Ok(Bytes::from(encode_stored(&frame)))).forward(writer).await?)
+    let frames = frames.map(|frame| encode_stored(&frame));
+    let mut bursts = pin!(frames.ready_chunks(MAX_FRAMES_PER_FLUSH));
+    while let Some(burst) = bursts.next().await {
+        for frame in burst {
+            writer.write_u32(frame.len().try_into()?).await?;
+            writer.write_all(&frame).await?;
+        }
+        writer.flush().await?;
+    }
+    Ok(())
 }

@@ -5,18 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Upgraded, header};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use trackmesh_protocol::codec::decode;
 use trackmesh_support::tls::{KeyPin, create_http_client_builder};
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, split_stream,
-    write_frames,
+    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, read_frame,
+    split_stream, write_frames,
 };
 use crate::consensus::ConsensusError;
 use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
@@ -152,14 +151,13 @@ async fn exchange_frames(
     };
     let requests = stream::iter([first]).chain(stream::poll_fn(|context| queue.poll_recv(context)));
     let read_replies = async {
-        while let Some(frame) = reader.try_next().await? {
-            let ReplyFrame { request_id, reply } = decode(&frame)?;
+        loop {
+            let ReplyFrame { request_id, reply } = read_frame(&mut reader).await?;
             *last_reply_time.lock() = Instant::now();
             if let Some(reply_sender) = pending.lock().remove(&request_id) {
                 reply_sender.send(reply).ok();
             }
         }
-        bail!("the peer closed the connection")
     };
     let detect_silence = async {
         while last_reply_time.lock().elapsed() < SILENCE_TIMEOUT

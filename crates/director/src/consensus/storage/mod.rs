@@ -19,9 +19,9 @@ pub(crate) use state_machine::StateMachine;
 
 use openraft::LogIdOptionExt;
 use snapshot_store::SnapshotStore;
-use trackmesh_protocol::codec::encode_stored;
+use trackmesh_protocol::codec::write_stored;
 
-use super::types::{ReplicaId, ReplicatedState, Snapshot, SnapshotMeta};
+use super::types::{ReplicaId, ReplicatedState, SnapshotMeta};
 
 impl Disk {
     /// Stores `state` as a snapshot without a log ID, from which this replica creates the group.
@@ -32,9 +32,8 @@ impl Disk {
         state: &impl ReplicatedState,
     ) -> anyhow::Result<()> {
         log_database::load_log(&self.log_database, group_id, replica_id)?;
-        let snapshot =
-            Snapshot { meta: SnapshotMeta::default(), snapshot: encode_stored(state).into() };
-        SnapshotStore::open(self.snapshot_database)?.save_snapshot(&snapshot)
+        SnapshotStore::open(self.snapshot_database)?
+            .save_snapshot(&SnapshotMeta::default(), |writer| write_stored(writer, state))
     }
 
     /// Returns the state after every stored entry, committed or not; `None` without a log.

@@ -1,11 +1,16 @@
 //! The on-disk form of the latest snapshot. Every function here blocks.
 
+use std::io::{self, BufWriter, Write};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use bytes::Bytes;
+use redb::{
+    Database, ReadOnlyTable, ReadableDatabase, ReadableTable, ReadableTableMetadata, Table,
+    TableDefinition,
+};
 
 use super::disk::{RECORDS, check_format_version, read_record, write_record};
-use crate::consensus::types::{Snapshot, SnapshotMeta};
+use crate::consensus::types::SnapshotMeta;
 
 const CHUNKS: TableDefinition<u64, &[u8]> = TableDefinition::new("chunks");
 const META_KEY: &str = "meta";
@@ -25,34 +30,69 @@ impl SnapshotStore {
         Ok(Self { database, saved_bytes: AtomicUsize::new(0) })
     }
 
-    pub fn load_snapshot(&self) -> anyhow::Result<Option<Snapshot>> {
+    pub fn open_snapshot(&self) -> anyhow::Result<Option<StoredSnapshot>> {
         let transaction = self.database.begin_read()?;
         let Some(meta) = read_record(&transaction.open_table(RECORDS)?, META_KEY)? else {
             return Ok(None);
         };
-        let mut encoded_state = Vec::new();
-        for row in transaction.open_table(CHUNKS)?.iter()? {
-            encoded_state.extend_from_slice(row?.1.value());
-        }
-        Ok(Some(Snapshot { meta, snapshot: encoded_state.into() }))
+        Ok(Some(StoredSnapshot { meta, chunks: transaction.open_table(CHUNKS)? }))
     }
 
-    /// Stores `snapshot` unless a later one was installed while it was being built.
-    pub fn save_snapshot(&self, snapshot: &Snapshot) -> anyhow::Result<()> {
+    /// Stores what `write_state` writes, unless the stored snapshot is later than `meta`.
+    pub fn save_snapshot(
+        &self,
+        meta: &SnapshotMeta,
+        write_state: impl FnOnce(&mut BufWriter<ChunkWriter>) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
         let transaction = self.database.begin_write()?;
         let mut records = transaction.open_table(RECORDS)?;
         let stored_meta: Option<SnapshotMeta> = read_record(&records, META_KEY)?;
-        if stored_meta.is_some_and(|meta| meta.last_log_id > snapshot.meta.last_log_id) {
+        if stored_meta.is_some_and(|stored| stored.last_log_id > meta.last_log_id) {
             return Ok(());
         }
-        write_record(&mut records, META_KEY, &snapshot.meta)?;
+        write_record(&mut records, META_KEY, meta)?;
         transaction.delete_table(CHUNKS)?;
-        let mut chunks = transaction.open_table(CHUNKS)?;
-        for (index, chunk) in (0..).zip(snapshot.snapshot.chunks(CHUNK_BYTES)) {
-            chunks.insert(index, chunk)?;
-        }
-        drop((records, chunks));
-        self.saved_bytes.store(snapshot.snapshot.len(), Ordering::Relaxed);
+        let chunks = transaction.open_table(CHUNKS)?;
+        let mut writer = BufWriter::with_capacity(CHUNK_BYTES, ChunkWriter { chunks, offset: 0 });
+        write_state(&mut writer)?;
+        writer.flush()?;
+        self.saved_bytes.store(writer.get_ref().offset, Ordering::Relaxed);
+        drop((records, writer));
         Ok(transaction.commit()?)
+    }
+}
+
+/// A read transaction, which later snapshots do not affect.
+pub(super) struct StoredSnapshot {
+    pub meta: SnapshotMeta,
+    chunks: ReadOnlyTable<u64, &'static [u8]>,
+}
+
+impl StoredSnapshot {
+    pub fn read_encoded_state(&self) -> anyhow::Result<Bytes> {
+        let mut encoded_state = Vec::with_capacity(self.chunks.len()? as usize * CHUNK_BYTES);
+        for row in self.chunks.iter()? {
+            encoded_state.extend_from_slice(row?.1.value());
+        }
+        Ok(encoded_state.into())
+    }
+}
+
+/// Inserts one row for each write, with its offset in the encoded state as the key.
+pub(super) struct ChunkWriter<'a> {
+    chunks: Table<'a, u64, &'static [u8]>,
+    offset: usize,
+}
+
+impl Write for ChunkWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
+        self.chunks.insert(self.offset as u64, chunk).map_err(io::Error::other)?;
+        self.offset += chunk.len();
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

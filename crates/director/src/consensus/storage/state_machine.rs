@@ -1,22 +1,22 @@
 //! Applies committed entries to the in-memory state, and converts it to and from snapshots.
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{FutureExt, Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use redb::Database;
 use tokio::sync::broadcast;
-use trackmesh_protocol::codec::{decode, encode_stored, encode_stored_with_capacity};
+use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::snapshot_store::SnapshotStore;
 use crate::consensus::types::{
-    Applied, Entry, LogId, ReplicatedState, Snapshot, SnapshotMeta, TypeConfig,
+    Applied, Entry, LogId, ReplicatedState, Snapshot, SnapshotData, SnapshotMeta, TypeConfig,
 };
 
 /// Updates that a subscriber may fall behind before it has to read the state again.
@@ -40,8 +40,10 @@ impl<S: ReplicatedState> StateMachine<S> {
     /// Restores the state from the stored snapshot, if there is one.
     pub fn open(database: Database, executor: Arc<dyn BlockingExecutor>) -> anyhow::Result<Self> {
         let snapshot_store = SnapshotStore::open(database)?;
-        let applied = match snapshot_store.load_snapshot()? {
-            Some(Snapshot { meta, snapshot }) => AppliedState { meta, state: decode(&snapshot)? },
+        let applied = match snapshot_store.open_snapshot()? {
+            Some(stored) => {
+                AppliedState { state: decode(&stored.read_encoded_state()?)?, meta: stored.meta }
+            }
             None => AppliedState::default(),
         };
         Ok(Self {
@@ -100,31 +102,34 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(encoded_response)
     }
 
-    /// Encodes a copy of the state while entries continue to be applied.
-    pub async fn encode_snapshot(&self) -> io::Result<Snapshot> {
-        let AppliedState { meta, state } = self.applied.read().clone();
-        // Unused capacity is not resident, whereas a reallocation would double the peak.
-        let capacity = 2 * self.get_snapshot_bytes();
-        let encode = move || {
-            Ok(Snapshot { meta, snapshot: encode_stored_with_capacity(&state, capacity).into() })
-        };
-        run_blocking(&*self.executor, encode).await
+    /// Encodes `state` when the result is polled, while entries continue to be applied.
+    pub fn encode_state(&self, state: S) -> SnapshotData {
+        self.defer_job(move || Ok(encode_stored(&state).into()))
+    }
+
+    fn defer_job(
+        &self,
+        job: impl FnOnce() -> anyhow::Result<Bytes> + Send + 'static,
+    ) -> SnapshotData {
+        let executor = self.executor.clone();
+        async move { run_blocking(&*executor, job).await }.boxed()
     }
 }
 
 impl<S: ReplicatedState> RaftSnapshotBuilder<TypeConfig> for StateMachine<S> {
-    type SnapshotData = Bytes;
+    type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let snapshot = self.encode_snapshot().await?;
-        let store = self.snapshot_store.clone();
-        run_blocking(&*self.executor, move || store.save_snapshot(&snapshot).map(|()| snapshot))
-            .await
+        let (applied, store) = (self.applied.read().clone(), self.snapshot_store.clone());
+        let AppliedState { meta, state } = applied.clone();
+        let save = move || store.save_snapshot(&meta, |writer| write_stored(writer, &state));
+        run_blocking(&*self.executor, save).await?;
+        Ok(Snapshot { meta: applied.meta, snapshot: self.encode_state(applied.state) })
     }
 }
 
 impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
-    type SnapshotData = Bytes;
+    type SnapshotData = SnapshotData;
     type SnapshotBuilder = Self;
 
     async fn applied_state(
@@ -154,13 +159,17 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        let snapshot = Snapshot { meta: meta.clone(), snapshot };
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        let (meta, encoded_state) = (meta.clone(), snapshot.await?);
         let store = self.snapshot_store.clone();
         let installed = run_blocking(&*self.executor, move || {
-            let state = decode(&snapshot.snapshot)?;
-            store.save_snapshot(&snapshot)?;
-            Ok(AppliedState { meta: snapshot.meta, state })
+            let state = decode(&encoded_state)?;
+            store.save_snapshot(&meta, |writer| writer.write_all(&encoded_state))?;
+            Ok(AppliedState { meta, state })
         })
         .await?;
         let mut applied = self.applied.write();
@@ -171,6 +180,10 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let store = self.snapshot_store.clone();
-        run_blocking(&*self.executor, move || store.load_snapshot()).await
+        let stored = run_blocking(&*self.executor, move || store.open_snapshot()).await?;
+        Ok(stored.map(|stored| Snapshot {
+            meta: stored.meta.clone(),
+            snapshot: self.defer_job(move || stored.read_encoded_state()),
+        }))
     }
 }
