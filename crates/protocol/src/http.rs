@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
@@ -28,7 +28,7 @@ const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 const MAX_REJECTION_BYTES: usize = 4096;
 /// The longest pause within a request body.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long the rest of an oversized body is discarded. Many clients read the response only after
+/// How long the rest of a refused body is discarded. Many clients read the response only after
 /// sending the whole body, and would otherwise see a connection reset in place of the problem.
 const BODY_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -93,13 +93,18 @@ async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
             return Ok(bytes);
         };
         if bytes.len() + chunk.len() > MAX_REQUEST_BYTES {
-            let drain = async { while let Some(Ok(_)) = chunks.next().await {} };
-            timeout(BODY_DRAIN_TIMEOUT, drain).await.ok();
+            discard_body(chunks).await;
             let detail = format!("request body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
             return Err(Problem::new(413, "request_too_large", detail));
         }
         bytes.extend_from_slice(&chunk);
     }
+}
+
+/// Reads the rest of the body of a refused request, without storing it.
+pub async fn discard_body(mut chunks: BodyDataStream) {
+    let drain = async { while let Some(Ok(_)) = chunks.next().await {} };
+    timeout(BODY_DRAIN_TIMEOUT, drain).await.ok();
 }
 
 /// Path parameters.

@@ -1,13 +1,14 @@
 //! Reading and changing a manifest.
 
 use axum::Json;
-use axum::extract::State;
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, Request, State};
 use serde::Deserialize;
 use trackmesh_director_core::{Action, ChangeRecord, Response};
 use trackmesh_protocol::api::{
     ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
 };
-use trackmesh_protocol::http::{ApiBody, ApiPath, ApiQuery};
+use trackmesh_protocol::http::{ApiBody, ApiPath, ApiQuery, discard_body};
 use trackmesh_protocol::operation::Operation;
 use utoipa::IntoParams;
 
@@ -15,8 +16,12 @@ use super::ApiState;
 use super::access::{CrewAccess, SessionAccess, SessionPath};
 use super::idempotency::IdempotencyKey;
 use super::plan::describe_plan;
+use super::problem::convert_error;
+use crate::consensus::ConsensusError;
 
 const DEFAULT_HISTORY_LIMIT: usize = 100;
+/// Parsing a larger body on a worker thread would delay the tasks that are queued there.
+const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
 
 /// Unknown parameters are refused, so that a misspelled `dry_run` does not save the change.
 #[derive(Default, Deserialize, IntoParams)]
@@ -56,9 +61,23 @@ pub(super) async fn submit_change(
     CrewAccess(access): CrewAccess,
     ApiQuery(query): ApiQuery<ChangeQuery>,
     key: IdempotencyKey,
-    body: ApiBody,
+    request: Request,
 ) -> Result<Json<ChangeResponse>, Problem> {
-    process_change(&api, access, query, key, body.0.len(), || body.parse_json()).await
+    let declared_bytes = request.body().size_hint().lower();
+    if let Err(error) = api.driver.check_rate_limit(&access.session, declared_bytes).await {
+        discard_body(request.into_body().into_data_stream()).await;
+        return Err(convert_error(error));
+    }
+    let body = ApiBody::from_request(request, &()).await?;
+    process_change(&api, access, query, key, body.0.len(), parse_change(body)).await
+}
+
+async fn parse_change(body: ApiBody) -> Result<ChangeRequest, Problem> {
+    if body.0.len() <= MAX_INLINE_PARSE_BYTES {
+        return body.parse_json();
+    }
+    let result = tokio::task::spawn_blocking(|| body.parse_json()).await;
+    result.map_err(ConsensusError::from_rejection)?
 }
 
 /// Parses the change only once it is admitted, so that a refusal takes little CPU time.
@@ -68,10 +87,10 @@ async fn process_change(
     query: ChangeQuery,
     key: IdempotencyKey,
     body_bytes: usize,
-    parse_change: impl FnOnce() -> Result<ChangeRequest, Problem>,
+    change: impl Future<Output = Result<ChangeRequest, Problem>>,
 ) -> Result<Json<ChangeResponse>, Problem> {
     let permit = api.driver.admit_change(&access.session, body_bytes).await?;
-    let change = parse_change()?;
+    let change = change.await?;
     if query.dry_run {
         drop(permit);
         return preview_change(api, &access, change).await.map(Json);
@@ -102,7 +121,7 @@ pub(super) async fn take_scene(
     key: IdempotencyKey,
 ) -> Result<Json<ChangeResponse>, Problem> {
     let change = ChangeRequest::from(vec![Operation::TakeScene { name }]);
-    process_change(&api, access, query, key, 0, || Ok(change)).await
+    process_change(&api, access, query, key, 0, async { Ok(change) }).await
 }
 
 /// Lists saved changes with their authors. Only recent changes are retained.

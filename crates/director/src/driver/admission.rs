@@ -17,6 +17,9 @@ const BYTES_PER_CHANGE: usize = 1024;
 const CHANGE_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Paces a client that repeats a rate-limited request at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+/// A refusal takes that delay once more for each such number of bytes in the request's body, which
+/// the replica must still receive.
+const BYTES_PER_REFUSAL_DELAY: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -32,6 +35,16 @@ impl Admission {
 }
 
 impl Driver {
+    /// Fails if `session` exceeds its rate limit. Consumes nothing, and needs only the declared
+    /// length of the request's body.
+    pub async fn check_rate_limit(
+        &self,
+        session: &str,
+        body_bytes: u64,
+    ) -> Result<(), CommandError> {
+        delay_refusal(self.check_request(session), body_bytes).await
+    }
+
     /// Waits until `session` may parse and submit a change of `body_bytes`. Hold the permit until
     /// the change is answered. There is none if this replica does not know `session`.
     pub async fn admit_change(
@@ -48,10 +61,9 @@ impl Driver {
                     "earlier changes of session={session:?} took over {CHANGE_QUEUE_TIMEOUT:?}"
                 ))
             })?;
-        let (now, state) = (self.get_timestamp(), self.read_state());
-        let result = self.inner.admission.lock().rate_limiter.check_request(now, &state, session);
+        let result = self.check_request(session);
         let permit = permit.ok().filter(|_| result.is_ok());
-        delay_refusal(result).await?;
+        delay_refusal(result, body_bytes as u64).await?;
         Ok(permit)
     }
 
@@ -60,7 +72,12 @@ impl Driver {
         let result = self.inner.consensus.read_local(|state| {
             self.inner.admission.lock().rate_limiter.admit_action(now, state, action)
         });
-        delay_refusal(result).await
+        delay_refusal(result, 0).await
+    }
+
+    fn check_request(&self, session: &str) -> Result<(), CommandError> {
+        let (now, state) = (self.get_timestamp(), self.read_state());
+        self.inner.admission.lock().rate_limiter.check_request(now, &state, session)
     }
 
     /// Holds the state's lock, so that no entry is inserted after its session has ended.
@@ -73,9 +90,13 @@ impl Driver {
     }
 }
 
-async fn delay_refusal(result: Result<(), CommandError>) -> Result<(), CommandError> {
+async fn delay_refusal(
+    result: Result<(), CommandError>,
+    body_bytes: u64,
+) -> Result<(), CommandError> {
     if matches!(result, Err(CommandError::RateLimited { .. })) {
-        tokio::time::sleep(REFUSAL_DELAY).await;
+        let factor = u32::try_from(1 + body_bytes / BYTES_PER_REFUSAL_DELAY).unwrap_or(u32::MAX);
+        tokio::time::sleep(CHANGE_QUEUE_TIMEOUT.min(REFUSAL_DELAY * factor)).await;
     }
     result
 }
