@@ -11,6 +11,7 @@ use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use futures_util::SinkExt;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 use trackmesh_director_core::{
     CommandError, DirectorState, HostConnection, RateLimit, prepare_hello,
@@ -26,8 +27,8 @@ const SOCKET_BUFFER_BYTES: usize = 2048;
 /// A measurement of 249 links takes about 3 KiB.
 const MAX_HOST_MESSAGE_BYTES: usize = 16 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
-/// Shorter than the time for which a host waits for its `Welcome`.
-const JOIN_QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Shorter than the silence after which a host tries the next replica.
+const JOIN_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies to a host that neither sends nor reads.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replica that has no leader for this long may be partitioned from the others, so it sends its
@@ -45,7 +46,11 @@ impl Driver {
         Router::new().route(CONTROL_PATH, get(upgrade_connection)).with_state(self.clone())
     }
 
-    async fn accept_hello(&self, hello: &Hello) -> Result<HostConnection, Rejection> {
+    async fn accept_hello(
+        &self,
+        socket: &mut WebSocket,
+        hello: &Hello,
+    ) -> Result<HostConnection, Rejection> {
         let consensus = &self.inner.consensus;
         if !consensus.get_leadership().is_ready {
             return Err(Rejection::Unavailable("it is catching up after a restart".to_owned()));
@@ -57,14 +62,42 @@ impl Driver {
             }
         };
         if let Some(join) = prepare_hello(&state, hello, self.get_timestamp())? {
-            let permit = timeout(JOIN_QUEUE_TIMEOUT, self.inner.join_permits.acquire()).await;
-            let _permit = permit.map_err(|_| {
-                Rejection::Unavailable(format!("other joins took over {JOIN_QUEUE_TIMEOUT:?}"))
-            })?;
+            let _permit = self.wait_for_join_permit(socket).await?;
             self.submit_action(join).await.map_err(convert_error)?;
         }
         HostConnection::open(&self.read_state(), hello, self.get_timestamp())
     }
+
+    /// Keeps the host connected while it waits. A rejection would only make it repeat its TLS
+    /// handshake, and in a surge those would take the CPU time that the joins need.
+    async fn wait_for_join_permit(
+        &self,
+        socket: &mut WebSocket,
+    ) -> Result<SemaphorePermit<'_>, Rejection> {
+        let mut acquisition = pin!(self.inner.join_permits.acquire());
+        loop {
+            tokio::select! {
+                biased;
+                Ok(permit) = &mut acquisition => return Ok(permit),
+                // A host sends nothing before its `Welcome`, except to close the connection.
+                _ = socket.recv() => break,
+                () = sleep(JOIN_KEEPALIVE_INTERVAL) => {}
+            }
+            if self.inner.consensus.get_leadership().leader.is_none() {
+                return Err(create_leaderless_rejection());
+            }
+            // A host that has not joined only restarts its timeout on this message.
+            let keepalive = Message::binary(encode_wire(&DirectorMessage::ReportRequested));
+            if socket.send(keepalive).await.is_err() {
+                break;
+            }
+        }
+        Err(Rejection::Unavailable("the host did not wait for its Welcome".to_owned()))
+    }
+}
+
+fn create_leaderless_rejection() -> Rejection {
+    Rejection::Unavailable("it has no contact with a leader".to_owned())
 }
 
 fn convert_error(error: impl Into<SubmitError>) -> Rejection {
@@ -93,7 +126,7 @@ async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result
         bail!("the first message must be Hello");
     };
     // Boxed, so that the task does not keep the memory of this large future.
-    let rejection = match Box::pin(driver.accept_hello(&hello)).await {
+    let rejection = match Box::pin(driver.accept_hello(socket, &hello)).await {
         Ok(connection) => serve_host(driver, socket, connection).await?,
         Err(rejection) => rejection,
     };
@@ -117,34 +150,34 @@ async fn serve_host(
         }
         let read_delay = message_limit.get_available_time() - driver.get_monotonic_time();
         tokio::select! {
-                    bytes = receive_message(socket), if read_delay.is_zero() => {
-                        let (bytes, now) = (bytes?, driver.get_monotonic_time());
-                        idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
-                        message_limit.consume_units(now, 1 + bytes.len() / BYTES_PER_MESSAGE);
-                        let message = match decode(&bytes) {
-         Ok(message) => message,
-         Err(error) => {
-          let reason = format!("it may run another release than this host: {error}");
-          return Ok(Rejection::Unavailable(reason));
-         }
-        };
-                        if let Some(report) = connection.handle_message(message, driver.get_timestamp()) {
-                            driver.inner.reports.send(report).await?;
-                        }
-                        if driver.inner.consensus.get_leadership().leader.is_some() {
-                            leaderless_since = None;
-                        } else if now - *leaderless_since.get_or_insert(now) >= LEADERLESS_TIMEOUT {
-                            return Ok(Rejection::Unavailable("it has no contact with a leader".to_owned()));
-                        }
+            bytes = receive_message(socket), if read_delay.is_zero() => {
+                let (bytes, now) = (bytes?, driver.get_monotonic_time());
+                idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
+                message_limit.consume_units(now, 1 + bytes.len() / BYTES_PER_MESSAGE);
+                let message = match decode(&bytes) {
+                    Ok(message) => message,
+                    Err(error) => {
+                        let reason = format!("it may run another release than this host: {error}");
+                        return Ok(Rejection::Unavailable(reason));
                     }
-                    () = sleep(read_delay), if !read_delay.is_zero() => {}
-                    _ = subscription.wakeup.changed() => {}
-                    _ = subscription.state.changed(), if connection.has_unsent_query() => {}
-                    notice = subscription.notices.recv() => {
-                        notice.iter().for_each(|notice| connection.handle_notice(notice));
-                    }
-                    () = &mut idle_timer => bail!("the host sent no message within {IDLE_TIMEOUT:?}"),
+                };
+                if let Some(report) = connection.handle_message(message, driver.get_timestamp()) {
+                    driver.inner.reports.send(report).await?;
                 }
+                if driver.inner.consensus.get_leadership().leader.is_some() {
+                    leaderless_since = None;
+                } else if now - *leaderless_since.get_or_insert(now) >= LEADERLESS_TIMEOUT {
+                    return Ok(create_leaderless_rejection());
+                }
+            }
+            () = sleep(read_delay), if !read_delay.is_zero() => {}
+            _ = subscription.wakeup.changed() => {}
+            _ = subscription.state.changed(), if connection.has_unsent_query() => {}
+            notice = subscription.notices.recv() => {
+                notice.iter().for_each(|notice| connection.handle_notice(notice));
+            }
+            () = &mut idle_timer => bail!("the host sent no message within {IDLE_TIMEOUT:?}"),
+        }
     }
 }
 
