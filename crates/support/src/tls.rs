@@ -69,7 +69,8 @@ pub struct TlsIdentity {
 impl TlsIdentity {
     /// Only browsers compare `host_names` with the URL; pinning clients ignore them.
     pub fn generate_self_signed(host_names: Vec<String>) -> anyhow::Result<Self> {
-        let key_pair = rcgen::KeyPair::generate()?;
+        // The default curve, P-384, would take most of the CPU time of a handshake.
+        let key_pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let mut parameters = rcgen::CertificateParams::new(host_names)?;
         parameters.distinguished_name.push(rcgen::DnType::CommonName, "trackmesh director");
         let certificate = parameters.self_signed(&key_pair)?.pem();
