@@ -7,6 +7,7 @@ pub mod driver;
 pub mod group;
 pub mod operator;
 pub mod platform;
+mod runtime_thread;
 pub mod server;
 mod stun_server;
 

@@ -1,4 +1,7 @@
 //! One replica on one TCP port, which serves both the other replicas and the application.
+//!
+//! Raft and the replica connections have their own thread, so that no number of client tasks
+//! delays a heartbeat.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -17,6 +20,7 @@ use crate::consensus::storage::Disk;
 use crate::consensus::{Consensus, ReplicaConfig, ReplicaMessage, ReplicatedState};
 use crate::group::{GroupFile, parse_replica_address};
 use crate::platform::Platform;
+use crate::runtime_thread::RuntimeThread;
 
 /// How long requests in progress may take at shutdown. Event feeds never end by themselves.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -36,6 +40,7 @@ pub struct ReplicaServer<S: ReplicatedState> {
     listener: TcpListener,
     http_server: HttpServer,
     key: GroupKey,
+    consensus_thread: RuntimeThread,
 }
 
 impl<S: ReplicatedState> ReplicaServer<S> {
@@ -52,12 +57,15 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let http_server = HttpServer::new(Some(group.tls.create_server_config()?))?;
         let disk = Disk::open_on_platform(data_directory, *platform)?;
         let key = GroupKey::new(&group.group_key);
+        let consensus_thread = RuntimeThread::start("consensus")?;
+        let context = consensus_thread.handle.enter();
         let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?)?);
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
         let (consensus, messages) = Consensus::open(replica, disk, transport)
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
         tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");
-        Ok((Self { consensus, listener, http_server, key }, messages))
+        drop(context);
+        Ok((Self { consensus, listener, http_server, key, consensus_thread }, messages))
     }
 
     /// Serves the other replicas and `application` until `shutdown` completes or storage fails.
@@ -66,8 +74,12 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         application: Router,
         shutdown: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        let Self { consensus, listener, http_server, key } = self;
-        let router = application.merge(create_replica_router(consensus.clone(), key));
+        let Self { consensus, listener, http_server, key, consensus_thread } = self;
+        let runtime = &consensus_thread.handle;
+        let router =
+            application.merge(create_replica_router(consensus.clone(), key, runtime.clone()));
+        let stop_replica = CancellationToken::new();
+        let mut replica = runtime.spawn(run_replica(consensus.clone(), stop_replica.clone()));
         let stop_accepting = CancellationToken::new();
         let http_server = http_server.serve(listener, router, stop_accepting.clone());
         let drain = async {
@@ -76,12 +88,25 @@ impl<S: ReplicatedState> ReplicaServer<S> {
             stop_accepting.cancel();
             tokio::time::sleep(DRAIN_TIMEOUT).await;
         };
-        let result = tokio::select! {
-            result = consensus.run() => result.map(drop).context("the replica stopped"),
-            () = http_server => Ok(()),
-            () = drain => Ok(()),
-        };
-        consensus.shut_down().await;
-        result
+        tokio::select! {
+            result = &mut replica => return result?,
+            () = http_server => {}
+            () = drain => {}
+        }
+        stop_replica.cancel();
+        replica.await?
     }
+}
+
+async fn run_replica<S: ReplicatedState>(
+    consensus: Consensus<S>,
+    stop: CancellationToken,
+) -> anyhow::Result<()> {
+    let result = tokio::select! {
+        result = consensus.run() => result.map(drop).context("the replica stopped"),
+        never = consensus.maintain_connections() => match never {},
+        () = stop.cancelled() => Ok(()),
+    };
+    consensus.shut_down().await;
+    result
 }

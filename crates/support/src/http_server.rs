@@ -5,13 +5,20 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use axum::Router;
 use axum::extract::{ConnectInfo, Request};
 use axum::serve::Listener;
+use futures_util::FutureExt;
 use hyper::service::{Service, service_fn};
+use hyper::upgrade::{Parts, Upgraded};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -45,6 +52,8 @@ pub struct HttpServer {
     pub max_connections: usize,
     /// Per IPv4 address or IPv6 /64 prefix. Loopback is exempt, for a local reverse proxy.
     pub max_connections_per_source: usize,
+    /// Leaves half of the worker threads to the established connections during a surge of new ones.
+    handshake_permits: Semaphore,
     /// Separate from `IpAddr::is_loopback` so that tests can play a remote peer.
     pub(crate) is_local_peer: fn(&IpAddr) -> bool,
 }
@@ -61,6 +70,9 @@ impl HttpServer {
             header_timeout: HEADER_TIMEOUT,
             max_connections: max_connections as usize,
             max_connections_per_source: 4096,
+            handshake_permits: Semaphore::new(
+                Handle::current().metrics().num_workers().div_ceil(2),
+            ),
             is_local_peer: IpAddr::is_loopback,
         })
     }
@@ -129,10 +141,7 @@ impl HttpServer {
             router =
                 Router::new().fallback(async move || Problem::new(403, "tls_required", detail));
         }
-        // The stream owns `permit`, because after an upgrade the stream outlives this task.
-        let stream = InspectReader::new(stream, move |_: &[u8]| {
-            let _permit = &permit;
-        });
+        let stream = attach_permit(stream, permit);
         let router = TowerToHyperService::new(router);
         let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
@@ -157,12 +166,70 @@ impl HttpServer {
             let mut first_byte = [0];
             stream.peek(&mut first_byte).await?;
             if first_byte == [TLS_HANDSHAKE_RECORD_TYPE] {
-                let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
-                return Ok(Either::Left(Box::new(stream)));
+                return Ok(Either::Left(Box::new(
+                    self.accept_tls(config.clone().into(), stream).await?,
+                )));
             }
         }
         Ok(Either::Right(stream))
     }
+
+    async fn accept_tls(
+        &self,
+        acceptor: TlsAcceptor,
+        stream: TcpStream,
+    ) -> std::io::Result<TlsStream<TcpStream>> {
+        let permit = self.handshake_permits.acquire().await;
+        // A host that has waited may have connected to another replica meanwhile.
+        if stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(std::io::ErrorKind::ConnectionAborted.into());
+        }
+        let mut handshake = acceptor.accept(stream);
+        // The first poll computes the key exchange and the signature. The rest waits for the client.
+        if let Some(result) = (&mut handshake).now_or_never() {
+            return result;
+        }
+        drop(permit);
+        handshake.await
+    }
+}
+
+/// The stream owns `permit`, because after an upgrade the stream outlives the connection's task.
+fn attach_permit(
+    stream: Stream,
+    permit: Permit<IpAddr>,
+) -> InspectReader<Stream, impl FnMut(&[u8])> {
+    InspectReader::new(stream, move |_: &[u8]| {
+        let _permit = &permit;
+    })
+}
+
+/// Infers `T` from its constructor, because the type of a closure cannot be named.
+fn downcast_connection<T: AsyncRead + AsyncWrite + Unpin + 'static>(
+    connection: Upgraded,
+    _constructor: fn(Stream, Permit<IpAddr>) -> T,
+) -> Option<Parts<TokioIo<T>>> {
+    connection.downcast().ok()
+}
+
+/// Registers the socket of a connection of [`HttpServer`] with the current runtime, so that the
+/// server's runtime has no part in its further I/O. The client must not have sent data before the
+/// response to its upgrade request.
+pub fn move_to_current_runtime(
+    connection: Upgraded,
+) -> anyhow::Result<impl AsyncRead + AsyncWrite + Unpin> {
+    let parts = downcast_connection(connection, attach_permit);
+    let parts = parts.context("the connection is not from an HttpServer")?;
+    ensure!(parts.read_buf.is_empty(), "the client sent data before the upgrade");
+    let mut stream = parts.io.into_inner();
+    let socket = match stream.get_mut() {
+        Either::Left(tls_stream) => tls_stream.get_mut().0,
+        Either::Right(socket) => socket,
+    };
+    let duplicate = SockRef::from(&*socket).try_clone()?;
+    duplicate.set_nonblocking(true)?;
+    *socket = TcpStream::from_std(duplicate.into())?;
+    Ok(stream)
 }
 
 /// Returns the key for limits per client: an IPv4 address or an IPv6 /64 prefix.

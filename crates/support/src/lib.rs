@@ -15,7 +15,7 @@ mod warning_throttle;
 mod tests;
 
 pub use director_urls::DirectorUrls;
-pub use http_server::{HttpServer, LocalIp, derive_source};
+pub use http_server::{HttpServer, LocalIp, derive_source, move_to_current_runtime};
 pub use permit_pool::{Permit, PermitPool};
 pub use secret_file::{
     generate_secret, load_or_create_secret, read_secret_file, write_secret_file,

@@ -6,7 +6,6 @@ use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::type_config::alias::LeaderIdOf;
 use tokio::sync::oneshot;
-use trackmesh_protocol::codec::decode;
 
 use super::raft_network::AppendRejection;
 use super::replica::Consensus;
@@ -124,7 +123,8 @@ impl<S: ReplicatedState> Consensus<S> {
             return Err(ConsensusError::Unavailable(cause));
         }
         // A committed entry that cannot be decoded would stop every replica.
-        decode::<S::Command>(&command.0).map_err(ConsensusError::from_rejection)?;
+        let validation = self.inner.state_machine.validate_command(command.clone()).await;
+        validation.map_err(ConsensusError::from_rejection)?;
         let (responder, completion) = ProgressResponder::complete_only();
         let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
         let write = self.get_raft()?.write(command).with_leader(leader_id).responder(responder);

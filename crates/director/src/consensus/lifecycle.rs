@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::raft_network::RaftClientFactory;
 use super::replica::Consensus;
+use super::rpc::Request;
 use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
@@ -120,6 +121,19 @@ impl<S: ReplicatedState> Consensus<S> {
                 && let Err(error) = self.finish_joint_configuration().await
             {
                 tracing::warn!(%error, "cannot finish the membership change yet");
+            }
+        }
+    }
+
+    /// Keeps a connection open to each other member, so that the vote requests of an election do
+    /// not wait behind the handshakes of the hosts that the failed leader served.
+    pub(crate) async fn maintain_connections(&self) -> Infallible {
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            for (_, node) in
+                self.get_membership().nodes().filter(|(id, _)| **id != self.replica_id())
+            {
+                self.inner.transport.send_notification(&node.addr, Request::GetStatus);
             }
         }
     }

@@ -69,7 +69,10 @@ impl Request {
         match self {
             Self::Raft { request: RaftRequest::InstallSnapshot { .. }, .. }
             | Self::Leader(LeaderRequest::ExportState) => TrafficClass::Bulk,
-            Self::Raft { .. } => TrafficClass::Consensus,
+            Self::Leader(LeaderRequest::Propose(command)) if command.is_large() => {
+                TrafficClass::Bulk
+            }
+            Self::Raft { .. } | Self::GetStatus => TrafficClass::Consensus,
             _ => TrafficClass::Client,
         }
     }

@@ -105,6 +105,11 @@ impl EncodedCommand {
     pub fn new(command: &impl Serialize) -> Self {
         Self(Bytes::copy_from_slice(&encode_stored(command)))
     }
+
+    /// Returns whether decoding takes long enough to delay the other work of a thread.
+    pub fn is_large(&self) -> bool {
+        self.0.len() > 64 << 10
+    }
 }
 
 #[cfg(not(test))]

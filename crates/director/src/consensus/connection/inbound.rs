@@ -4,10 +4,11 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use futures_util::{poll, stream};
 use hyper::upgrade::OnUpgrade;
-use hyper_util::rt::TokioIo;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
+use trackmesh_support::move_to_current_runtime;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
@@ -17,9 +18,11 @@ use super::{
 use crate::consensus::rpc::TrafficClass;
 use crate::consensus::{Consensus, ReplicatedState};
 
+/// Each connection moves to `runtime` after its upgrade.
 pub(crate) fn create_replica_router<S: ReplicatedState>(
     consensus: Consensus<S>,
     key: GroupKey,
+    runtime: Handle,
 ) -> Router {
     let upgrade_connection = move |request: axum::extract::Request| async move {
         let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
@@ -27,7 +30,7 @@ pub(crate) fn create_replica_router<S: ReplicatedState>(
             return (StatusCode::UPGRADE_REQUIRED, headers);
         }
         let upgrade = hyper::upgrade::on(request);
-        tokio::spawn(async move {
+        runtime.spawn(async move {
             if let Err(error) = serve_connection(consensus, &key, upgrade).await {
                 tracing::debug!(%error, "a replica connection ended");
             }
@@ -42,7 +45,7 @@ async fn serve_connection<S: ReplicatedState>(
     key: &GroupKey,
     upgrade: OnUpgrade,
 ) -> anyhow::Result<()> {
-    let mut stream = TokioIo::new(upgrade.await?);
+    let mut stream = move_to_current_runtime(upgrade.await?)?;
     let handshake = key.authenticate_peer(&mut stream, Role::Responder);
     tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let (mut reader, writer) = split_stream(stream);

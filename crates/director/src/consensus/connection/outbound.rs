@@ -8,6 +8,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Upgraded, header};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use trackmesh_support::tls::{KeyPin, create_http_client_builder};
@@ -38,13 +39,19 @@ struct Connector {
 /// One connection per address and [`TrafficClass`].
 pub(crate) struct ConnectionPool {
     connector: Connector,
+    runtime: Handle,
     queues: Mutex<HashMap<(String, TrafficClass), mpsc::Sender<QueuedRequest>>>,
 }
 
 impl ConnectionPool {
+    /// The connections run on the current runtime, whichever thread sends a request.
     pub fn new(key: GroupKey, pin: KeyPin) -> anyhow::Result<Self> {
         let http_client = create_http_client_builder(Some(pin)).build()?;
-        Ok(Self { connector: Connector { http_client, key }, queues: Mutex::default() })
+        Ok(Self {
+            connector: Connector { http_client, key },
+            runtime: Handle::current(),
+            queues: Mutex::default(),
+        })
     }
 
     fn queue_request(&self, address: &str, queued: QueuedRequest) -> Result<(), ConsensusError> {
@@ -52,7 +59,7 @@ impl ConnectionPool {
         let queue_key = (address.to_owned(), queued.request.get_traffic_class());
         let queue = queues.entry(queue_key).or_insert_with(|| {
             let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
-            tokio::spawn(self.connector.clone().serve_queue(address.to_owned(), receiver));
+            self.runtime.spawn(self.connector.clone().serve_queue(address.to_owned(), receiver));
             sender
         });
         queue.try_send(queued).map_err(|error| {

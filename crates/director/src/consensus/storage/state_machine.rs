@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, TryStreamExt};
@@ -11,16 +12,20 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use redb::Database;
 use tokio::sync::broadcast;
+use tokio::time::Instant;
 use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::snapshot_store::SnapshotStore;
 use crate::consensus::types::{
-    Applied, Entry, LogId, ReplicatedState, Snapshot, SnapshotData, SnapshotMeta, TypeConfig,
+    Applied, EncodedCommand, Entry, LogId, ReplicatedState, Snapshot, SnapshotData, SnapshotMeta,
+    TypeConfig,
 };
 
 /// Updates that a subscriber may fall behind before it has to read the state again.
 const UPDATE_FEED_CAPACITY: usize = 4096;
+/// How long a batch of entries may delay the heartbeats, which share its thread.
+const APPLY_TIME_SLICE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Default)]
 struct AppliedState<S> {
@@ -102,6 +107,25 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(encoded_response)
     }
 
+    /// Fails unless `command` can be decoded.
+    pub async fn validate_command(&self, command: EncodedCommand) -> io::Result<()> {
+        self.run_job(command.is_large(), move || Ok(decode::<S::Command>(&command.0).map(drop)?))
+            .await
+    }
+
+    /// Runs `job` on this thread, unless `is_slow`.
+    async fn run_job<T: Send + 'static>(
+        &self,
+        is_slow: bool,
+        job: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        if is_slow {
+            run_blocking(&*self.executor, job).await
+        } else {
+            job().map_err(io::Error::other)
+        }
+    }
+
     /// Encodes `state` when the result is polled, while entries continue to be applied.
     pub fn encode_state(&self, state: S) -> SnapshotData {
         self.defer_job(move || Ok(encode_stored(&state).into()))
@@ -144,13 +168,20 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
     where
         E: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
+        let mut yielded_at = Instant::now();
         while let Some((entry, responder)) = entries.try_next().await? {
-            let response = self.apply_entry(entry)?;
+            let is_large =
+                matches!(&entry.payload, EntryPayload::Normal(command) if command.is_large());
+            let state_machine = self.clone();
+            let response =
+                self.run_job(is_large, move || Ok(state_machine.apply_entry(entry)?)).await?;
             if let Some(responder) = responder {
                 responder.send(response);
             }
-            // Replaying the log after a restart must not starve the other tasks of this thread.
-            tokio::task::coop::consume_budget().await;
+            if yielded_at.elapsed() > APPLY_TIME_SLICE {
+                tokio::task::yield_now().await;
+                yielded_at = Instant::now();
+            }
         }
         Ok(())
     }
