@@ -17,8 +17,7 @@ use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -35,6 +34,11 @@ const MAX_CONNECTIONS: u64 = 65_536;
 const RESERVED_DESCRIPTORS: u64 = 128;
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_HEADER_BYTES: usize = 64 << 10;
+/// Further connections wait in the kernel's backlog, where they take no CPU time. So a surge delays
+/// established connections little, and no handshake starts long after its client has timed out.
+const MAX_PENDING_HANDSHAKES: usize = 64;
+/// A connection whose client is silent for this long no longer counts as a pending handshake.
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_millis(5);
 /// The first byte of a TLS connection. No HTTP request starts with it.
 const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
 
@@ -52,8 +56,6 @@ pub struct HttpServer {
     pub max_connections: usize,
     /// Per IPv4 address or IPv6 /64 prefix. Loopback is exempt, for a local reverse proxy.
     pub max_connections_per_source: usize,
-    /// Leaves half of the worker threads to the established connections during a surge of new ones.
-    handshake_permits: Semaphore,
     /// Separate from `IpAddr::is_loopback` so that tests can play a remote peer.
     pub(crate) is_local_peer: fn(&IpAddr) -> bool,
 }
@@ -70,9 +72,6 @@ impl HttpServer {
             header_timeout: HEADER_TIMEOUT,
             max_connections: max_connections as usize,
             max_connections_per_source: 4096,
-            handshake_permits: Semaphore::new(
-                Handle::current().metrics().num_workers().div_ceil(2),
-            ),
             is_local_peer: IpAddr::is_loopback,
         })
     }
@@ -88,9 +87,11 @@ impl HttpServer {
         let (server, connections) = (Arc::new(self), TaskTracker::new());
         // This converts the handlers to services once, instead of for each request.
         let router: Router = router.with_state(());
+        let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         let mut throttle = WarningThrottle::default();
-        while let Some((stream, peer)) =
-            shutdown.run_until_cancelled(Listener::accept(&mut listener)).await
+        while let Ok(handshake_permit) = handshake_permits.clone().acquire_owned().await
+            && let Some((stream, peer)) =
+                shutdown.run_until_cancelled(Listener::accept(&mut listener)).await
         {
             let source_limit =
                 if server.is_local(peer) { usize::MAX } else { server.max_connections_per_source };
@@ -108,6 +109,7 @@ impl HttpServer {
                 stream,
                 peer,
                 permit,
+                handshake_permit,
                 router.clone(),
                 shutdown.child_token(),
             );
@@ -131,11 +133,13 @@ impl HttpServer {
         stream: TcpStream,
         peer: SocketAddr,
         permit: Permit<IpAddr>,
+        handshake_permit: OwnedSemaphorePermit,
         mut router: Router,
         shutdown: CancellationToken,
     ) -> anyhow::Result<()> {
         let local_ip = LocalIp(stream.local_addr()?.ip().to_canonical());
-        let stream = timeout(self.header_timeout, self.negotiate_tls(stream)).await??;
+        let stream =
+            timeout(self.header_timeout, self.negotiate_tls(stream, handshake_permit)).await??;
         if self.tls.is_some() && matches!(stream, Either::Right(_)) && !self.is_local(peer) {
             let detail = "this server accepts plain HTTP only from loopback; use https://";
             router =
@@ -161,36 +165,30 @@ impl HttpServer {
         Ok(connection.await?)
     }
 
-    async fn negotiate_tls(&self, stream: TcpStream) -> std::io::Result<Stream> {
-        if let Some(config) = &self.tls {
-            let mut first_byte = [0];
-            stream.peek(&mut first_byte).await?;
-            if first_byte == [TLS_HANDSHAKE_RECORD_TYPE] {
-                return Ok(Either::Left(Box::new(
-                    self.accept_tls(config.clone().into(), stream).await?,
-                )));
-            }
-        }
-        Ok(Either::Right(stream))
-    }
-
-    async fn accept_tls(
+    async fn negotiate_tls(
         &self,
-        acceptor: TlsAcceptor,
         stream: TcpStream,
-    ) -> std::io::Result<TlsStream<TcpStream>> {
-        let permit = self.handshake_permits.acquire().await;
-        // A host that has waited may have connected to another replica meanwhile.
-        if stream.ready(Interest::READABLE).await?.is_read_closed() {
-            return Err(std::io::ErrorKind::ConnectionAborted.into());
+        permit: OwnedSemaphorePermit,
+    ) -> anyhow::Result<Stream> {
+        let Some(config) = &self.tls else { return Ok(Either::Right(stream)) };
+        let permit = timeout(FIRST_BYTE_TIMEOUT, stream.readable()).await.is_ok().then_some(permit);
+        let mut first_byte = [0];
+        stream.peek(&mut first_byte).await?;
+        if first_byte != [TLS_HANDSHAKE_RECORD_TYPE] {
+            return Ok(Either::Right(stream));
         }
-        let mut handshake = acceptor.accept(stream);
+        // A host that waited in the backlog may have connected to another replica meanwhile.
+        let is_closed = stream.ready(Interest::READABLE).await?.is_read_closed();
+        ensure!(!is_closed, "the client closed the connection before the TLS handshake");
+        let mut handshake = TlsAcceptor::from(config.clone()).accept(stream);
         // The first poll computes the key exchange and the signature. The rest waits for the client.
-        if let Some(result) = (&mut handshake).now_or_never() {
-            return result;
-        }
+        let result = (&mut handshake).now_or_never();
         drop(permit);
-        handshake.await
+        let stream = match result {
+            Some(result) => result?,
+            None => handshake.await?,
+        };
+        Ok(Either::Left(Box::new(stream)))
     }
 }
 

@@ -121,3 +121,17 @@ fn director_urls_need_a_pin_unless_they_are_on_loopback() {
         assert!(error.contains(expected), "list={list} error={error}");
     }
 }
+
+#[tokio::test]
+async fn clients_that_stall_their_handshakes_do_not_block_the_next() {
+    let (address, pin) =
+        start_server(|server| server.header_timeout = Duration::from_secs(3600)).await;
+    let mut stalled_clients = Vec::new();
+    for prefix in [&[][..], &[TLS_HANDSHAKE_RECORD_TYPE]].repeat(MAX_PENDING_HANDSHAKES) {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(prefix).await.unwrap();
+        stalled_clients.push(stream);
+    }
+    let response = timeout(Duration::from_secs(60), fetch_text("https", address, pin)).await;
+    assert_eq!(response.unwrap(), "served");
+}
