@@ -1,6 +1,7 @@
 //! Executes the requests that a replica receives.
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use openraft::ReadPolicy;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
@@ -122,9 +123,12 @@ impl<S: ReplicatedState> Consensus<S> {
             let cause = format!("the {command} exceeds the limit of {MAX_COMMAND_BYTES} bytes");
             return Err(ConsensusError::Unavailable(cause));
         }
+        let _guard =
+            OptionFuture::from(command.is_large().then(|| self.inner.large_command_lock.lock()))
+                .await;
         // A committed entry that cannot be decoded would stop every replica.
-        let validation = self.inner.state_machine.validate_command(command.clone()).await;
-        validation.map_err(ConsensusError::from_rejection)?;
+        let preparation = self.inner.state_machine.prepare_command(command.clone()).await;
+        preparation.map_err(ConsensusError::from_rejection)?;
         let (responder, completion) = ProgressResponder::complete_only();
         let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
         let write = self.get_raft()?.write(command).with_leader(leader_id).responder(responder);

@@ -64,6 +64,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub message_queue: mpsc::Sender<ReplicaMessage>,
     /// Held by the leader during a membership change, which takes several log entries.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// Held by the leader while it commits a large command, so that others wait for at most one.
+    pub large_command_lock: tokio::sync::Mutex<()>,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -86,6 +88,7 @@ impl<S: ReplicatedState> Consensus<S> {
             leadership: watch::Sender::default(),
             message_queue,
             membership_lock: tokio::sync::Mutex::default(),
+            large_command_lock: tokio::sync::Mutex::default(),
         };
         Ok((Self { inner: Arc::new(replica) }, messages))
     }

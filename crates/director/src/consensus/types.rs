@@ -106,9 +106,9 @@ impl EncodedCommand {
         Self(Bytes::copy_from_slice(&encode_stored(command)))
     }
 
-    /// Returns whether decoding takes long enough to delay the other work of a thread.
+    /// Returns whether sending and decoding take milliseconds, which other commands would wait.
     pub fn is_large(&self) -> bool {
-        self.0.len() > 64 << 10
+        self.0.len() > 256 << 10
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{FutureExt, Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
-use parking_lot::{RwLock, RwLockUpgradableReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use redb::Database;
 use tokio::sync::broadcast;
 use tokio::time::Instant;
@@ -27,6 +27,8 @@ const UPDATE_FEED_CAPACITY: usize = 4096;
 /// How long a batch of entries may delay the heartbeats, which share its thread.
 const APPLY_TIME_SLICE: Duration = Duration::from_millis(1);
 
+type PreparedCommand<S> = (<S as ReplicatedState>::Command, EncodedCommand);
+
 #[derive(Clone, Default)]
 struct AppliedState<S> {
     meta: SnapshotMeta,
@@ -37,6 +39,7 @@ struct AppliedState<S> {
 pub(crate) struct StateMachine<S: ReplicatedState> {
     applied: Arc<RwLock<AppliedState<S>>>,
     updates: broadcast::Sender<Applied<S::Update>>,
+    prepared_command: Arc<Mutex<Option<PreparedCommand<S>>>>,
     snapshot_store: Arc<SnapshotStore>,
     executor: Arc<dyn BlockingExecutor>,
 }
@@ -54,6 +57,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(Self {
             applied: Arc::new(RwLock::new(applied)),
             updates: broadcast::Sender::new(UPDATE_FEED_CAPACITY),
+            prepared_command: Arc::default(),
             snapshot_store: Arc::new(snapshot_store),
             executor,
         })
@@ -91,7 +95,7 @@ impl<S: ReplicatedState> StateMachine<S> {
                     StoredMembership::new(Some(entry.log_id), membership);
             }
             EntryPayload::Normal(command) => {
-                let command = decode(&command.0).map_err(io::Error::other)?;
+                let command = self.decode_command(&command)?;
                 let response;
                 (response, updates) = applied.state.apply_command(command);
                 encoded_response = encode_stored(&response).into();
@@ -107,22 +111,22 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(encoded_response)
     }
 
-    /// Fails unless `command` can be decoded.
-    pub async fn validate_command(&self, command: EncodedCommand) -> io::Result<()> {
-        self.run_job(command.is_large(), move || Ok(decode::<S::Command>(&command.0).map(drop)?))
-            .await
+    /// Fails unless `command` can be decoded. Keeps a large result for [`Self::apply_entry`].
+    pub async fn prepare_command(&self, command: EncodedCommand) -> io::Result<()> {
+        if !command.is_large() {
+            return self.decode_command(&command).map(drop);
+        }
+        let decode_command = move || Ok((decode(&command.0)?, command));
+        let prepared = run_blocking(&*self.executor, decode_command).await?;
+        *self.prepared_command.lock() = Some(prepared);
+        Ok(())
     }
 
-    /// Runs `job` on this thread, unless `is_slow`.
-    async fn run_job<T: Send + 'static>(
-        &self,
-        is_slow: bool,
-        job: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        if is_slow {
-            run_blocking(&*self.executor, job).await
-        } else {
-            job().map_err(io::Error::other)
+    fn decode_command(&self, command: &EncodedCommand) -> io::Result<S::Command> {
+        let prepared = self.prepared_command.lock().take_if(|(_, encoded)| encoded.0 == command.0);
+        match prepared {
+            Some((decoded, _)) => Ok(decoded),
+            None => decode(&command.0).map_err(io::Error::other),
         }
     }
 
@@ -170,11 +174,14 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
     {
         let mut yielded_at = Instant::now();
         while let Some((entry, responder)) = entries.try_next().await? {
-            let is_large =
-                matches!(&entry.payload, EntryPayload::Normal(command) if command.is_large());
-            let state_machine = self.clone();
-            let response =
-                self.run_job(is_large, move || Ok(state_machine.apply_entry(entry)?)).await?;
+            let response = match &entry.payload {
+                EntryPayload::Normal(command) if command.is_large() => {
+                    let state_machine = self.clone();
+                    let apply = move || Ok(state_machine.apply_entry(entry)?);
+                    run_blocking(&*self.executor, apply).await?
+                }
+                _ => self.apply_entry(entry)?,
+            };
             if let Some(responder) = responder {
                 responder.send(response);
             }
