@@ -171,13 +171,16 @@ impl HttpServer {
         permit: OwnedSemaphorePermit,
     ) -> anyhow::Result<Stream> {
         let Some(config) = &self.tls else { return Ok(Either::Right(stream)) };
-        let permit = timeout(FIRST_BYTE_TIMEOUT, stream.readable()).await.is_ok().then_some(permit);
         let mut first_byte = [0];
+        let is_prompt = timeout(FIRST_BYTE_TIMEOUT, stream.peek(&mut first_byte)).await.is_ok();
+        let permit = is_prompt.then_some(permit);
         stream.peek(&mut first_byte).await?;
         if first_byte != [TLS_HANDSHAKE_RECORD_TYPE] {
             return Ok(Either::Right(stream));
         }
         // A host that waited in the backlog may have connected to another replica meanwhile.
+        // The runtime learns of that when it next polls its sockets.
+        tokio::task::yield_now().await;
         let is_closed = stream.ready(Interest::READABLE).await?.is_read_closed();
         ensure!(!is_closed, "the client closed the connection before the TLS handshake");
         let mut handshake = TlsAcceptor::from(config.clone()).accept(stream);
