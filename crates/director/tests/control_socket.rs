@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{SinkExt, StreamExt};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use trackmesh_director::driver::Driver;
 use trackmesh_director::group::{GroupFile, NewGroup};
-use trackmesh_director::platform::SystemPlatform;
+use trackmesh_director::platform::page_cache::{CachedFile, Device, FileWrite};
+use trackmesh_director::platform::{Platform, SystemPlatform};
 use trackmesh_director::server::{ReplicaServer, ServerConfig};
 use trackmesh_director_core::{Action, CrewRequest, DirectorState, SessionId};
 use trackmesh_protocol::codec::{decode, encode_wire};
@@ -26,6 +28,13 @@ type Socket = WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>;
 
 /// The replica has the session `show`, whose host `a` has the invitation `valid`.
 async fn start_replica(directory: &std::path::Path) -> (Driver, SocketAddr) {
+    start_replica_on_platform(directory, &SystemPlatform).await
+}
+
+async fn start_replica_on_platform(
+    directory: &std::path::Path,
+    platform: &'static dyn Platform,
+) -> (Driver, SocketAddr) {
     let listen_address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let files = NewGroup {
         group_file: directory.join("group"),
@@ -36,28 +45,27 @@ async fn start_replica(directory: &std::path::Path) -> (Driver, SocketAddr) {
     files.create_files(&DirectorState::default()).unwrap();
     let (group, data_directory) =
         (GroupFile::read_file(&files.group_file).unwrap(), files.data_directory);
-    let config = ServerConfig {
-        group,
-        data_directory,
-        listen_address,
-        advertised_address: None,
-        platform: &SystemPlatform,
-    };
+    let config =
+        ServerConfig { group, data_directory, listen_address, advertised_address: None, platform };
     let (server, messages) = ReplicaServer::open(&config).unwrap();
     let mut leadership = server.consensus.watch_leadership();
     let driver = Driver::start(server.consensus.clone(), messages, config.platform);
     tokio::spawn(server.serve(driver.create_control_router(), std::future::pending()));
     leadership.wait_for(|leadership| leadership.is_leader).await.unwrap();
     driver.submit_action(Action::CreateSession { session: "show".into() }).await.unwrap();
-    add_host(&driver, "a").await;
-    let invitation = Action::CreateInvitation {
+    invite_host(&driver, "a", "valid").await;
+    (driver, listen_address)
+}
+
+async fn invite_host(driver: &Driver, host: &str, invitation: &str) {
+    add_host(driver, host).await;
+    let action = Action::CreateInvitation {
         session: "show".into(),
-        host: "a".into(),
-        hash: Secret("valid".into()).compute_hash(),
+        host: host.into(),
+        hash: Secret(invitation.into()).compute_hash(),
         expires_at: SessionTimestamp(u64::MAX),
     };
-    driver.submit_action(invitation).await.unwrap();
-    (driver, listen_address)
+    driver.submit_action(action).await.unwrap();
 }
 
 async fn add_host(driver: &Driver, host: &str) {
@@ -176,4 +184,60 @@ async fn undecodable_message_is_rejected_with_its_cause() {
         panic!("no Unavailable")
     };
     assert!(reason.contains("another release") && reason.contains("FutureMessage"), "{reason}");
+}
+
+/// Syncs wait while this lock is held.
+static SYNC_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+/// A disk that stores nothing.
+#[derive(Debug)]
+struct StallingDisk;
+
+impl Device for StallingDisk {
+    fn check_free_space(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    fn sync_writes(&mut self, _: &[FileWrite], _: usize) -> std::io::Result<()> {
+        while SYNC_LOCK.try_lock().is_err() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+}
+
+impl Platform for StallingDisk {
+    fn read_unix_time_us(&self) -> i64 {
+        SystemPlatform.read_unix_time_us()
+    }
+
+    fn open_database(
+        &self,
+        builder: &redb::Builder,
+        path: &std::path::Path,
+    ) -> anyhow::Result<redb::Database> {
+        Ok(builder.create_with_backend(CachedFile::new(Self, std::fs::read(path)?))?)
+    }
+}
+
+#[tokio::test]
+async fn a_queued_host_receives_keepalives_and_then_joins() {
+    let directory = tempfile::tempdir().unwrap();
+    let (driver, address) = start_replica_on_platform(directory.path(), &StallingDisk).await;
+    let hosts: Vec<_> = (0..100).map(|index| format!("host-{index}")).collect();
+    for host in &hosts {
+        invite_host(&driver, host, host).await;
+    }
+    let sync_guard = SYNC_LOCK.lock().await;
+    let mut first_messages = FuturesUnordered::from_iter(hosts.iter().map(async |host| {
+        let mut socket = connect_host(address, host, create_join(1)).await;
+        (decode(&socket.next().await.unwrap().unwrap().into_data()).unwrap(), socket)
+    }));
+    let mut queued_socket = loop {
+        if let (ReportRequested, socket) = first_messages.next().await.expect("no keepalive") {
+            break socket;
+        }
+    };
+    drop(sync_guard);
+    assert!(matches!(receive_message(&mut queued_socket).await, Welcome { .. }));
 }

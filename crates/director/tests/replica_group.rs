@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use tokio::net::TcpSocket;
 use tokio::sync::{mpsc, oneshot};
 use trackmesh_director::backup::{
@@ -22,6 +23,7 @@ use value_list::ValueList;
 struct Replica {
     consensus: Consensus<ValueList>,
     messages: mpsc::Receiver<ReplicaMessage>,
+    application_runtime: tokio::runtime::Handle,
     _thread: ServerThread,
 }
 
@@ -102,8 +104,14 @@ impl Group {
         let consensus = server.consensus.clone();
         let (shutdown, signal) = oneshot::channel();
         let serve = server.serve(axum::Router::new(), async { signal.await.unwrap_or(()) });
+        let application_runtime = runtime.handle().clone();
         let thread = std::thread::spawn(move || runtime.block_on(serve).unwrap());
-        Replica { consensus, messages, _thread: ServerThread(Some((shutdown, thread))) }
+        Replica {
+            consensus,
+            messages,
+            application_runtime,
+            _thread: ServerThread(Some((shutdown, thread))),
+        }
     }
 
     async fn start_replicas(&self) -> Vec<Replica> {
@@ -177,6 +185,31 @@ async fn writes_through_every_replica_survive_a_restart_with_one_empty_disk() {
         assert_eq!(members.len(), 3);
         assert!(members.iter().all(|member| member.is_voter && member.replica_id != old_id));
     }
+}
+
+#[tokio::test]
+async fn writes_commit_while_every_application_thread_is_blocked() {
+    let group = Group::create_files(&ValueList::default());
+    let replicas = group.start_replicas().await;
+    let write_through_all =
+        || try_join_all(replicas.iter().map(|replica| replica.consensus.propose(&1)));
+    retry_until_ok(async || {
+        // The application threads accept the connections that these writes open.
+        write_through_all().await?;
+        let mut _unblock_senders = Vec::new();
+        for replica in &replicas {
+            let ((blocked_sender, blocked), (sender, receiver)) =
+                (oneshot::channel(), std::sync::mpsc::channel::<()>());
+            replica.application_runtime.spawn(async move {
+                blocked_sender.send(()).unwrap();
+                receiver.recv().ok();
+            });
+            blocked.await.unwrap();
+            _unblock_senders.push(sender);
+        }
+        write_through_all().await
+    })
+    .await;
 }
 
 #[tokio::test]

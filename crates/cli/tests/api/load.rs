@@ -2,6 +2,7 @@
 
 use reqwest::Method;
 use serde_json::json;
+use trackmesh_protocol::limits::MAX_REQUEST_BYTES;
 
 use crate::fixture::{Cluster, wait_until};
 
@@ -17,6 +18,13 @@ async fn a_rate_limited_change_is_refused_unparsed_and_other_sessions_are_served
     wait_until(async || {
         cluster.post_body("/v1/sessions/flood/changes", &large_change).await;
         cluster.post_body("/v1/sessions/flood/changes", "not JSON").await.0 == 429
+    })
+    .await;
+    // Reading this body would fail with status 413.
+    let oversized_body = " ".repeat(MAX_REQUEST_BYTES + 1);
+    wait_until(async || {
+        cluster.post_body("/v1/sessions/flood/changes", &large_change).await;
+        cluster.post_body("/v1/sessions/flood/changes", &oversized_body).await.0 == 429
     })
     .await;
     assert_eq!(cluster.post_body("/v1/sessions/other/changes", &large_change).await.0, 200);

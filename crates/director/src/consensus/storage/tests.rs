@@ -1,14 +1,15 @@
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::testing::{blank_ent, log_id};
-use openraft::{RaftLogReader, RaftSnapshotBuilder, StorageError};
+use openraft::{EntryPayload, RaftLogReader, RaftSnapshotBuilder, StorageError};
+use trackmesh_protocol::codec::encode_stored;
 
 use super::disk::{FORMAT_VERSION, FORMAT_VERSION_KEY, RECORDS, write_record};
 use super::{Disk, LogStore, StateMachine};
 use crate::consensus::simulation::disk::SimulatedDisk;
 use crate::consensus::simulation::value_list::ValueList;
 use crate::consensus::simulation::{SharedRng, run_with_virtual_time};
-use crate::consensus::types::{ReplicaId, TypeConfig, Vote};
+use crate::consensus::types::{EncodedCommand, Entry, ReplicaId, TypeConfig, Vote};
 
 struct DirectoryStoreBuilder;
 
@@ -114,4 +115,25 @@ fn a_log_that_starts_after_its_snapshot_is_not_replayed() {
         let message = disk.replay_log::<ValueList>("group").unwrap_err().to_string();
         assert!(message.contains("entries from index=1 to index=4 are missing"), "{message}");
     });
+}
+
+#[tokio::test]
+async fn a_snapshot_of_several_chunks_stays_readable_after_the_next_is_built() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_disk = || Disk::open_directory(directory.path()).unwrap();
+    let states = [200_000, 200_001].map(|length| ValueList((0..length).collect()));
+    open_disk().store_initial_state("group", ReplicaId(1), &states[0]).unwrap();
+    let (_, mut state_machine) =
+        open_disk().load_stores::<ValueList>("group", ReplicaId(1)).unwrap();
+    let first = state_machine.get_current_snapshot().await.unwrap().unwrap();
+
+    let payload = EntryPayload::Normal(EncodedCommand::new(&200_000));
+    state_machine
+        .apply_entry(Entry { payload, ..blank_ent::<TypeConfig>(1, ReplicaId(1), 0) })
+        .unwrap();
+    state_machine.build_snapshot().await.unwrap();
+    let second = state_machine.get_current_snapshot().await.unwrap().unwrap();
+    for (stored, state) in [first, second].into_iter().zip(states) {
+        assert!(stored.snapshot.await.unwrap() == encode_stored(&state), "meta={}", stored.meta);
+    }
 }
