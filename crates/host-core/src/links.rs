@@ -30,6 +30,8 @@ const PARITY_LAG: Duration = Duration::from_millis(40);
 pub(crate) enum Urgency {
     /// The fragment counts as this much older.
     Lead(Duration),
+    /// Backfill or an unrequested repair, with this lead.
+    Repair(Duration),
     /// Redundancy that follows a frame with this lead.
     Parity(Duration),
     /// The frame exceeds its track's declared bitrate, and yields to all others.
@@ -64,11 +66,14 @@ impl Links<'_> {
             origin_time: captured_at,
             expires_at,
             send_by: match urgency {
-                Urgency::Lead(lead) => captured_at - lead,
+                Urgency::Lead(lead) | Urgency::Repair(lead) => captured_at - lead,
                 Urgency::Parity(lead) => captured_at - lead + PARITY_LAG,
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
-            retransmitted: matches!(urgency, Urgency::Repetition | Urgency::Parity(_)),
+            retransmitted: matches!(
+                urgency,
+                Urgency::Repair(_) | Urgency::Parity(_) | Urgency::Repetition
+            ),
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);

@@ -1,6 +1,6 @@
 //! The recent frames of one stream: duplicate filter, backfill cache and reorder buffer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,8 +34,8 @@ pub(crate) struct CachedFrame {
     parities: Vec<(u16, Bytes)>,
     received_count: usize,
     has_last: bool,
-    /// Whether any fragment was retransmitted or came from the backup, so its original may follow.
-    pub has_repair: bool,
+    /// The indexes of the fragments that have arrived only as repairs, so their originals may follow.
+    pub repaired_indexes: BTreeSet<u16>,
 }
 
 impl CachedFrame {
@@ -93,7 +93,7 @@ impl CachedFrame {
 
 pub(crate) enum Insertion<'a> {
     New(&'a mut CachedFrame),
-    Duplicate(&'a CachedFrame),
+    Duplicate(&'a mut CachedFrame),
     /// The window is full, or the fragment contradicts the others of its frame.
     Refused,
 }
@@ -176,7 +176,7 @@ impl FrameWindow {
                 parities: Vec::new(),
                 received_count: 0,
                 has_last: false,
-                has_repair: false,
+                repaired_indexes: BTreeSet::new(),
             };
             self.frames.insert(frame_index, frame);
             self.update_bounds();

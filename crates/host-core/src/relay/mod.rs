@@ -291,3 +291,6 @@ fn open_stream(
     stream.last_message_at = now;
     Some(stream)
 }
+
+#[cfg(test)]
+mod tests;

@@ -134,7 +134,8 @@ impl Stream {
             holdings,
         };
         links.send_signal(supplier, self.id, &Signal::RepairRequest(request));
-        self.repair_active_until = links.now + LEASE_DURATION + 2 * DELIVERY_DEADLINE;
+        self.repair_deadlines.retain(|_, deadline| *deadline > links.now);
+        self.repair_deadlines.insert(supplier, links.now + LEASE_DURATION + 2 * DELIVERY_DEADLINE);
         first_frame
     }
 
@@ -309,7 +310,7 @@ impl Stream {
             free_bytes -= frame_bytes;
             segment_numbers.insert(frame.segment);
             for body in iter_missing_bodies() {
-                let urgency = Urgency::Lead(one_way_delay);
+                let urgency = Urgency::Repair(one_way_delay);
                 links.send_fragment(peer, route.kind, frame.captured_at, urgency, body);
             }
         }

@@ -53,10 +53,10 @@ pub(super) struct Stream {
     pub last_message_at: MonotonicTime,
     /// The cursor's value and the time at which that frame was first found missing.
     pub missing_since: Option<(u64, MonotonicTime)>,
-    /// Until this time, a repair that this host requested may cause duplicates.
-    pub repair_active_until: MonotonicTime,
     /// When this publisher last began to withhold a child's copy for the sake of an orphan.
     pub bypass_started_at: MonotonicTime,
+    /// Until when each supplier may answer a repair request of this host.
+    pub repair_deadlines: SmallMap<HostId, MonotonicTime>,
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     repetitions: RepetitionQueue,
@@ -75,8 +75,8 @@ impl Stream {
             window: FrameWindow::default(),
             last_message_at: now,
             missing_since: None,
-            repair_active_until: MonotonicTime::MIN,
             bypass_started_at: MonotonicTime::MIN,
+            repair_deadlines: SmallMap::default(),
             first_live_segment: 0,
             repetitions: RepetitionQueue::default(),
             parity_sender: ParitySender::new(now),
@@ -205,14 +205,18 @@ impl Stream {
         }
         let route_id = self.resolve_segment(now, header.segment, message.peer);
         let mut position = route_id.and_then(|route_id| self.positions.get_mut(&route_id));
-        let mut is_repair = message.retransmitted;
+        let (mut parent, mut backup) = (None, None);
         if let Some(upstream) = position.as_mut().and_then(|position| position.upstream.as_mut()) {
             // A path that drops large datagrams still passes the short last fragment of some frames.
             if header.index == 0 || !header.last {
                 upstream.record_fragment(now, message.peer, header.frame, message.origin_time);
             }
-            is_repair |= upstream.backup == Some(message.peer);
+            (parent, backup) = (Some(upstream.parent), upstream.backup);
         }
+        let is_repair = message.retransmitted
+            || backup == Some(message.peer)
+            || (parent != Some(message.peer)
+                && self.repair_deadlines.get(&message.peer).is_some_and(|until| now < *until));
         let forwardable =
             !header.excess || links.endpoint.queue_delay() < MAX_QUEUE_DELAY_FOR_EXCESS;
         let frame = match self.window.insert_fragment(
@@ -223,7 +227,7 @@ impl Stream {
         ) {
             Insertion::New(frame) => frame,
             Insertion::Duplicate(frame) => {
-                let repair = is_repair || frame.has_repair || now < self.repair_active_until;
+                let repair = is_repair || frame.repaired_indexes.remove(&header.index);
                 links.events.counters.duplicate_fragments += 1;
                 links.events.push_trace(|| TraceEvent::Duplicate {
                     stream: self.id,
@@ -235,7 +239,9 @@ impl Stream {
             }
             Insertion::Refused => return,
         };
-        frame.has_repair |= is_repair;
+        if is_repair {
+            frame.repaired_indexes.insert(header.index);
+        }
         // The rest of a very large frame would expire in the queue, and fill it meanwhile.
         frame.forwardable &= !frame.excess || links.endpoint.queue_delay() < FRAME_LIFETIME;
         if let Some(position) = position.filter(|_| frame.forwardable) {
@@ -373,6 +379,8 @@ fn forward_fragment(
     for output in position.iter_destinations(source) {
         let urgency = if frame.excess || output.is_deferred {
             Urgency::Excess
+        } else if output.is_unrequested() {
+            Urgency::Repair(output.estimate_remaining_delay())
         } else {
             Urgency::Lead(output.estimate_remaining_delay())
         };
