@@ -144,6 +144,7 @@ fn run_steps(steps: Vec<Step>) {
                     expires_at: now + Duration::from_millis(400),
                     send_by: now,
                     retransmitted: false,
+                    reports_sending: false,
                     body: vec![0; length.into()].into(),
                 };
                 let peer = HostId((!from_second).into());

@@ -29,7 +29,9 @@ const PARITY_LAG: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     /// The fragment counts as this much older.
-    Lead(Duration),
+    Lead(MonotonicTime),
+    /// The same for the fragment that completes a video frame. The transport reports its sending.
+    FrameEnd(MonotonicTime),
     /// Backfill or an unrequested repair, with this lead.
     Repair(Duration),
     /// Redundancy that follows a frame with this lead.
@@ -66,14 +68,19 @@ impl Links<'_> {
             origin_time: captured_at,
             expires_at,
             send_by: match urgency {
-                Urgency::Lead(lead) | Urgency::Repair(lead) => captured_at - lead,
-                Urgency::Parity(lead) => captured_at - lead + PARITY_LAG,
+                Urgency::Lead(time) | Urgency::FrameEnd(time) => time,
+                Urgency::Repair(lead) => captured_at - lead - read_experiment!("BACKFILL", 200),
+                Urgency::Parity(lead) => {
+                    captured_at - lead
+                        + read_experiment!("PARITY_LAG", PARITY_LAG.as_millis() as u64)
+                }
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
             retransmitted: matches!(
                 urgency,
                 Urgency::Repair(_) | Urgency::Parity(_) | Urgency::Repetition
             ),
+            reports_sending: matches!(urgency, Urgency::FrameEnd(_)),
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);
@@ -142,6 +149,7 @@ impl Links<'_> {
                 expires_at,
                 send_by: origin_time,
                 retransmitted: false,
+                reports_sending: false,
                 body,
             },
         );

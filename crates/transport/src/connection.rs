@@ -120,7 +120,7 @@ impl Connection {
                 fragment,
                 sequence,
                 speculative: false,
-                requested: false,
+                replaces_original: false,
             });
         };
         if message.class != MessageClass::Control {
@@ -216,6 +216,7 @@ impl Connection {
             self.loss_detector.record_gap(now, expected_number..number);
             let arrival = Arrival {
                 fast_heartbeats: preamble.fast_heartbeats,
+                is_long: self.clock.get_min_round_trip() >= read_experiment!("LONG", 90),
                 is_full: get_free_bytes(plaintext) == 0,
                 follows_random_loss: number > expected_number
                     && now >= self.inbound_congested_until,
@@ -430,13 +431,20 @@ impl Connection {
             if !is_written {
                 return has_message;
             }
-            let queued = self.queue.pop_reliable().expect("the queue is not empty");
-            context.counters.retransmitted_messages += u64::from(queued.requested);
+            let mut queued = self.queue.pop_reliable().expect("the queue is not empty");
+            let QueuedMessage { speculative, replaces_original, .. } = queued;
+            context.counters.retransmitted_messages += u64::from(replaces_original && !speculative);
+            if std::mem::take(&mut queued.message.reports_sending) {
+                let (peer, body) = (self.peer, queued.message.body.clone());
+                context.events.push_back(TransportEvent::MessageSent { peer, body });
+            }
+            if replaces_original || !speculative {
+                self.cache.record_message(self.sent.next_number, queued);
+            }
             // The loss burst may still continue, so each copy gets its own datagram.
-            if queued.speculative {
+            if speculative {
                 return true;
             }
-            self.cache.record_message(self.sent.next_number, queued);
             has_message = true;
         }
     }

@@ -41,6 +41,7 @@ const MAX_REPORTED_SILENCE: Duration = Duration::from_millis(105);
 pub struct Arrival {
     pub fast_heartbeats: bool,
     pub is_full: bool,
+    pub is_long: bool,
     /// Whether the packet before it is missing, on a link without recent congestion.
     pub follows_random_loss: bool,
 }
@@ -149,8 +150,15 @@ impl Liveness {
         self.querying = false;
         self.report_credit = self.report_credit.saturating_add(1);
         let is_mid_frame = arrival.is_full && self.report_credit >= PACKETS_PER_REPORT;
-        self.next_report_silence =
-            if is_mid_frame { MID_FRAME_REPORT_SILENCE } else { FIRST_REPORT_SILENCE };
+        self.next_report_silence = if is_mid_frame && arrival.is_long {
+            read_experiment!("MID", 14)
+        } else if is_mid_frame {
+            MID_FRAME_REPORT_SILENCE
+        } else if arrival.is_long && self.report_credit >= 2 * PACKETS_PER_REPORT {
+            read_experiment!("FIRST", 32)
+        } else {
+            FIRST_REPORT_SILENCE
+        };
     }
 
     /// Returns whether to send feedback now, from which the peer infers the loss of its packets.

@@ -58,7 +58,9 @@ impl<const DIVISOR: usize> Budget<DIVISOR> {
 struct CachedMessage {
     packet_number: i64,
     queued: QueuedMessage,
-    is_nacked: bool,
+    /// Whether a later packet carries the message and is cached in its turn.
+    is_replaced: bool,
+    /// The copies after the one that replaced it.
     copy_count: u8,
     /// The predicted arrival of the latest retransmission or copy.
     latest_arrival_time: MonotonicTime,
@@ -81,8 +83,8 @@ type SpeculationBudget = Budget<32>;
 
 impl ResendTarget<'_> {
     fn push_message(&mut self, cached: &mut CachedMessage, speculative: bool) {
-        let mut queued =
-            QueuedMessage { speculative, requested: !speculative, ..cached.queued.clone() };
+        let replaces_original = !std::mem::replace(&mut cached.is_replaced, true);
+        let mut queued = QueuedMessage { speculative, replaces_original, ..cached.queued.clone() };
         queued.message.retransmitted = true;
         let is_media = queued.message.class != MessageClass::Control;
         queued.message.send_by =
@@ -103,7 +105,7 @@ impl ResendTarget<'_> {
             && budget.charge_message(&cached.queued, capacity_bytes)
         {
             self.counters.speculative_copies += 1;
-            cached.copy_count = cached.copy_count.saturating_add(1);
+            cached.copy_count = cached.copy_count.saturating_add(cached.is_replaced.into());
             self.push_message(cached, true);
         }
     }
@@ -130,7 +132,7 @@ impl RetransmissionCache {
         cache.push_back(CachedMessage {
             packet_number,
             queued,
-            is_nacked: false,
+            is_replaced: false,
             copy_count: 0,
             latest_arrival_time: MonotonicTime::MIN,
         });
@@ -152,8 +154,10 @@ impl RetransmissionCache {
         let media = select_packets(&mut self.media, &numbers);
         for cached in media.chain(select_packets(&mut self.control, &numbers)) {
             let is_media = cached.queued.message.class != MessageClass::Control;
-            if std::mem::replace(&mut cached.is_nacked, true) {
-                let is_due = target.arrival_time >= cached.latest_arrival_time + COPY_INTERVAL;
+            if cached.is_replaced {
+                let is_due = target.arrival_time
+                    >= cached.latest_arrival_time
+                        + COPY_INTERVAL.min(read_experiment!("COPY_INTERVAL", 20));
                 if is_media
                     && is_due
                     && target.round_trip >= MIN_NACKED_COPY_ROUND_TRIP
@@ -179,7 +183,7 @@ impl RetransmissionCache {
     pub fn handle_overdue_packets(&mut self, numbers: Range<i64>, target: &mut ResendTarget) {
         let overdue = select_packets(&mut self.media, &numbers).enumerate();
         let due = overdue
-            .filter(|(index, cached)| *index < REPEATED_OVERDUE_COUNT || cached.copy_count == 0);
+            .filter(|(index, cached)| *index < REPEATED_OVERDUE_COUNT || !cached.is_replaced);
         for (_, cached) in due.take(MAX_OVERDUE_COPIES) {
             target.push_copy(cached, &mut self.speculation_budget);
         }

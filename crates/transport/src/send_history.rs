@@ -96,7 +96,15 @@ impl SendHistory {
         if number + 1 != first_number {
             return 0..0;
         }
-        let max_sent_at = self.last_reported.sent_at + silence - JITTER_MARGIN;
+        let margin = JITTER_MARGIN.min(
+            silence
+                .saturating_sub(Duration::from_millis(2))
+                .max(read_experiment!("MID", 14) - Duration::from_millis(2)),
+        );
+        let mut max_sent_at = self.last_reported.sent_at + silence - margin;
+        if self.packets.front().is_some_and(|packet| packet.sent_at <= max_sent_at) {
+            max_sent_at += read_experiment!("FOLLOWERS", 12);
+        }
         let count = self.packets.partition_point(|packet| packet.sent_at <= max_sent_at);
         first_number..first_number + count as i64
     }

@@ -29,10 +29,10 @@ pub struct QueuedMessage {
     pub message: OutboundMessage,
     pub fragment: Option<Fragment>,
     pub sequence: u64,
-    /// A copy sent without proof of a loss. It ends its datagram and is not cached.
+    /// A copy sent without proof of a loss. It ends its datagram.
     pub speculative: bool,
-    /// Whether this is the retransmission for a NACK.
-    pub requested: bool,
+    /// Whether this is the first copy of a lost or overdue message. Later ones are not cached.
+    pub replaces_original: bool,
 }
 
 impl QueuedMessage {

@@ -43,6 +43,8 @@ pub struct OutboundMessage {
     pub send_by: MonotonicTime,
     /// Whether the peer may also receive another copy.
     pub retransmitted: bool,
+    /// Whether the first transmission causes [`TransportEvent::MessageSent`].
+    pub reports_sending: bool,
     pub body: Bytes,
 }
 
@@ -61,6 +63,8 @@ pub struct InboundMessage {
 pub enum TransportEvent {
     /// A message may be delivered more than once.
     Message(InboundMessage),
+    /// A message with `reports_sending` has left the queue.
+    MessageSent { peer: HostId, body: Bytes },
     /// The first handshake with this incarnation, or the first since either end removed the link.
     LinkEstablished { peer: HostId, incarnation: Incarnation },
     /// The peer is silent, does not acknowledge a probe, or its incarnation was superseded.

@@ -119,7 +119,8 @@ impl Member {
     pub fn process_transport_events(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
         let mut has_link_change = false;
         while let Some(event) = self.endpoint.poll_event() {
-            has_link_change |= !matches!(event, TransportEvent::Message(_));
+            has_link_change |=
+                !matches!(event, TransportEvent::Message(_) | TransportEvent::MessageSent { .. });
             if let TransportEvent::LinkEstablished {
                 peer,
                 incarnation: Incarnation(number @ 2..),
@@ -132,6 +133,10 @@ impl Member {
             match event {
                 TransportEvent::Message(message) => {
                     self.handle_peer_message(outputs, now, &message)
+                }
+                TransportEvent::MessageSent { peer, body } => {
+                    let (mut links, relay, _) = self.split_media_path(outputs, now);
+                    relay.handle_sent_frame(&mut links, peer, &body);
                 }
                 TransportEvent::PeerSuspected(peer) => {
                     outputs.events.push_trace(|| TraceEvent::PeerSuspected { peer });

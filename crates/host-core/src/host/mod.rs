@@ -200,7 +200,10 @@ impl HostCore {
 
     /// Appends datagrams for one destination to `buffer`.
     pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.member.as_mut()?.endpoint.poll_transmit(now, buffer)
+        let member = self.member.as_mut()?;
+        let transmit = member.endpoint.poll_transmit(now, buffer)?;
+        member.process_transport_events(&mut self.outputs, now);
+        Some(transmit)
     }
 
     pub fn poll_event(&mut self) -> Option<HostEvent> {

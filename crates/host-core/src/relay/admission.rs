@@ -121,6 +121,22 @@ pub(super) fn admit_outputs(
                 }
                 output.lease.is_none_or(|lease| output.sending && lease.expires_at > links.now)
             });
+            if is_active && Some(route) == current_route {
+                for output in position.outputs.iter().filter(|output| output.lease.is_none()) {
+                    if let Some(backup) =
+                        position.find_node(output.host).and_then(|node| node.backup)
+                    {
+                        let backup = position.route.get_node(backup).host;
+                        if output.one_way_delay + links.get_round_trip(backup) / 2
+                            > read_experiment!("WATCH", 10_000)
+                            || output.one_way_delay.abs_diff(links.get_round_trip(backup) / 2)
+                                > read_experiment!("WATCH_DIFFERENCE", 10_000)
+                        {
+                            supplied_hosts.insert(backup);
+                        }
+                    }
+                }
+            }
         }
     }
     supplied_hosts

@@ -26,6 +26,8 @@ pub(crate) struct CachedFrame {
     pub segment: u32,
     pub captured_at: MonotonicTime,
     pub excess: bool,
+    pub keyframe: bool,
+    pub usual_age: Duration,
     /// False for an excess frame that met a busy uplink.
     pub forwardable: bool,
     /// The single fragment of an audio frame needs no allocation.
@@ -112,6 +114,7 @@ pub(crate) struct FrameWindow {
     /// Copies of the first and last of `frames`, so that most calls need not read the heap.
     bounds: Option<[FramePosition; 2]>,
     byte_count: usize,
+    pub usual_age: Duration,
     /// The next frame to release in order; `None` until the starting frame is known.
     cursor: Option<u64>,
     /// The latest frame at or before the cursor with a known capture time.
@@ -130,6 +133,10 @@ impl FrameWindow {
         first_frame: u64,
     ) -> impl DoubleEndedIterator<Item = (u64, &CachedFrame)> {
         self.frames.range(self.find_index(first_frame)..).map(|frame| (frame.number, frame))
+    }
+
+    pub fn get_frame(&self, number: u64) -> Option<&CachedFrame> {
+        self.frames.get(self.find_index(number)).filter(|frame| frame.number == number)
     }
 
     pub fn get_newest_frame(&self) -> Option<(u64, &CachedFrame)> {
@@ -172,6 +179,8 @@ impl FrameWindow {
                 captured_at,
                 excess: header.excess,
                 forwardable,
+                keyframe: false,
+                usual_age: self.usual_age,
                 fragments: SmallVec::with_capacity(capacity),
                 parities: Vec::new(),
                 received_count: 0,
@@ -197,6 +206,10 @@ impl FrameWindow {
             frame.fragments.resize(index + 1, None);
         }
         frame.fragments[index] = Some(message.clone());
+        if index == 0 && !header.last {
+            frame.keyframe = crate::message::assemble_frame([message].into_iter())
+                .is_some_and(|(header, _)| header.keyframe);
+        }
         frame.received_count += 1;
         frame.has_last |= header.last;
         self.byte_count += message.len();
@@ -219,10 +232,7 @@ impl FrameWindow {
 
     /// Returns a missing fragment of frame `number` that its parity determines, and its index.
     pub fn reconstruct_fragment(&self, number: u64) -> Option<(u16, Bytes)> {
-        let frame = self.frames.get(self.find_index(number));
-        frame
-            .filter(|frame| frame.number == number && frame.has_usable_parity())?
-            .reconstruct_fragment()
+        self.get_frame(number).filter(|frame| frame.has_usable_parity())?.reconstruct_fragment()
     }
 
     /// Moves the cursor past each frame that `release` accepts or that can no longer be awaited.
@@ -284,9 +294,7 @@ impl FrameWindow {
     /// Describes what the window holds of each frame in `range`.
     pub fn describe_holdings(&self, range: Range<u64>) -> Vec<Holding> {
         let describe = |number| {
-            self.frames
-                .get(self.find_index(number))
-                .filter(|frame| frame.number == number)
+            self.get_frame(number)
                 .map_or(Holding::Partial(Vec::new()), CachedFrame::describe_holding)
         };
         range.take(MAX_WINDOW_FRAMES).map(describe).collect()

@@ -24,7 +24,7 @@ use self::repair::RequestOutcome;
 use self::stream::Stream;
 use crate::delivery::Delivery;
 use crate::links::Links;
-use crate::message::{PeerMessage, RepairRequest, Signal};
+use crate::message::{PeerMessage, RepairRequest, Signal, decode_message};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
@@ -104,6 +104,16 @@ impl Relay {
             }
             // `Member` handles it.
             PeerMessage::Observation(_) => {}
+        }
+    }
+
+    /// `fragment`, which completes its frame at `peer`, has just left the queue.
+    pub fn handle_sent_frame(&mut self, links: &mut Links, peer: HostId, fragment: &[u8]) {
+        if let Some(PeerMessage::Fragment(header)) = decode_message(fragment)
+            && let Some(stream) = self.streams.get_mut(&header.stream)
+            && stream.incarnation == header.incarnation
+        {
+            stream.protect_sent_frame(links, peer, header.frame);
         }
     }
 

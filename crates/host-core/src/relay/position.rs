@@ -41,6 +41,9 @@ pub(crate) struct Output {
     pub one_way_delay: Duration,
     /// The hops from `host` to its farthest descendant.
     pub subtree_height: u32,
+    pub serial_copy_count: u32,
+    /// The age at which the latest video frame left the queue.
+    pub sent_age: Duration,
 }
 
 impl Output {
@@ -54,6 +57,8 @@ impl Output {
             is_deferred: false,
             one_way_delay,
             subtree_height,
+            serial_copy_count: 0,
+            sent_age: Duration::ZERO,
         }
     }
 
@@ -62,8 +67,12 @@ impl Output {
     }
 
     /// Returns the estimated time from this host to the farthest receiver of the copy.
-    pub fn estimate_remaining_delay(&self) -> Duration {
-        self.one_way_delay + RELAY_HOP_DELAY * self.subtree_height
+    pub fn estimate_remaining_delay(&self, keyframe: bool) -> Duration {
+        let keyframe_lead =
+            read_experiment!("KEY", 0) + read_experiment!("SERIAL", 0) * self.serial_copy_count;
+        self.one_way_delay
+            + RELAY_HOP_DELAY.min(read_experiment!("HOP", 35)) * self.subtree_height
+            + keyframe_lead * u32::from(keyframe)
     }
 }
 
@@ -95,6 +104,15 @@ impl RoutePosition {
                 heights[usize::from(parent)] = heights[usize::from(parent)].max(heights[child] + 1);
             }
         }
+        let mut serial_counts = vec![0_u32; route.nodes.len()];
+        for parent in (0..route.nodes.len()).rev() {
+            let children = (0..route.nodes.len())
+                .filter(|child| route.nodes[*child].parent == Some(parent as u8));
+            let mut counts = Vec::from_iter(children.map(|child| serial_counts[child]));
+            counts.sort_unstable();
+            serial_counts[parent] =
+                counts.iter().rev().zip(0..).map(|(count, rank)| count + rank).max().unwrap_or(0);
+        }
         let mut children: Vec<_> = route
             .nodes
             .iter()
@@ -104,7 +122,11 @@ impl RoutePosition {
         children.sort_by_key(|(_, (subtree_size, _))| std::cmp::Reverse(*subtree_size));
         let outputs = children
             .iter()
-            .map(|(node, (_, height))| Output::new(node.host, None, *height))
+            .map(|(node, (_, height))| Output {
+                serial_copy_count: serial_counts
+                    [usize::from(route.find_index(node.host).unwrap_or(0))],
+                ..Output::new(node.host, None, *height)
+            })
             .collect();
         let is_subscriber = route.get_node(index).subscriber;
         Some(Self {
@@ -130,6 +152,15 @@ impl RoutePosition {
             {
                 let expires_at = lease.expires_at.min(compute_provisional_expiry(links, *host));
                 self.outputs.push(Output::new(*host, Some(Lease { expires_at, ..lease }), 0));
+            }
+        }
+    }
+
+    /// Continues the measurements of the outputs that the `previous` route also had.
+    pub fn inherit_measurements(&mut self, previous: &Self) {
+        for output in &mut self.outputs {
+            if let Some(other) = previous.outputs.iter().find(|other| other.host == output.host) {
+                (output.one_way_delay, output.sent_age) = (other.one_way_delay, other.sent_age);
             }
         }
     }

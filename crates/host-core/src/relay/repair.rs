@@ -227,7 +227,11 @@ impl Stream {
                 && !links.was_outbound_congested(node.host)
                 && position.outputs.iter().all(|output| output.host != node.host)
         });
-        let start_time = self.window.get_newest_capture_time() - PUSH_WINDOW;
+        let start_time = self.window.get_newest_capture_time()
+            - PUSH_WINDOW.max(
+                (links.get_round_trip(suspect) + Duration::from_millis(80))
+                    .min(read_experiment!("PUSH", 0)),
+            );
         let first = self.window.iter_frames(0).find(|(_, frame)| frame.captured_at >= start_time);
         let Some((first_frame, _)) = first else { return };
         let (incarnation, cause) = (self.incarnation, RepairCause::Silence);

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
 use super::frame_window::{CachedFrame, FrameWindow, Insertion};
-use super::parity::ParitySender;
 use super::position::RoutePosition;
 use super::repetition::RepetitionQueue;
 use crate::delivery::Delivery;
@@ -60,7 +60,6 @@ pub(super) struct Stream {
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     repetitions: RepetitionQueue,
-    parity_sender: ParitySender,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -79,7 +78,6 @@ impl Stream {
             repair_deadlines: SmallMap::default(),
             first_live_segment: 0,
             repetitions: RepetitionQueue::default(),
-            parity_sender: ParitySender::new(now),
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -129,6 +127,9 @@ impl Stream {
             if let Some(previous) = self.get_current_position() {
                 position.inherit_repairs(links, previous);
             }
+            if let Some(previous) = self.get_current_position() {
+                position.inherit_measurements(previous);
+            }
             // The route may have been planned before its parent failed.
             if let Some(upstream) =
                 position.upstream.as_ref().filter(|upstream| upstream.parent != message.peer)
@@ -171,7 +172,7 @@ impl Stream {
                 .iter_frames(segment.first_frame)
                 .filter(|(_, frame)| frame.segment == segment.number && frame.forwardable);
             for (_, frame) in waiting_frames {
-                for (_, body) in frame.iter_fragments() {
+                for (index, body) in frame.iter_fragments() {
                     forward_fragment(
                         links,
                         &mut self.repetitions,
@@ -179,6 +180,7 @@ impl Stream {
                         message.peer,
                         frame,
                         body,
+                        frame.is_complete() && index + 1 == frame.get_fragment_count(),
                     );
                 }
             }
@@ -252,10 +254,8 @@ impl Stream {
                 message.peer,
                 frame,
                 &message.body,
+                frame.is_complete(),
             );
-            if frame.is_complete() {
-                self.parity_sender.handle_complete_frame(links, position, message.peer, frame);
-            }
         }
         // A frame that still makes progress is waiting in a queue, which a repair would lengthen.
         self.missing_since.take_if(|(number, _)| *number == header.frame);
@@ -269,6 +269,8 @@ impl Stream {
                 received_age_us: to_microseconds_u32(now - message.origin_time),
                 retransmitted: message.retransmitted,
             });
+            self.window.usual_age =
+                (now - message.origin_time).min(self.window.usual_age + Duration::from_millis(3));
             self.release_frames(links, delivery);
         } else if frame.has_usable_parity() {
             self.recover_fragment(links, delivery, header.frame, message);
@@ -374,15 +376,28 @@ fn forward_fragment(
     source: HostId,
     frame: &CachedFrame,
     body: &Bytes,
+    completes_frame: bool,
 ) {
     let (kind, captured_at) = (position.route.kind, frame.captured_at);
     for output in position.iter_destinations(source) {
+        let lead = output.estimate_remaining_delay(frame.keyframe);
+        let usual_delay = (frame.usual_age + output.estimate_remaining_delay(false))
+            .clamp(read_experiment!("FLOOR", 0), read_experiment!("CEILING", 10_000));
+        let weight = read_experiment!("WEIGHT", 100).as_millis() as u32;
+        let recent = output.sent_age.saturating_sub(frame.usual_age)
+            * read_experiment!("RECENT", 0).as_millis() as u32
+            / 100;
+        let send_by = captured_at + frame.usual_age + recent
+            - usual_delay * weight / 100
+            - (lead - output.estimate_remaining_delay(false));
         let urgency = if frame.excess || output.is_deferred {
             Urgency::Excess
         } else if output.is_unrequested() {
-            Urgency::Repair(output.estimate_remaining_delay())
+            Urgency::Repair(lead)
+        } else if completes_frame && kind == TrackKind::Video {
+            Urgency::FrameEnd(send_by)
         } else {
-            Urgency::Lead(output.estimate_remaining_delay())
+            Urgency::Lead(send_by)
         };
         links.send_fragment(output.host, kind, captured_at, urgency, body);
         repetitions.record_fragment(links.now, output, kind, captured_at, body);

@@ -192,6 +192,7 @@ impl Network {
         let message = OutboundMessage {
             send_by: now,
             retransmitted: false,
+            reports_sending: false,
             class,
             origin_time: now,
             expires_at: now + lifetime,

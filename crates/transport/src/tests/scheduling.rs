@@ -128,6 +128,7 @@ fn order_is_by_class_then_origin_time_across_peers() {
             expires_at,
             send_by: origin_time,
             retransmitted: false,
+            reports_sending: false,
             body: vec![0; 500].into(),
         };
         endpoint.send_message(now, HostId(peer), message);
