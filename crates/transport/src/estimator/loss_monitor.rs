@@ -18,6 +18,8 @@ const MIN_LOSSY_REPORTS: u32 = 3;
 const MAX_LOSS_AGE: Duration = Duration::from_millis(200);
 /// After a decrease that did not reduce the loss, loss is ignored for this long.
 const SUSPENSION: Duration = Duration::from_secs(30);
+/// A decrease this soon after one whose trial gave no verdict is reverted together with it.
+const MAX_RETRIAL_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct LinkLoss {
@@ -46,7 +48,9 @@ pub enum LossVerdict {
 }
 
 /// A decrease whose effect the current window measures.
+#[derive(Clone, Copy)]
 struct Trial {
+    started_at: MonotonicTime,
     loss_ratio: f64,
     previous_estimate_bps: u64,
 }
@@ -55,6 +59,8 @@ pub struct LossMonitor {
     links: BTreeMap<HostId, LinkLoss>,
     ignore_until: MonotonicTime,
     trial: Option<Trial>,
+    /// Unlike `trial`, it outlasts windows that give no verdict.
+    latest_trial: Option<Trial>,
     /// `MonotonicTime::MAX` until a lossy report opens a window.
     pub evaluate_at: MonotonicTime,
 }
@@ -65,6 +71,7 @@ impl LossMonitor {
             links: BTreeMap::new(),
             ignore_until: MonotonicTime::MIN,
             trial: None,
+            latest_trial: None,
             evaluate_at: MonotonicTime::MAX,
         }
     }
@@ -109,7 +116,8 @@ impl LossMonitor {
     ) -> Option<LossVerdict> {
         let (loss_ratio, trial) = (self.measure_shared_loss(peer_count), self.trial.take());
         let capacity_bps = self.links.values().map(LinkLoss::compute_delivery_rate_bps).sum();
-        self.ignore_packets_until(self.ignore_until);
+        self.links.clear();
+        self.evaluate_at = MonotonicTime::MAX;
         let loss_ratio = loss_ratio?;
         if let Some(trial) = trial.filter(|trial| loss_ratio > trial.loss_ratio * 0.6) {
             self.ignore_until = now + SUSPENSION;
@@ -118,17 +126,22 @@ impl LossMonitor {
             });
         }
         self.ignore_until = now;
-        self.trial = Some(Trial { loss_ratio, previous_estimate_bps: estimate_bps });
-
+        let previous_estimate_bps = (self.latest_trial)
+            .filter(|latest| trial.is_none() && now - latest.started_at < MAX_RETRIAL_DELAY)
+            .map_or(estimate_bps, |latest| latest.previous_estimate_bps.max(estimate_bps));
+        self.trial = Some(Trial { started_at: now, loss_ratio, previous_estimate_bps });
+        self.latest_trial = self.trial;
         Some(LossVerdict::Bottleneck { capacity_bps })
     }
 
     /// Returns the loss ratio if it exceeds the threshold and most links lose packets repeatedly.
     fn measure_shared_loss(&self, peer_count: usize) -> Option<f64> {
         let links = self.links.values();
+        // The window before a trial has already ruled out an outage.
+        let min_report_count = if self.trial.is_some() { 1 } else { MIN_LOSSY_REPORTS };
         let lossy_count = links
             .clone()
-            .filter(|link| link.lossy_report_count >= MIN_LOSSY_REPORTS && link.has_recent_loss)
+            .filter(|link| link.lossy_report_count >= min_report_count && link.has_recent_loss)
             .count();
         let is_shared =
             lossy_count >= PEER_QUORUM.min(peer_count) && 2 * lossy_count > links.clone().count();

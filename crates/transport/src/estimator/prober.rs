@@ -15,6 +15,8 @@ const LOSS_OBSERVATION_TIME: Duration = Duration::from_millis(450);
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_INTERVAL: Duration = Duration::from_secs(2);
 const FEEDBACK_TIMEOUT: Duration = Duration::from_millis(500);
+/// A larger pacing deficit, as a share of the estimate, can hide an increase from a probe.
+const MAX_CONCLUSIVE_DEFICIT_SHARE: f64 = 0.125;
 
 pub struct Prober {
     /// When the next probe starts, or the current one stops sending or waiting for feedback.
@@ -129,6 +131,13 @@ impl Prober {
             evaluate_probe(&probe, estimate).filter(|_| !probe.has_excessive_loss())
         {
             self.apply_capacity(now, capacity_bps, estimate);
+        }
+        // A probe that only pacing limited is no reason to back off.
+        if !self.is_loss_limited
+            && probe.compute_pacing_deficit_bps()
+                > estimate.current_bps as f64 * MAX_CONCLUSIVE_DEFICIT_SHARE
+        {
+            self.interval = MIN_INTERVAL;
         }
         if !self.is_increasing {
             self.timeout = probe.get_end_time() + self.interval;
