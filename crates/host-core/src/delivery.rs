@@ -49,7 +49,6 @@ struct TrackDelivery {
     /// The rendition whose route dropped this host most recently, and the capture time of that.
     dropped_rendition: Option<(u8, MonotonicTime)>,
     needs_keyframe: bool,
-    delivered_at: MonotonicTime,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
     /// A later track has the same name, so readers could take a frame of this one for a replay.
@@ -129,7 +128,6 @@ impl Delivery {
                 rendition_ended: false,
                 dropped_rendition: None,
                 needs_keyframe: false,
-                delivered_at: MonotonicTime::MIN,
                 next_keyframe_request_at: MonotonicTime::MIN,
                 removed_at: None,
                 is_replaced,
@@ -197,19 +195,6 @@ impl Delivery {
         let is_consecutive = last.is_some_and(|last| {
             last.incarnation == position.incarnation && last.sequence + 1 == position.sequence
         });
-        let gap_time = links.now - std::mem::replace(&mut track.delivered_at, links.now);
-        if is_consecutive && gap_time > read_experiment!("LOG", 1_000_000) {
-            eprintln!(
-                "GAP {} {} {number} {} {} {} {} {}",
-                gap_time.as_millis(),
-                track.name,
-                links.local_host,
-                frame.get_fragment_count(),
-                frame.repaired_indexes.len(),
-                number - segment.first_frame,
-                (links.now - frame.captured_at).as_millis()
-            );
-        }
         let gap = !is_consecutive || (changes_rendition && !header.keyframe);
 
         track.needs_keyframe = segment.route.kind == TrackKind::Video

@@ -9,18 +9,6 @@
 //!                            delivery -> HostEvent::Frame
 //! ```
 
-macro_rules! read_experiment {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| {
-            let value = std::env::var(concat!("TRACKMESH_EXPERIMENT_", $name));
-            std::time::Duration::from_millis(
-                value.map_or($default, |value| value.parse().expect("milliseconds")),
-            )
-        });
-        *VALUE
-    }};
-}
-
 mod control;
 mod delivery;
 mod edit_witness;

@@ -23,15 +23,15 @@ const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
 /// A working director has stopped planning with a host that has been silent for this long.
 const MAX_REPLANNING_DELAY: Duration = Duration::from_secs(1);
 /// Parity counts as this much younger than its frame, so that it delays fewer original fragments.
-const PARITY_LAG: Duration = Duration::from_millis(40);
+const PARITY_LAG: Duration = Duration::from_millis(50);
 
 /// Orders a fragment among those of its kind, which otherwise leave oldest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     /// The fragment counts as this much older.
-    Lead(MonotonicTime),
+    Lead(Duration),
     /// The same for the fragment that completes a video frame. The transport reports its sending.
-    FrameEnd(MonotonicTime),
+    FrameEnd(Duration),
     /// Backfill or an unrequested repair, with this lead.
     Repair(Duration),
     /// Redundancy that follows a frame with this lead.
@@ -68,12 +68,10 @@ impl Links<'_> {
             origin_time: captured_at,
             expires_at,
             send_by: match urgency {
-                Urgency::Lead(time) | Urgency::FrameEnd(time) => time,
-                Urgency::Repair(lead) => captured_at - lead - read_experiment!("BACKFILL", 200),
-                Urgency::Parity(lead) => {
+                Urgency::Lead(lead) | Urgency::FrameEnd(lead) | Urgency::Repair(lead) => {
                     captured_at - lead
-                        + read_experiment!("PARITY_LAG", PARITY_LAG.as_millis() as u64)
                 }
+                Urgency::Parity(lead) => captured_at - lead + PARITY_LAG,
                 Urgency::Excess | Urgency::Repetition => expires_at,
             },
             retransmitted: matches!(

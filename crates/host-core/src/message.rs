@@ -143,7 +143,7 @@ pub struct RepairRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RepairCause {
-    /// The parent delivers, but one frame is close to its deadline. Covers only `holdings`.
+    /// One frame is close to its deadline, or the parent is about to be suspected. Covers only `holdings`.
     Hole,
     /// The parent is alive and delivers nothing in time.
     Lag,
@@ -189,6 +189,10 @@ pub fn encode_observation(observation: Observation) -> Bytes {
 
 pub fn encode_segment(segment: &Segment) -> Bytes {
     [&[SEGMENT_TAG], codec::encode_wire(segment).as_slice()].concat().into()
+}
+
+pub fn is_segment(message: &[u8]) -> bool {
+    message.first() == Some(&SEGMENT_TAG)
 }
 
 /// Splits a frame into messages that share one buffer.
@@ -250,6 +254,12 @@ pub fn assemble_frame<'a>(
     let (header, payload) = postcard::take_from_bytes(&data).ok()?;
     data.advance(data.len() - payload.len());
     Some((header, data))
+}
+
+/// Returns the header of the frame whose first fragment is `message`.
+pub fn decode_frame_header(message: &[u8]) -> Option<FrameHeader> {
+    let (_, header) = postcard::from_bytes::<(PackedFragmentHeader, FrameHeader)>(message).ok()?;
+    Some(header)
 }
 
 /// Returns `None` if `message` is malformed.

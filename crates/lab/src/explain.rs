@@ -39,7 +39,7 @@ pub enum DelayCause {
     Detection,
     /// From a repair request until the supplier sent the frame's last fragment.
     Backfill,
-    /// Waiting at the receiver for earlier frames.
+    /// Waiting at the receiver for earlier frames or for the frame's segment.
     Reordering,
 }
 

@@ -100,6 +100,8 @@ impl Connection {
     pub fn get_status(&self) -> LinkStatus {
         LinkStatus {
             suspected: self.liveness.is_suspected(),
+            heartbeat_overdue: self.liveness.heartbeat_overdue
+                && self.liveness.last_received_at >= self.inbound_congested_until,
             fast_heartbeats: self.liveness.receives_fast_heartbeats,
             last_received_at: self.liveness.last_received_at,
             last_contact_at: self.liveness.get_last_contact_time(),
@@ -216,7 +218,6 @@ impl Connection {
             self.loss_detector.record_gap(now, expected_number..number);
             let arrival = Arrival {
                 fast_heartbeats: preamble.fast_heartbeats,
-                is_long: self.clock.get_min_round_trip() >= read_experiment!("LONG", 90),
                 is_full: get_free_bytes(plaintext) == 0,
                 follows_random_loss: number > expected_number
                     && now >= self.inbound_congested_until,

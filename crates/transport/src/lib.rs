@@ -4,18 +4,6 @@
 //! performs no I/O and reads no clock, so one seed gives one trace. `docs/wire-format.md`
 //! specifies the datagrams.
 
-macro_rules! read_experiment {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| {
-            let value = std::env::var(concat!("TRACKMESH_EXPERIMENT_", $name));
-            std::time::Duration::from_millis(
-                value.map_or($default, |value| value.parse().expect("milliseconds")),
-            )
-        });
-        *VALUE
-    }};
-}
-
 mod black_hole;
 mod cipher;
 mod clock;

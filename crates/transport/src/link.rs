@@ -95,7 +95,7 @@ impl Link {
     pub fn set_fast_heartbeats(&mut self, enabled: bool) {
         self.fast_heartbeats = enabled;
         if let Some(connection) = &mut self.connection {
-            connection.liveness.set_fast_heartbeats(enabled);
+            connection.liveness.set_fast_heartbeats(enabled, connection.clock.get_min_round_trip());
         }
     }
 

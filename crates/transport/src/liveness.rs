@@ -12,6 +12,12 @@ const SLOW_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const SUSPECTED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// Fast heartbeats after a message or the end of the promise. They reveal tail loss.
 const TRAILING_HEARTBEAT_COUNT: u8 = 3;
+/// A peer sends no silence report until it has learned of the promise, so a new promise is repeated
+/// often enough to outlast a loss burst.
+const ANNOUNCEMENT_COUNT: u8 = 10;
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(4);
+/// A shorter link recovers in time without silence reports.
+const MIN_ANNOUNCED_ROUND_TRIP: Duration = Duration::from_millis(50);
 
 const MIN_FAST_TIMEOUT: Duration = Duration::from_millis(65);
 const MAX_FAST_TIMEOUT: Duration = Duration::from_millis(160);
@@ -41,7 +47,6 @@ const MAX_REPORTED_SILENCE: Duration = Duration::from_millis(105);
 pub struct Arrival {
     pub fast_heartbeats: bool,
     pub is_full: bool,
-    pub is_long: bool,
     /// Whether the packet before it is missing, on a link without recent congestion.
     pub follows_random_loss: bool,
 }
@@ -62,6 +67,9 @@ pub struct Liveness {
     pub last_received_at: MonotonicTime,
     /// Whether the silence timeout has expired.
     pub silent: bool,
+    /// Whether the fast timeout expires within one heartbeat interval, or has expired. The timer of
+    /// the silence reports updates it.
+    pub heartbeat_overdue: bool,
     /// `last_received_at`, advanced by the local stalls since then.
     silence_start: MonotonicTime,
     fast_timeout: Duration,
@@ -75,6 +83,8 @@ pub struct Liveness {
     last_sent_at: MonotonicTime,
     last_sent_bare: bool,
     trailing_heartbeat_count: u8,
+    /// The packets that must still announce a new promise of fast heartbeats.
+    announcement_count: u8,
 }
 
 impl Liveness {
@@ -85,6 +95,7 @@ impl Liveness {
             has_black_hole: false,
             last_received_at: now,
             silent: false,
+            heartbeat_overdue: false,
             silence_start: now,
             fast_timeout: MIN_FAST_TIMEOUT,
             next_report_silence: FIRST_REPORT_SILENCE,
@@ -94,6 +105,7 @@ impl Liveness {
             last_sent_at: now,
             last_sent_bare: false,
             trailing_heartbeat_count: TRAILING_HEARTBEAT_COUNT,
+            announcement_count: 0,
         }
     }
 
@@ -114,15 +126,19 @@ impl Liveness {
         self.querying || self.probe.is_some()
     }
 
-    pub fn set_fast_heartbeats(&mut self, enabled: bool) {
+    pub fn set_fast_heartbeats(&mut self, enabled: bool, round_trip: Duration) {
         if self.sends_fast_heartbeats && !enabled {
             self.trailing_heartbeat_count = 2 * TRAILING_HEARTBEAT_COUNT;
+        }
+        if !self.sends_fast_heartbeats && enabled && round_trip >= MIN_ANNOUNCED_ROUND_TRIP {
+            self.announcement_count = ANNOUNCEMENT_COUNT;
         }
         self.sends_fast_heartbeats = enabled;
     }
 
     pub fn record_sent(&mut self, now: MonotonicTime, has_reliable_message: bool) {
         self.last_sent_at = now;
+        self.announcement_count = self.announcement_count.saturating_sub(1);
         self.last_sent_bare = !has_reliable_message;
         let minimum = if has_reliable_message { TRAILING_HEARTBEAT_COUNT } else { 0 };
         self.trailing_heartbeat_count =
@@ -147,18 +163,12 @@ impl Liveness {
         self.last_received_at = now;
         self.silence_start = now;
         self.silent = false;
+        self.heartbeat_overdue = false;
         self.querying = false;
         self.report_credit = self.report_credit.saturating_add(1);
         let is_mid_frame = arrival.is_full && self.report_credit >= PACKETS_PER_REPORT;
-        self.next_report_silence = if is_mid_frame && arrival.is_long {
-            read_experiment!("MID", 14)
-        } else if is_mid_frame {
-            MID_FRAME_REPORT_SILENCE
-        } else if arrival.is_long && self.report_credit >= 2 * PACKETS_PER_REPORT {
-            read_experiment!("FIRST", 32)
-        } else {
-            FIRST_REPORT_SILENCE
-        };
+        self.next_report_silence =
+            if is_mid_frame { MID_FRAME_REPORT_SILENCE } else { FIRST_REPORT_SILENCE };
     }
 
     /// Returns whether to send feedback now, from which the peer infers the loss of its packets.
@@ -199,6 +209,8 @@ impl Liveness {
 
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         self.silent |= now >= self.get_silence_deadline();
+        self.heartbeat_overdue |= self.receives_fast_heartbeats
+            && now + FAST_HEARTBEAT_INTERVAL >= self.get_silence_deadline();
         self.querying |= now >= self.silence_start + SLOW_QUERY_DELAY;
         if let Some(probe) = &mut self.probe {
             probe.failed |= now >= probe.deadline;
@@ -223,7 +235,9 @@ impl Liveness {
     pub fn get_heartbeat_time(&self) -> MonotonicTime {
         let is_trailing = self.trailing_heartbeat_count > 0;
         let is_probing = self.needs_feedback() && !self.is_suspected();
-        let interval = if is_probing || (is_trailing && self.last_sent_bare) {
+        let interval = if self.announcement_count > 0 {
+            ANNOUNCEMENT_INTERVAL
+        } else if is_probing || (is_trailing && self.last_sent_bare) {
             REPEAT_HEARTBEAT_INTERVAL
         } else if self.sends_fast_heartbeats || is_trailing {
             FAST_HEARTBEAT_INTERVAL

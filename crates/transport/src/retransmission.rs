@@ -1,7 +1,8 @@
 //! The sent messages of one connection, and which of them to send again.
 //!
 //! A NACK causes one *retransmission*, which is cached under its own packet number. A *speculative
-//! copy* is sent without proof of a loss, which saves a round trip if there was one.
+//! copy* is sent without proof of a loss, which saves a round trip if there was one. If it precedes
+//! the NACK, it counts as that retransmission.
 
 use std::collections::VecDeque;
 use std::collections::vec_deque::IterMut;
@@ -20,9 +21,9 @@ const MAX_OVERDUE_COPIES: usize = 8;
 /// Each silence report repeats this many of the oldest overdue messages, which block delivery.
 const REPEATED_OVERDUE_COUNT: usize = 2;
 /// Keeps a retransmission and its copies out of one loss burst.
-const COPY_INTERVAL: Duration = Duration::from_millis(20);
-/// A message with this many copies gets no more from a repeated NACK.
-const MAX_NACKED_COPIES: u8 = 2;
+const COPY_INTERVAL: Duration = Duration::from_millis(16);
+/// The copies of one message that repeated NACKs can cause.
+const MAX_NACKED_COPIES: u8 = 3;
 /// A shorter link has time for a second retransmission, so a repeated NACK causes no copy.
 const MIN_NACKED_COPY_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// A message that is sent again counts as this much older, so it passes the bursts of keyframes.
@@ -60,8 +61,7 @@ struct CachedMessage {
     queued: QueuedMessage,
     /// Whether a later packet carries the message and is cached in its turn.
     is_replaced: bool,
-    /// The copies after the one that replaced it.
-    copy_count: u8,
+    nacked_copy_count: u8,
     /// The predicted arrival of the latest retransmission or copy.
     latest_arrival_time: MonotonicTime,
 }
@@ -105,7 +105,6 @@ impl ResendTarget<'_> {
             && budget.charge_message(&cached.queued, capacity_bytes)
         {
             self.counters.speculative_copies += 1;
-            cached.copy_count = cached.copy_count.saturating_add(cached.is_replaced.into());
             self.push_message(cached, true);
         }
     }
@@ -133,7 +132,7 @@ impl RetransmissionCache {
             packet_number,
             queued,
             is_replaced: false,
-            copy_count: 0,
+            nacked_copy_count: 0,
             latest_arrival_time: MonotonicTime::MIN,
         });
     }
@@ -155,14 +154,13 @@ impl RetransmissionCache {
         for cached in media.chain(select_packets(&mut self.control, &numbers)) {
             let is_media = cached.queued.message.class != MessageClass::Control;
             if cached.is_replaced {
-                let is_due = target.arrival_time
-                    >= cached.latest_arrival_time
-                        + COPY_INTERVAL.min(read_experiment!("COPY_INTERVAL", 20));
+                let is_due = target.arrival_time >= cached.latest_arrival_time + COPY_INTERVAL;
                 if is_media
                     && is_due
                     && target.round_trip >= MIN_NACKED_COPY_ROUND_TRIP
-                    && cached.copy_count < MAX_NACKED_COPIES
+                    && cached.nacked_copy_count < MAX_NACKED_COPIES
                 {
+                    cached.nacked_copy_count += 1;
                     target.push_copy(cached, &mut self.speculation_budget);
                 }
             } else if cached.queued.message.expires_at < target.arrival_time {
@@ -179,9 +177,11 @@ impl RetransmissionCache {
         }
     }
 
-    /// Sends speculative copies of the media in the overdue packets `numbers`.
+    /// Sends speculative copies of the messages in the overdue packets `numbers`. Control messages
+    /// go first, because media can depend on them.
     pub fn handle_overdue_packets(&mut self, numbers: Range<i64>, target: &mut ResendTarget) {
-        let overdue = select_packets(&mut self.media, &numbers).enumerate();
+        let control = select_packets(&mut self.control, &numbers);
+        let overdue = control.chain(select_packets(&mut self.media, &numbers)).enumerate();
         let due = overdue
             .filter(|(index, cached)| *index < REPEATED_OVERDUE_COUNT || !cached.is_replaced);
         for (_, cached) in due.take(MAX_OVERDUE_COPIES) {

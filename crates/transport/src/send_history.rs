@@ -91,19 +91,14 @@ impl SendHistory {
     }
 
     /// Returns the packets that should have arrived during the `silence` after packet `number`.
+    /// Jitter delays consecutive packets together, so only the first needs the margin.
     pub fn find_overdue_packets(&self, number: i64, silence: Duration) -> Range<i64> {
         let first_number = self.next_number - self.packets.len() as i64;
-        if number + 1 != first_number {
+        let max_sent_at = self.last_reported.sent_at + silence;
+        if number + 1 != first_number
+            || self.packets.front().is_none_or(|first| first.sent_at + JITTER_MARGIN > max_sent_at)
+        {
             return 0..0;
-        }
-        let margin = JITTER_MARGIN.min(
-            silence
-                .saturating_sub(Duration::from_millis(2))
-                .max(read_experiment!("MID", 14) - Duration::from_millis(2)),
-        );
-        let mut max_sent_at = self.last_reported.sent_at + silence - margin;
-        if self.packets.front().is_some_and(|packet| packet.sent_at <= max_sent_at) {
-            max_sent_at += read_experiment!("FOLLOWERS", 12);
         }
         let count = self.packets.partition_point(|packet| packet.sent_at <= max_sent_at);
         first_number..first_number + count as i64

@@ -76,6 +76,8 @@ pub enum TransportEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkStatus {
     pub suspected: bool,
+    /// Whether the peer's fast heartbeats are overdue, on a link without recent congestion.
+    pub heartbeat_overdue: bool,
     /// Whether the peer promises fast heartbeats to this endpoint.
     pub fast_heartbeats: bool,
     pub last_received_at: MonotonicTime,

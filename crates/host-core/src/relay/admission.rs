@@ -80,7 +80,7 @@ struct Candidate {
     bitrate_bps: u64,
 }
 
-/// Decides which outputs send, and declines the others. Returns the hosts that are supplied.
+/// Decides which outputs send, and declines the others. Returns the hosts that need fast heartbeats.
 ///
 /// A host that is `leaving` declines every relayed copy but keeps sending it.
 pub(super) fn admit_outputs(
@@ -89,7 +89,7 @@ pub(super) fn admit_outputs(
     leaving: bool,
 ) -> BTreeSet<HostId> {
     let restrictions = find_copies_over_budget(links, streams);
-    let mut supplied_hosts = BTreeSet::new();
+    let mut monitoring_hosts = BTreeSet::new();
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
         let is_active = stream.is_active(links.now);
@@ -117,29 +117,16 @@ pub(super) fn admit_outputs(
                 output.sending = !is_shed && !links.is_absent(output.host);
                 output.one_way_delay = links.get_round_trip(output.host) / 2;
                 if output.sending && is_active {
-                    supplied_hosts.insert(output.host);
+                    monitoring_hosts.insert(output.host);
                 }
                 output.lease.is_none_or(|lease| output.sending && lease.expires_at > links.now)
             });
-            if is_active && Some(route) == current_route {
-                for output in position.outputs.iter().filter(|output| output.lease.is_none()) {
-                    if let Some(backup) =
-                        position.find_node(output.host).and_then(|node| node.backup)
-                    {
-                        let backup = position.route.get_node(backup).host;
-                        if output.one_way_delay + links.get_round_trip(backup) / 2
-                            > read_experiment!("WATCH", 10_000)
-                            || output.one_way_delay.abs_diff(links.get_round_trip(backup) / 2)
-                                > read_experiment!("WATCH_DIFFERENCE", 10_000)
-                        {
-                            supplied_hosts.insert(backup);
-                        }
-                    }
-                }
+            if is_active {
+                monitoring_hosts.extend(position.iter_distant_backups(links));
             }
         }
     }
-    supplied_hosts
+    monitoring_hosts
 }
 
 pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, route: RouteId) {

@@ -10,7 +10,9 @@ use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::links::FRAME_LIFETIME;
-use crate::message::{FragmentHeader, Holding, PARITY_GROUP_COUNT, reconstruct_fragment};
+use crate::message::{
+    FragmentHeader, Holding, PARITY_GROUP_COUNT, decode_frame_header, reconstruct_fragment,
+};
 
 /// A full window refuses fragments until frames expire.
 const MAX_WINDOW_FRAMES: usize = 4096;
@@ -26,8 +28,8 @@ pub(crate) struct CachedFrame {
     pub segment: u32,
     pub captured_at: MonotonicTime,
     pub excess: bool,
+    /// False until the first fragment has arrived, and for a frame that has no other.
     pub keyframe: bool,
-    pub usual_age: Duration,
     /// False for an excess frame that met a busy uplink.
     pub forwardable: bool,
     /// The single fragment of an audio frame needs no allocation.
@@ -114,7 +116,6 @@ pub(crate) struct FrameWindow {
     /// Copies of the first and last of `frames`, so that most calls need not read the heap.
     bounds: Option<[FramePosition; 2]>,
     byte_count: usize,
-    pub usual_age: Duration,
     /// The next frame to release in order; `None` until the starting frame is known.
     cursor: Option<u64>,
     /// The latest frame at or before the cursor with a known capture time.
@@ -180,7 +181,6 @@ impl FrameWindow {
                 excess: header.excess,
                 forwardable,
                 keyframe: false,
-                usual_age: self.usual_age,
                 fragments: SmallVec::with_capacity(capacity),
                 parities: Vec::new(),
                 received_count: 0,
@@ -207,8 +207,7 @@ impl FrameWindow {
         }
         frame.fragments[index] = Some(message.clone());
         if index == 0 && !header.last {
-            frame.keyframe = crate::message::assemble_frame([message].into_iter())
-                .is_some_and(|(header, _)| header.keyframe);
+            frame.keyframe = decode_frame_header(message).is_some_and(|header| header.keyframe);
         }
         frame.received_count += 1;
         frame.has_last |= header.last;

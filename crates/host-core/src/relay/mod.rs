@@ -2,12 +2,14 @@
 
 mod admission;
 mod backlog;
+mod forwarder;
 mod frame_window;
 mod parity;
 mod position;
 mod repair;
 mod repetition;
 mod stream;
+mod subtree;
 mod upstream;
 
 use std::collections::BTreeSet;
@@ -38,8 +40,8 @@ type Streams = SmallMap<StreamId, Box<Stream>>;
 pub(crate) struct Relay {
     streams: Streams,
     pub delivery: Delivery,
-    /// The peers to which this host sends media, and therefore fast heartbeats.
-    supplied_hosts: BTreeSet<HostId>,
+    /// The peers that get fast heartbeats: those that this host supplies, and their distant backups.
+    monitoring_hosts: BTreeSet<HostId>,
     leaving: bool,
     backlog: BacklogMonitor,
     next_maintenance_at: MonotonicTime,
@@ -52,7 +54,7 @@ impl Relay {
         Self {
             streams: Streams::default(),
             delivery: Delivery::new(now),
-            supplied_hosts: BTreeSet::new(),
+            monitoring_hosts: BTreeSet::new(),
             leaving: false,
             backlog: BacklogMonitor::default(),
             next_maintenance_at: now,
@@ -113,7 +115,7 @@ impl Relay {
             && let Some(stream) = self.streams.get_mut(&header.stream)
             && stream.incarnation == header.incarnation
         {
-            stream.protect_sent_frame(links, peer, header.frame);
+            stream.protect_sent_frame(links, peer, &header);
         }
     }
 
@@ -272,11 +274,11 @@ impl Relay {
 
     fn admit_outputs(&mut self, links: &mut Links) {
         self.next_admission_at = links.now + ADMISSION_INTERVAL;
-        let supplied_hosts = admission::admit_outputs(links, &mut self.streams, self.leaving);
-        for host in supplied_hosts.union(&self.supplied_hosts) {
-            links.endpoint.set_fast_heartbeats(links.now, *host, supplied_hosts.contains(host));
+        let monitoring_hosts = admission::admit_outputs(links, &mut self.streams, self.leaving);
+        for host in monitoring_hosts.union(&self.monitoring_hosts) {
+            links.endpoint.set_fast_heartbeats(links.now, *host, monitoring_hosts.contains(host));
         }
-        self.supplied_hosts = supplied_hosts;
+        self.monitoring_hosts = monitoring_hosts;
     }
 }
 

@@ -2,47 +2,84 @@
 //!
 //! The groups are interleaved, so they repair any burst of up to `PARITY_GROUP_COUNT` datagrams.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::route::compute_transfer_bytes;
+use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
 use super::frame_window::CachedFrame;
 use super::stream::Stream;
 use crate::links::{Links, Urgency};
-use crate::message::{PARITY_GROUP_COUNT, encode_parity};
+use crate::message::{FragmentHeader, PARITY_GROUP_COUNT, encode_parity};
+
+/// The parity groups and the last fragment.
+const MAX_REDUNDANT_MESSAGES: usize = PARITY_GROUP_COUNT + 1;
+/// On a shorter link, a retransmission arrives about as early as parity.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(45);
+/// The most that queues and a retransmission may add to the interval between two frames.
+const MAX_UNPROTECTED_DELAY: Duration = Duration::from_millis(125);
+/// On a very long link, the next three limits keep parity to a small share of the frames.
+const MIN_DELAY_INCREASE: Duration = Duration::from_millis(25);
+/// A frame with a smaller increase needs this many fragments, so parity adds at most half.
+const MIN_FRAGMENT_COUNT: usize = 2 * MAX_REDUNDANT_MESSAGES;
+/// It must also be this many times as long as the previous frame.
+const MIN_SIZE_RATIO: usize = 3;
+/// Parity is not part of the plan, so it fills the uplink's queue at most to this delay.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
+
+/// A video frame whose last fragment for one output has left the queue.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SentFrame {
+    age: Duration,
+    fragment_count: usize,
+}
+
+impl SentFrame {
+    fn needs_parity(self, previous: Self, round_trip: Duration) -> bool {
+        let delay_increase = self.age.saturating_sub(previous.age);
+        let is_large =
+            self.fragment_count >= MIN_FRAGMENT_COUNT.max(previous.fragment_count * MIN_SIZE_RATIO);
+        round_trip >= MIN_ROUND_TRIP
+            && delay_increase + round_trip > MAX_UNPROTECTED_DELAY
+            && (is_large || delay_increase >= MIN_DELAY_INCREASE)
+    }
+}
 
 impl Stream {
-    /// The last fragment of frame `number` for `peer` has just left the queue.
-    pub fn protect_sent_frame(
-        &mut self,
-        links: &mut Links,
-        peer: HostId,
-        number: u64,
-    ) -> Option<()> {
-        // A frame that overtook an earlier one does not end a gap.
-        let frame =
-            self.window.get_frame(number).filter(|_| Some(number) < self.window.cursor())?;
-        let position = self.positions.get_mut(&self.segments.get(&frame.segment)?.route_id)?;
-        let output = position.outputs.iter_mut().find(|output| output.host == peer)?;
-        let age = links.now - frame.captured_at;
-        let delay_increase = age.saturating_sub(std::mem::replace(&mut output.sent_age, age));
-        let round_trip = output.one_way_delay * 2;
-        let limit = if frame.keyframe {
-            read_experiment!("KEY_GAP", 125)
-        } else {
-            read_experiment!("DELTA_GAP", 125)
-        };
-        if delay_increase >= read_experiment!("INCREASE", 15)
-            && round_trip >= read_experiment!("PARITY_RTT", 30)
-            && delay_increase + round_trip > limit
-            && links.endpoint.queue_delay() <= read_experiment!("PARITY_QUEUE", 90)
-            && !links.was_outbound_congested(peer)
+    /// The fragment with `header`, which completes its frame at `peer`, has just left the queue.
+    pub fn protect_sent_frame(&mut self, links: &mut Links, peer: HostId, header: &FragmentHeader) {
+        // A frame that has passed an earlier one does not end a delivery gap.
+        if Some(header.frame) < self.window.cursor()
+            && let Some(frame) = self.window.get_frame(header.frame)
+            && frame.is_complete()
+            && let Some(live) = self.segments.get(&header.segment)
+            && let Some(position) = self.positions.get_mut(&live.route_id)
+            && let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer)
         {
-            let urgency = Urgency::Parity(output.estimate_remaining_delay(frame.keyframe));
-            for body in encode_redundancy(frame) {
-                links.send_fragment(peer, position.route.kind, frame.captured_at, urgency, &body);
+            let fragment_count = frame.get_fragment_count();
+            let sent = SentFrame { age: links.now - frame.captured_at, fragment_count };
+            let previous = std::mem::replace(&mut output.previous_frame, sent);
+            let byte_count = fragment_count.min(MAX_REDUNDANT_MESSAGES) * MAX_MEDIA_MESSAGE_BYTES;
+            let free_time = MAX_QUEUE_DELAY.saturating_sub(links.endpoint.estimate_video_delay());
+            if sent.needs_parity(previous, output.one_way_delay * 2)
+                && byte_count
+                    <= compute_transfer_bytes(links.endpoint.uplink_estimate_bps(), free_time)
+                && !links.was_outbound_congested(peer)
+            {
+                let urgency = Urgency::Parity(self.forwarder.compute_lead(output, frame));
+                for body in encode_redundancy(frame) {
+                    links.send_fragment(
+                        peer,
+                        position.route.kind,
+                        frame.captured_at,
+                        urgency,
+                        &body,
+                    );
+                }
             }
         }
-        Some(())
     }
 }
 

@@ -7,12 +7,15 @@ use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::route::{Route, RouteNode};
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::parity::SentFrame;
+use super::subtree::{Subtree, measure_subtrees};
 use super::upstream::Upstream;
 use crate::links::Links;
 use crate::message::RepairCause;
 
-/// The assumed delay of a hop that this host cannot measure.
-const RELAY_HOP_DELAY: Duration = Duration::from_millis(35);
+/// If the one-way delays to a child and to its backup sum to more, a repair that the child requests
+/// after this host's failure can miss the deadline.
+const MAX_REQUESTED_REPAIR_DISTANCE: Duration = Duration::from_millis(105);
 /// An unrequested lease lasts one round trip plus this time, unless its holder asks for it.
 const PROVISIONAL_LEASE_MARGIN: Duration = Duration::from_millis(200);
 
@@ -39,15 +42,12 @@ pub(crate) struct Output {
     pub is_deferred: bool,
     /// Of the link to `host`, as of the last admission.
     pub one_way_delay: Duration,
-    /// The hops from `host` to its farthest descendant.
-    pub subtree_height: u32,
-    pub serial_copy_count: u32,
-    /// The age at which the latest video frame left the queue.
-    pub sent_age: Duration,
+    pub subtree: Subtree,
+    pub previous_frame: SentFrame,
 }
 
 impl Output {
-    pub fn new(host: HostId, lease: Option<Lease>, subtree_height: u32) -> Self {
+    pub fn new(host: HostId, lease: Option<Lease>) -> Self {
         let one_way_delay = Duration::ZERO;
         Self {
             host,
@@ -56,23 +56,13 @@ impl Output {
             declined: false,
             is_deferred: false,
             one_way_delay,
-            subtree_height,
-            serial_copy_count: 0,
-            sent_age: Duration::ZERO,
+            subtree: Subtree::default(),
+            previous_frame: SentFrame::default(),
         }
     }
 
     pub fn is_unrequested(&self) -> bool {
         self.lease.is_some_and(|lease| lease.first_pushed_frame.is_some())
-    }
-
-    /// Returns the estimated time from this host to the farthest receiver of the copy.
-    pub fn estimate_remaining_delay(&self, keyframe: bool) -> Duration {
-        let keyframe_lead =
-            read_experiment!("KEY", 0) + read_experiment!("SERIAL", 0) * self.serial_copy_count;
-        self.one_way_delay
-            + RELAY_HOP_DELAY.min(read_experiment!("HOP", 35)) * self.subtree_height
-            + keyframe_lead * u32::from(keyframe)
     }
 }
 
@@ -96,38 +86,12 @@ impl RoutePosition {
     /// Returns `None` if `host` is not in `route`.
     pub fn new(route: &Arc<Route>, host: HostId) -> Option<Self> {
         let index = route.find_index(host)?;
-        let mut subtree_sizes = vec![1_u32; route.nodes.len()];
-        let mut heights = vec![0_u32; route.nodes.len()];
-        for (child, node) in route.nodes.iter().enumerate().rev() {
-            if let Some(parent) = node.parent {
-                subtree_sizes[usize::from(parent)] += subtree_sizes[child];
-                heights[usize::from(parent)] = heights[usize::from(parent)].max(heights[child] + 1);
-            }
-        }
-        let mut serial_counts = vec![0_u32; route.nodes.len()];
-        for parent in (0..route.nodes.len()).rev() {
-            let children = (0..route.nodes.len())
-                .filter(|child| route.nodes[*child].parent == Some(parent as u8));
-            let mut counts = Vec::from_iter(children.map(|child| serial_counts[child]));
-            counts.sort_unstable();
-            serial_counts[parent] =
-                counts.iter().rev().zip(0..).map(|(count, rank)| count + rank).max().unwrap_or(0);
-        }
-        let mut children: Vec<_> = route
-            .nodes
-            .iter()
-            .zip(subtree_sizes.into_iter().zip(heights))
-            .filter(|(node, _)| node.parent == Some(index))
-            .collect();
-        children.sort_by_key(|(_, (subtree_size, _))| std::cmp::Reverse(*subtree_size));
-        let outputs = children
-            .iter()
-            .map(|(node, (_, height))| Output {
-                serial_copy_count: serial_counts
-                    [usize::from(route.find_index(node.host).unwrap_or(0))],
-                ..Output::new(node.host, None, *height)
-            })
-            .collect();
+        let nodes = route.nodes.iter().zip(measure_subtrees(&route.nodes));
+        let children = nodes.filter(|(node, _)| node.parent == Some(index));
+        let mut outputs = Vec::from_iter(
+            children.map(|(node, subtree)| Output { subtree, ..Output::new(node.host, None) }),
+        );
+        outputs.sort_by_key(|output| std::cmp::Reverse(output.subtree.descendant_count));
         let is_subscriber = route.get_node(index).subscriber;
         Some(Self {
             route: route.clone(),
@@ -151,16 +115,18 @@ impl RoutePosition {
                 && self.find_parent(*host) == previous.find_parent(*host)
             {
                 let expires_at = lease.expires_at.min(compute_provisional_expiry(links, *host));
-                self.outputs.push(Output::new(*host, Some(Lease { expires_at, ..lease }), 0));
+                self.outputs.push(Output::new(*host, Some(Lease { expires_at, ..lease })));
             }
         }
     }
 
-    /// Continues the measurements of the outputs that the `previous` route also had.
-    pub fn inherit_measurements(&mut self, previous: &Self) {
+    /// Gives the outputs their measurements before the first admission.
+    pub fn initialize_outputs(&mut self, links: &Links, previous: Option<&Self>) {
         for output in &mut self.outputs {
-            if let Some(other) = previous.outputs.iter().find(|other| other.host == output.host) {
-                (output.one_way_delay, output.sent_age) = (other.one_way_delay, other.sent_age);
+            output.one_way_delay = links.get_round_trip(output.host) / 2;
+            let mut previous_outputs = previous.iter().flat_map(|previous| &previous.outputs);
+            if let Some(other) = previous_outputs.find(|other| other.host == output.host) {
+                output.previous_frame = other.previous_frame;
             }
         }
     }
@@ -177,6 +143,22 @@ impl RoutePosition {
     /// Returns the hosts whose planned backup is this host.
     pub fn iter_protected_hosts(&self) -> impl Iterator<Item = HostId> {
         self.route.nodes.iter().filter(|node| node.backup == Some(self.index)).map(|node| node.host)
+    }
+
+    /// Returns the backups of this host's children that must detect its failure themselves.
+    pub fn iter_distant_backups(&self, links: &Links) -> impl Iterator<Item = HostId> {
+        let children =
+            self.outputs.iter().filter(|output| output.sending && output.lease.is_none());
+        children.filter_map(|child| {
+            let backup = self.route.get_node(self.find_node(child.host)?.backup?).host;
+            // The smoothed round trip would add heartbeats to a congested link.
+            let round_trips = [child.host, backup].map(|host| {
+                let status = links.endpoint.get_link_status(host).filter(|link| !link.suspected);
+                status.map(|link| link.min_round_trip)
+            });
+            let distance = round_trips.into_iter().sum::<Option<Duration>>()? / 2;
+            (distance > MAX_REQUESTED_REPAIR_DISTANCE).then_some(backup)
+        })
     }
 
     pub fn find_parent(&self, host: HostId) -> Option<HostId> {

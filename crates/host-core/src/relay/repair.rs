@@ -23,6 +23,8 @@ const HOLE_FRAME_COUNT: u64 = 2;
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// The frames that a failed parent has typically not forwarded by the time that it is suspected.
 const PUSH_WINDOW: Duration = Duration::from_millis(140);
+/// A backup upstream of the failed parent is ahead of it by their round trip plus this time.
+const SUSPICION_DELAY: Duration = Duration::from_millis(80);
 
 /// What a supplier does next with a repair request.
 pub(super) enum RequestOutcome {
@@ -193,7 +195,7 @@ impl Stream {
         if let Some(parent) = node.parent.filter(|_| request.cause == RepairCause::Silence) {
             links.verify_liveness(position.route.get_node(parent).host);
         }
-        position.outputs.push(Output::new(peer, Some(lease), 0));
+        position.outputs.push(Output::new(peer, Some(lease)));
         RequestOutcome::LeaseAdded
     }
 
@@ -227,11 +229,8 @@ impl Stream {
                 && !links.was_outbound_congested(node.host)
                 && position.outputs.iter().all(|output| output.host != node.host)
         });
-        let start_time = self.window.get_newest_capture_time()
-            - PUSH_WINDOW.max(
-                (links.get_round_trip(suspect) + Duration::from_millis(80))
-                    .min(read_experiment!("PUSH", 0)),
-            );
+        let push_window = PUSH_WINDOW.max(links.get_round_trip(suspect) + SUSPICION_DELAY);
+        let start_time = self.window.get_newest_capture_time() - push_window;
         let first = self.window.iter_frames(0).find(|(_, frame)| frame.captured_at >= start_time);
         let Some((first_frame, _)) = first else { return };
         let (incarnation, cause) = (self.incarnation, RepairCause::Silence);
@@ -254,7 +253,7 @@ impl Stream {
                 first_pushed_frame: Some(first_frame),
                 is_starved: false,
             };
-            let output = Output::new(orphan, Some(lease), 0);
+            let output = Output::new(orphan, Some(lease));
             self.positions.get_mut(&route.id).expect("route is current").outputs.push(output);
             self.send_backfill(links, orphan, &request, u64::MAX);
         }
@@ -314,7 +313,8 @@ impl Stream {
             free_bytes -= frame_bytes;
             segment_numbers.insert(frame.segment);
             for body in iter_missing_bodies() {
-                let urgency = Urgency::Repair(one_way_delay);
+                let urgency =
+                    Urgency::Repair(self.forwarder.rank_delay(one_way_delay, Some(request.cause)));
                 links.send_fragment(peer, route.kind, frame.captured_at, urgency, body);
             }
         }

@@ -1,4 +1,4 @@
-//! Sends a fragment twice where a retransmission on request would arrive after the deadline.
+//! Sends a fragment or segment twice where a retransmission on request would arrive after the deadline.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::position::Output;
 use crate::links::{FRAME_LIFETIME, Links, Urgency};
+use crate::message::is_segment;
 
 /// Second copies use only an idle uplink.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(10);
@@ -31,8 +32,8 @@ struct Repetition {
 pub(super) struct RepetitionQueue(VecDeque<Repetition>);
 
 impl RepetitionQueue {
-    /// Records that `body` was just sent to `output`.
-    pub fn record_fragment(
+    /// Records that the fragment or segment `body` was just sent to `output`.
+    pub fn record_message(
         &mut self,
         now: MonotonicTime,
         output: &Output,
@@ -51,14 +52,18 @@ impl RepetitionQueue {
         }
     }
 
-    pub fn send_due_fragments(&mut self, links: &mut Links) {
+    pub fn send_due_messages(&mut self, links: &mut Links) {
         while let Some(Repetition { due_at, peer, kind, captured_at, body }) = self.0.front() {
             // A queue raises `one_way_delay`, which causes second copies, which lengthen the queue.
             if links.now - *captured_at < FRAME_LIFETIME && !links.was_outbound_congested(*peer) {
                 if links.now < *due_at || links.endpoint.queue_delay() > MAX_QUEUE_DELAY {
                     return;
                 }
-                links.send_fragment(*peer, *kind, *captured_at, Urgency::Repetition, body);
+                if is_segment(body) {
+                    links.send_segment(*peer, *captured_at, body);
+                } else {
+                    links.send_fragment(*peer, *kind, *captured_at, Urgency::Repetition, body);
+                }
             }
             self.0.pop_front();
         }

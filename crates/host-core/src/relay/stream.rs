@@ -6,17 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
-use super::frame_window::{CachedFrame, FrameWindow, Insertion};
+use super::forwarder::Forwarder;
+use super::frame_window::{FrameWindow, Insertion};
 use super::position::RoutePosition;
-use super::repetition::RepetitionQueue;
 use crate::delivery::Delivery;
 use crate::event::TraceEvent;
-use crate::links::{FRAME_LIFETIME, Links, Urgency, to_microseconds_u32};
+use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
 use crate::message::{FragmentHeader, PeerMessage, Signal, decode_message};
 use crate::segment::Segment;
 
@@ -59,7 +58,7 @@ pub(super) struct Stream {
     pub repair_deadlines: SmallMap<HostId, MonotonicTime>,
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
-    repetitions: RepetitionQueue,
+    pub forwarder: Forwarder,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -77,7 +76,7 @@ impl Stream {
             bypass_started_at: MonotonicTime::MIN,
             repair_deadlines: SmallMap::default(),
             first_live_segment: 0,
-            repetitions: RepetitionQueue::default(),
+            forwarder: Forwarder::default(),
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -127,9 +126,7 @@ impl Stream {
             if let Some(previous) = self.get_current_position() {
                 position.inherit_repairs(links, previous);
             }
-            if let Some(previous) = self.get_current_position() {
-                position.inherit_measurements(previous);
-            }
+            position.initialize_outputs(links, self.get_current_position());
             // The route may have been planned before its parent failed.
             if let Some(upstream) =
                 position.upstream.as_ref().filter(|upstream| upstream.parent != message.peer)
@@ -167,22 +164,22 @@ impl Stream {
             links.send_segment(neighbor, started_at, &message.body);
         }
         if let Some(position) = position {
+            for output in position.iter_destinations(message.peer) {
+                let repetitions = &mut self.forwarder.repetitions;
+                repetitions.record_message(
+                    links.now,
+                    output,
+                    route.kind,
+                    started_at,
+                    &message.body,
+                );
+            }
             let waiting_frames = self
                 .window
                 .iter_frames(segment.first_frame)
                 .filter(|(_, frame)| frame.segment == segment.number && frame.forwardable);
             for (_, frame) in waiting_frames {
-                for (index, body) in frame.iter_fragments() {
-                    forward_fragment(
-                        links,
-                        &mut self.repetitions,
-                        position,
-                        message.peer,
-                        frame,
-                        body,
-                        frame.is_complete() && index + 1 == frame.get_fragment_count(),
-                    );
-                }
+                self.forwarder.forward_frame(links, position, message.peer, frame);
             }
         }
         self.segments.insert(
@@ -247,13 +244,13 @@ impl Stream {
         // The rest of a very large frame would expire in the queue, and fill it meanwhile.
         frame.forwardable &= !frame.excess || links.endpoint.queue_delay() < FRAME_LIFETIME;
         if let Some(position) = position.filter(|_| frame.forwardable) {
-            forward_fragment(
+            let (source, body) = (message.peer, &message.body);
+            self.forwarder.forward_fragment(
                 links,
-                &mut self.repetitions,
                 position,
-                message.peer,
+                source,
                 frame,
-                &message.body,
+                body,
                 frame.is_complete(),
             );
         }
@@ -269,8 +266,7 @@ impl Stream {
                 received_age_us: to_microseconds_u32(now - message.origin_time),
                 retransmitted: message.retransmitted,
             });
-            self.window.usual_age =
-                (now - message.origin_time).min(self.window.usual_age + Duration::from_millis(3));
+            self.forwarder.record_complete_frame(now - message.origin_time);
             self.release_frames(links, delivery);
         } else if frame.has_usable_parity() {
             self.recover_fragment(links, delivery, header.frame, message);
@@ -317,7 +313,7 @@ impl Stream {
         let now = links.now;
         self.release_frames(links, delivery);
         self.window.remove_expired_frames(now);
-        self.repetitions.send_due_fragments(links);
+        self.forwarder.repetitions.send_due_messages(links);
         if let Some(unknown) = self.unknown_segment.take_if(|unknown| unknown.request_at <= now)
             && !self.segments.contains_key(&unknown.number)
         {
@@ -366,40 +362,5 @@ impl Stream {
                 count,
             });
         }
-    }
-}
-
-fn forward_fragment(
-    links: &mut Links,
-    repetitions: &mut RepetitionQueue,
-    position: &RoutePosition,
-    source: HostId,
-    frame: &CachedFrame,
-    body: &Bytes,
-    completes_frame: bool,
-) {
-    let (kind, captured_at) = (position.route.kind, frame.captured_at);
-    for output in position.iter_destinations(source) {
-        let lead = output.estimate_remaining_delay(frame.keyframe);
-        let usual_delay = (frame.usual_age + output.estimate_remaining_delay(false))
-            .clamp(read_experiment!("FLOOR", 0), read_experiment!("CEILING", 10_000));
-        let weight = read_experiment!("WEIGHT", 100).as_millis() as u32;
-        let recent = output.sent_age.saturating_sub(frame.usual_age)
-            * read_experiment!("RECENT", 0).as_millis() as u32
-            / 100;
-        let send_by = captured_at + frame.usual_age + recent
-            - usual_delay * weight / 100
-            - (lead - output.estimate_remaining_delay(false));
-        let urgency = if frame.excess || output.is_deferred {
-            Urgency::Excess
-        } else if output.is_unrequested() {
-            Urgency::Repair(lead)
-        } else if completes_frame && kind == TrackKind::Video {
-            Urgency::FrameEnd(send_by)
-        } else {
-            Urgency::Lead(send_by)
-        };
-        links.send_fragment(output.host, kind, captured_at, urgency, body);
-        repetitions.record_fragment(links.now, output, kind, captured_at, body);
     }
 }

@@ -20,6 +20,8 @@ const BACKFILL_MARGIN: Duration = Duration::from_millis(120);
 const MIN_OVERDUE_AGE: Duration = Duration::from_millis(170);
 /// A frame that another path announced first gets this long to arrive from the parent.
 const MIN_MISSING_TIME: Duration = Duration::from_millis(40);
+/// A nearer backup repairs soon enough when it is asked after the parent is suspected.
+const MIN_EARLY_BACKFILL_ROUND_TRIP: Duration = Duration::from_millis(40);
 /// A source that sent no timely fragment for this long is not delivering.
 const SOURCE_IDLE_TIME: Duration = Duration::from_millis(100);
 /// An older fragment does not show that its sender is healthy.
@@ -248,7 +250,21 @@ impl Upstream {
             Some(cause) => self.request_lease(links, cause),
             None => None,
         };
-        action.or_else(|| is_overdue.then(|| self.request_hole(links)).flatten())
+        let needs_hole = is_overdue
+            || (stream_idle_time < DELIVERY_DEADLINE && self.needs_early_backfill(links));
+        action.or_else(|| needs_hole.then(|| self.request_hole(links)).flatten())
+    }
+
+    /// Returns whether the parent may have failed, and the backup is too far to await the suspicion.
+    fn needs_early_backfill(&self, links: &Links) -> bool {
+        let parent_link = links.endpoint.get_link_status(self.parent);
+        self.lease.is_none()
+            && parent_link.is_some_and(|link| link.heartbeat_overdue && !link.suspected)
+            && self.backup.is_some_and(|backup| {
+                self.is_available(links, backup)
+                    && !links.is_inbound_congested(backup)
+                    && links.get_round_trip(backup) >= MIN_EARLY_BACKFILL_ROUND_TRIP
+            })
     }
 
     fn end_outage(&mut self) {

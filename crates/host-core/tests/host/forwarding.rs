@@ -146,12 +146,50 @@ fn a_second_copy_repairs_loss_only_where_a_retransmission_would_be_late() {
         network.publish_frames(1);
         network.isolate_hosts(&[]);
         network.publish_frames(5);
-        // The lost frame itself may arrive as a speculative copy and as a retransmission.
         let duplicate_count = network.get_counters(1).duplicate_fragments;
         network.publish_frames(5);
         network.assert_all_delivered(&[1]);
         assert_eq!(network.get_counters(1).duplicate_fragments > duplicate_count, has_duplicates);
+        assert_eq!(network.get_counters(1).duplicate_fragments > 0, has_duplicates);
     }
+}
+
+#[test]
+fn a_lost_segment_is_repeated_where_a_retransmission_would_be_late() {
+    let mut network = Network::with_links(2, 25_000_000, Duration::from_millis(140));
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(10);
+    network.set_route(&[(1, 0, None)]);
+    network.drop_rule = Box::new(|source, _, _| source == 0);
+    network.publish_frames(1);
+    network.isolate_hosts(&[]);
+    network.publish_frames(10);
+    network.assert_all_delivered(&[1]);
+}
+
+#[test]
+fn a_distant_backup_detects_the_failure_of_a_parent_that_sends_it_no_media() {
+    let mut network = Network::with_links(3, 25_000_000, Duration::from_millis(90));
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(20);
+    network.isolate_hosts(&[1]);
+    network.publish_frames(20);
+    network.assert_all_delivered(&[2]);
+}
+
+/// A request after the suspicion would take 65 ms of silence and a round trip of 80 ms.
+#[test]
+fn an_orphan_asks_a_distant_backup_before_it_suspects_its_parent() {
+    let mut network = Network::with_links(3, 25_000_000, Duration::from_millis(40));
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    network.publish_frames(20);
+    // Host 1 has just relayed frame 19, so its silence starts when frame 20 is 37 ms old.
+    network.advance_time(10);
+    network.isolate_hosts(&[1]);
+    network.publish_frames(20);
+    network.assert_all_delivered(&[2]);
+    let delay_us = network.hosts[2].frames[20].metadata.delay_us;
+    assert!(delay_us < 175_000, "delay_us={delay_us}");
 }
 
 #[test]

@@ -7,4 +7,5 @@ mod network;
 mod parity;
 mod reconnect_policy;
 mod repair;
+mod scheduling;
 mod session;

@@ -63,3 +63,22 @@ fn parity_is_sent_only_on_long_links_and_after_a_much_smaller_frame() {
         assert_eq!(network.get_counters(1).duplicate_fragments, expected_count);
     }
 }
+
+/// The two hops take 100 ms, and so does each retransmission.
+#[test]
+fn a_delta_frame_that_is_already_late_costs_no_second_round_trip() {
+    let mut network = start_chain(50);
+    network.advance_time(100);
+    let has_lost = [Cell::new(false), Cell::new(false)];
+    let relayed_count = Cell::new(0);
+    // The fifth fragment that host 1 relays is the one that it received late.
+    network.drop_rule = Box::new(move |source, _, length| {
+        length > 200
+            && (source == 0 || relayed_count.replace(relayed_count.get() + 1) == 4)
+            && !has_lost[source].replace(true)
+    });
+    network.publish_frames(1);
+    network.assert_all_delivered(&[2]);
+    let delay_ms = network.hosts[2].frames[10].metadata.delay_us / 1000;
+    assert!((195..220).contains(&delay_ms), "delay_ms={delay_ms}");
+}

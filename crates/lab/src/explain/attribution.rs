@@ -34,7 +34,9 @@ impl TraceIndex {
                 let (skipped_count, skipped_us) =
                     trace.skips.get(&key).map(|(skip, time_us)| (skip.count, *time_us)).unzip();
                 let waits = previous_us.map(|(_, time_us)| time_us).into_iter().chain(skipped_us);
-                let released_us = waits.fold(completion.time_us, i64::max);
+                let released_us = waits
+                    .chain(trace.find_late_segment(key, completion.time_us))
+                    .fold(completion.time_us, i64::max);
                 previous = Some((key, released_us));
                 let reordering_us = released_us - completion.time_us;
                 let delay_us = completion.received_age_us + reordering_us;

@@ -11,15 +11,16 @@ fn create_completion(frame: u64, from: u32, sent_age_ms: u32, received_age_ms: u
     })
 }
 
+fn create_publication(frame: u64) -> Value {
+    json!({
+        "type": "published", "track": "host-0/camera", "frame": frame, "sequence": frame,
+        "kind": "video", "keyframe": frame == 0,
+    })
+}
+
 /// Host 0 publishes frames at 0, 30 and 60 ms. Host 2 gets the first from its backup, host 1, after
 /// the second, and never gets the third. No route addresses the second to host 1.
 fn write_traces() -> tempfile::TempDir {
-    let create_publication = |frame: u64| {
-        json!({
-            "type": "published", "track": "host-0/camera", "frame": frame, "sequence": frame,
-            "kind": "video", "keyframe": frame == 0,
-        })
-    };
     let request = json!({"type": "repair_requested", "supplier": 1, "cause": "hole", "frame": 0});
     let traces = [
         vec![(0, create_publication(0)), (30, create_publication(1)), (60, create_publication(2))],
@@ -32,6 +33,10 @@ fn write_traces() -> tempfile::TempDir {
         ],
         vec![(20, create_completion(0, 0, 0, 20)), (65, create_completion(1, 0, 15, 35))],
     ];
+    write_trace_files(traces)
+}
+
+fn write_trace_files(traces: impl IntoIterator<Item = Vec<(i64, Value)>>) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     for (host, events) in traces.into_iter().enumerate() {
         let joined = json!({"type": "joined", "host": host, "name": format!("host-{host}")});
@@ -71,6 +76,21 @@ fn gap_spans_only_frames_addressed_to_the_host() {
     let gaps = explanation.longest_gaps.iter();
     let gaps = gaps.map(|gap| (&*gap.next_frame.host, gap.next_frame.frame, gap.gap_ms));
     assert_eq!(gaps.collect_vec(), [("host-3", 1, 45.0)]);
+}
+
+#[test]
+fn gap_includes_the_wait_for_a_segment() {
+    let segment = json!({"type": "segment_installed", "first_frame": 1, "from": 0});
+    let directory = write_trace_files([
+        vec![(0, create_publication(0)), (30, create_publication(1))],
+        vec![
+            (20, create_completion(0, 0, 0, 20)),
+            (50, create_completion(1, 0, 0, 20)),
+            (170, segment),
+        ],
+    ]);
+    let explanation = explain_frames(&[directory.path().into()], &ALL_FRAMES).unwrap();
+    assert_eq!(explanation.longest_gaps[0].gap_ms, 150.0);
 }
 
 #[test]

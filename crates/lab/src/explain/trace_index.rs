@@ -1,12 +1,13 @@
 //! Reads the hosts' trace files into tables by frame.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use trackmesh_host::TraceRecord;
 use trackmesh_host_core::{RepairCause, TraceEvent};
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
 use walkdir::WalkDir;
 
@@ -46,6 +47,8 @@ pub(super) struct HostTrace {
     pub completions: BTreeMap<FrameKey, Completion>,
     /// By the frame that follows the run, with the time at which the run ended.
     pub skips: BTreeMap<FrameKey, (Skip, i64)>,
+    /// When each segment arrived, by its stream and first frame, in any incarnation.
+    pub segment_times_us: BTreeSet<(StreamId, u64, i64)>,
     /// Suspicions, repairs and declines, in order of time.
     pub events: Vec<TraceRecord>,
 }
@@ -131,7 +134,10 @@ impl TraceIndex {
                 trace.skips.insert(FrameKey { frame: frame + count, ..first }, (skip, time_us));
             }
             TraceEvent::Duplicate { .. } => counts.duplicate_fragments += 1,
-            TraceEvent::Joined { .. } | TraceEvent::SegmentInstalled { .. } => {}
+            TraceEvent::SegmentInstalled { stream, first_frame, .. } => {
+                trace.segment_times_us.insert((stream, first_frame, time_us));
+            }
+            TraceEvent::Joined { .. } => {}
             _ => {
                 counts.count_event(&record.event);
                 trace.events.push(record);
@@ -141,6 +147,15 @@ impl TraceIndex {
 
     pub fn get_host_name(&self, host: HostId) -> String {
         self.hosts.get(&host).map_or_else(|| format!("host={host}"), |trace| trace.name.clone())
+    }
+}
+
+impl HostTrace {
+    /// Returns the arrival of the segment for which its first frame waited from `completed_us` on.
+    pub fn find_late_segment(&self, key: FrameKey, completed_us: i64) -> Option<i64> {
+        let [start, end] = [0, DELIVERY_DEADLINE.as_micros() as i64]
+            .map(|offset_us| (key.stream, key.frame, completed_us + offset_us));
+        self.segment_times_us.range(start..end).next().map(|(_, _, time_us)| *time_us)
     }
 }
 

@@ -51,6 +51,34 @@ fn lost_end_of_a_frame_does_not_wait_for_a_heartbeat() {
 }
 
 #[test]
+fn one_silence_report_recovers_a_lost_end_that_was_sent_over_5_ms() {
+    let mut network = create_long_link();
+    for marker in 0..6 {
+        send_fragment(&mut network, marker, 5 - u32::from(marker));
+    }
+    network.wait_until(162, |network| (1..6).all(|marker| has_received(network, marker)));
+}
+
+#[test]
+fn long_burst_at_the_start_of_fast_heartbeats_costs_under_50_ms_of_detection() {
+    let mut network = create_long_link();
+    network.set_fast_heartbeats(0, 1, false);
+    network.advance_ms(1000);
+    network.loss_bursts.insert((0, 1), 9);
+    network.set_fast_heartbeats(0, 1, true);
+    network.send_message(0, 1, MessageClass::Audio, vec![0; 160]);
+    network.wait_until(200, |network| has_received(network, 0));
+}
+
+#[test]
+fn lost_control_message_does_not_wait_for_the_end_of_its_burst() {
+    let mut network = create_long_link();
+    network.loss_bursts.insert((0, 1), 6);
+    network.send_message(0, 1, MessageClass::Control, vec![0; 100]);
+    network.wait_until(190, |network| has_received(network, 0));
+}
+
+#[test]
 fn lost_nacks_cost_6_ms_each() {
     let mut network = create_long_link();
     for (marker, loss_count) in [(0, 1), (1, 0), (2, 0)] {
