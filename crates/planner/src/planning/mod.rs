@@ -1,6 +1,7 @@
 //! One planner run: loads the committed plan into a draft, edits it in phases, and emits the delta.
 
 mod admission;
+mod broken_links;
 mod cost;
 mod delta;
 mod demand;

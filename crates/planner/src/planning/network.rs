@@ -3,6 +3,7 @@
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::route::estimate_signaling_bps;
 
 use crate::PlanInput;
 use crate::budget::{MAX_BITRATE_BPS, compute_budget_bps, get_uplink_bps, is_congested};
@@ -37,6 +38,8 @@ pub struct HostCapacity {
     pub budget_bps: i64,
     /// Load is removed only above this bitrate.
     pub ceiling_bps: i64,
+    /// The host declines a video lease above this bitrate, unless the parent has failed.
+    pub lease_limit_bps: i64,
     /// Whether most links of the host are unusable, for a performer also those to relay nodes. The
     /// host is then about to recover or to be declared down, so its edges do not move.
     is_isolated: bool,
@@ -44,13 +47,17 @@ pub struct HostCapacity {
 
 impl HostCapacity {
     fn new(id: HostId, role: HostRole, measurement: &HostMeasurement) -> Self {
+        let uplink_bps = get_uplink_bps(measurement);
+        let ceiling_bps = clamp_bitrate(uplink_bps) * CEILING_PERMILLE / 1000;
         Self {
             id,
             is_relay: role == HostRole::Relay,
             is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
             is_congested: is_congested(measurement),
             budget_bps: clamp_bitrate(compute_budget_bps(measurement)),
-            ceiling_bps: clamp_bitrate(get_uplink_bps(measurement)) * CEILING_PERMILLE / 1000,
+            ceiling_bps,
+            lease_limit_bps: ceiling_bps
+                .min(clamp_bitrate(uplink_bps - estimate_signaling_bps(uplink_bps))),
             is_isolated: false,
         }
     }

@@ -145,28 +145,6 @@ impl Draft<'_> {
         })
     }
 
-    /// Moves only the edges on or below broken links. A node that still receives the stream moves
-    /// only to a protected alternative.
-    fn avoid_broken_links(&mut self, stream: StreamIndex) {
-        for host in self.streams[stream].tree.select_hosts(|_| true) {
-            let tree = &self.streams[stream].tree;
-            let Some(Node { parent, backup, .. }) = tree.find_node(host) else { continue };
-            let is_broken = |supplier| tree.is_supply_broken(&self.network, host, supplier);
-            if parent.is_some_and(is_broken) {
-                let is_interrupted = tree.get_path(host).is_interrupted;
-                for guarantee in Guarantee::ALL {
-                    let constraints = Constraints { guarantee, ..Constraints::excluding(parent) };
-                    if self.reattach_using_relays(stream, host, constraints) || !is_interrupted {
-                        break;
-                    }
-                }
-            } else if backup.is_some_and(is_broken) {
-                let constraints = Constraints { required_parent: parent, ..Constraints::PROTECTED };
-                self.reattach_using_relays(stream, host, constraints);
-            }
-        }
-    }
-
     /// Brings each host back under its ceiling, without a failure and after each single failure.
     pub fn relieve_overloaded_hosts(&mut self) {
         for host in self.list_overloaded_hosts() {

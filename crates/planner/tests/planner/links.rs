@@ -71,6 +71,23 @@ fn subscriber_without_a_working_link_moves_even_without_a_backup() {
     assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(1));
 }
 
+/// Hosts 1 and 2 supply each other, and host 3 backs up both with one reserve.
+#[test]
+fn backup_supplies_the_ends_of_a_broken_link_only_within_its_uplink() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (3, 0, None), (2, 1, Some(3))]);
+    add_route(&mut session, TrackId(1), &[(2, 0, None), (3, 0, None), (1, 2, Some(3))]);
+    for (host, copy_count) in [(0, 4), (1, 1), (2, 1), (3, 1)] {
+        limit_uplink(&mut session, HostId(host), copy_count);
+    }
+    let measurements = session.measurements.clone();
+    session.get_measurement_mut(HostId(2)).links.remove(&HostId(1));
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 1);
+    session.measurements = measurements;
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
+
 #[test]
 fn child_that_stays_on_a_collapsed_uplink_keeps_its_backup() {
     let mut session =

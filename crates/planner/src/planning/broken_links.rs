@@ -1,0 +1,57 @@
+//! Moves edges away from links that are broken although both of their hosts are up.
+
+use trackmesh_protocol::manifest::TrackKind;
+
+use super::draft::{Draft, StreamIndex};
+use super::network::HostIndex;
+use super::placement::{Constraints, Guarantee};
+use super::tree::Node;
+
+impl Draft<'_> {
+    /// Moves only the edges on or below broken links.
+    pub fn avoid_broken_links(&mut self, stream: StreamIndex) {
+        for host in self.streams[stream].tree.select_hosts(|_| true) {
+            let tree = &self.streams[stream].tree;
+            let Some(node @ Node { parent, backup, .. }) = tree.find_node(host) else { continue };
+            let is_broken = |supplier| tree.is_supply_broken(&self.network, host, supplier);
+            if parent.is_some_and(is_broken) {
+                self.replace_broken_parent(stream, node);
+            } else if backup.is_some_and(is_broken) {
+                let constraints = Constraints { required_parent: parent, ..Constraints::PROTECTED };
+                self.reattach_using_relays(stream, host, constraints);
+            }
+        }
+    }
+
+    /// A node that its backup supplies moves only to a protected alternative. Any other takes the
+    /// best parent that fits, or is reported as shed.
+    fn replace_broken_parent(&mut self, stream: StreamIndex, node: Node) {
+        let is_interrupted = self.streams[stream].tree.get_path(node.host).is_interrupted;
+        let working_backup = node.backup.filter(|_| !is_interrupted);
+        let reattach = |draft: &mut Self, guarantee| {
+            let constraints = Constraints { guarantee, ..Constraints::excluding(node.parent) };
+            draft.reattach_using_relays(stream, node.host, constraints)
+        };
+        let is_supplied = reattach(self, Guarantee::Protected)
+            || working_backup.is_some_and(|backup| self.charge_lease(stream, backup))
+            || reattach(self, Guarantee::Unprotected)
+            || reattach(self, Guarantee::UsingReserve);
+        if !is_supplied && working_backup.is_some() {
+            self.replace_node(stream, Node { backup: None, ..node });
+        }
+    }
+
+    /// Subtracts a copy that `backup` already sends from its capacity, or returns false if the host
+    /// declines it. Its reserve covers one failed parent, but a broken link can affect two.
+    fn charge_lease(&mut self, stream: StreamIndex, backup: HostIndex) -> bool {
+        let (state, host) = (&self.streams[stream], &mut self.network.hosts[backup]);
+        let copy_bps = state.usage.copy_bps;
+        let is_admitted = state.kind == TrackKind::Audio
+            || self.ledger.settled.get_load_bps(backup) + copy_bps <= host.lease_limit_bps;
+        if is_admitted {
+            host.lease_limit_bps -= copy_bps;
+            host.budget_bps -= copy_bps;
+        }
+        is_admitted
+    }
+}
