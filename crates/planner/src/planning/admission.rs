@@ -79,7 +79,7 @@ impl Draft<'_> {
 
     /// Serves the subscriptions of `tracks` that fit without degrading another.
     pub fn admit_tracks(&mut self, tracks: &BTreeSet<TrackId>) {
-        if tracks.is_empty() || !self.may_fit {
+        if tracks.is_empty() {
             return;
         }
         let mut failure_counts = vec![0; self.streams.len()];

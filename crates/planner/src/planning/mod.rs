@@ -35,8 +35,10 @@ use draft::Draft;
 
 /// Returns the next change to the plan, or `None` if nothing changes.
 pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
-    let first = Draft::load_plan(input).run_phases(&BTreeSet::new());
-    retry::select_best_attempt(input, first).delta
+    let draft = Draft::load_plan(input);
+    let may_fit = draft.may_fit;
+    let first = draft.run_phases(&BTreeSet::new());
+    if may_fit { retry::select_best_attempt(input, first).delta } else { first.delta }
 }
 
 /// The result of all phases on one draft.
@@ -44,8 +46,6 @@ struct Attempt {
     delta: Option<PlanDelta>,
     /// The nodes that get no backup even after a retirement.
     unprotectable_count: usize,
-    /// See `Draft::may_fit`.
-    may_fit: bool,
 }
 
 impl Draft<'_> {
@@ -68,6 +68,6 @@ impl Draft<'_> {
         }
         self.ledger.release_held_capacity();
         self.activate_staged_nodes();
-        Attempt { delta: self.build_delta(unserved), unprotectable_count, may_fit: self.may_fit }
+        Attempt { delta: self.build_delta(unserved), unprotectable_count }
     }
 }

@@ -48,7 +48,7 @@ impl Attempt {
             let is_new =
                 || !find_degradation(plan, entry.track, entry.host).is_some_and(lacks_edge);
             matches!(entry.cause, UplinkCapacity | BackupCapacity | RouteTransition)
-                && (is_interrupted(plan, entry) || (self.may_fit && lacks_edge(entry) && is_new()))
+                && (is_interrupted(plan, entry) || (lacks_edge(entry) && is_new()))
         });
         failed.map(|entry| entry.track).collect()
     }
