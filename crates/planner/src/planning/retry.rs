@@ -26,7 +26,11 @@ pub fn select_best_attempt(input: &PlanInput, first: Attempt) -> Attempt {
         if failed_tracks.is_subset(&preferred_tracks) {
             break;
         }
-        preferred_tracks.extend(failed_tracks);
+        // The publisher's other tracks compete for the same uplink, and would fail next.
+        let tracks = &input.manifest.tracks;
+        let publishers = BTreeSet::from_iter(failed_tracks.iter().map(|id| tracks[id].publisher));
+        let published = tracks.iter().filter(|(_, track)| publishers.contains(&track.publisher));
+        preferred_tracks.extend(published.map(|(id, _)| *id));
         let attempt = Draft::load_plan(input).run_phases(&preferred_tracks);
         failed_tracks = attempt.collect_failed_tracks(input.plan);
         if attempt.is_better_than(&best, input) {
