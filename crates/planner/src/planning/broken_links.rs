@@ -33,7 +33,10 @@ impl Draft<'_> {
             draft.reattach_using_relays(stream, node.host, constraints)
         };
         let is_supplied = reattach(self, Guarantee::Protected)
-            || working_backup.is_some_and(|backup| self.charge_lease(stream, backup))
+            || working_backup.is_some_and(|backup| {
+                self.streams[stream].is_supplied_by_handover(&self.network, &node)
+                    || self.charge_lease(stream, backup)
+            })
             || reattach(self, Guarantee::Unprotected)
             || reattach(self, Guarantee::UsingReserve);
         if !is_supplied && working_backup.is_some() {

@@ -57,6 +57,16 @@ impl Stream<'_> {
         })
     }
 
+    /// Returns whether `node` receives the copy of a parent that the publisher cannot reach.
+    pub fn is_supplied_by_handover(&self, network: &Network, node: &Node) -> bool {
+        let publisher = self.tree.nodes()[0].host;
+        self.usage.handovers.as_ref().zip(node.parent).is_some_and(|(handovers, parent)| {
+            node.backup == Some(publisher)
+                && handovers.contains_key(&parent)
+                && network.is_link_broken(publisher, parent)
+        })
+    }
+
     /// Returns whether the staged `node` would be the first in the route to rely on a handover.
     pub fn has_staged_handover(&self, node: &Node) -> bool {
         self.usage.handovers.as_ref().zip(node.parent).is_some_and(|(handovers, parent)| {

@@ -260,7 +260,7 @@ impl Draft<'_> {
         find_cheapest(tree.nodes()[..candidate_count].iter().filter_map(|candidate| {
             let host = candidate.host;
             let budget_bps = self.network.hosts[host].budget_bps;
-            // A parent that is only unreachable from `node` needs its copy.
+            // A parent that works, but cannot reach `node`, needs its copy.
             let is_handover = stream.has_unused_handover(&Node { backup: Some(host), ..*node })
                 && !self.network.is_link_broken(node.host, parent);
             let load_bps = ledger.settled.get_failure_load_bps(host, parent)
