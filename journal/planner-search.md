@@ -177,3 +177,40 @@ were used for diagnosis. `heavy` ran on `ad23eef`, the others on `cc39d20`, each
 | `overload-relays` | 7 | One subscription shed on one seed |
 | `overload-renditions` | 7 | Nothing shed; freezes of at most 200 ms |
 | `relay-failure` | 7 | Video p99 112 ms and keyframe p99 155 ms in the median |
+
+## A demand ratio of 0.88
+
+With 2 Mbit/s tracks, 0.1.1 shed 4 to 13 subscriptions on three of the seeds 601 to 604, and 0.1.0 had carried that load. The demand is 92.6%
+of the budgets, and chains of moves were searched only up to 90%. When a subscription failed, no uplink had a free copy and reserves held 27 to 29.
+
+The table counts plans alone: 30 seeds in which hosts join over 300 ms, the manifest changes every 3 s for 30 s, and one host fails.
+The driver of these runs was not committed.
+
+| Change, each by itself | Subscriptions ever shed | Seeds with one |
+|---|---|---|
+| None | 107 | 15 |
+| Search chains of moves up to 95% | 0 | 0 |
+| Avoid new reserves during the joins from 90% instead of 100% | 59 | 11 |
+
+Both stay, because the second also halves the waits for a second retirement. Avoiding reserves from 80% lowered those of `heavy` from 91 to
+79 Mbit/s, but raised its worst modelled video p99 from 227 to 250 ms, so it was dropped.
+
+## The rule for weak publishers
+
+An independent review found the validator's exception for weak publishers too wide. It covered audio and every publisher within 85% of its uplink,
+and it overstated the load of the committed plan. The validator and `tests/planner/capacity_rule.rs` now state the exact rule.
+
+Comparing that rule with the hosts found a violation of P3. A publisher whose estimate was below its limit never took the copy of a child that
+still heartbeats. With the directors down, the orphans froze for the remaining 8 s of all four runs. Now only a recent decrease of the estimate prevents the
+bypass, and six seeds froze for at most 1,033 ms. The freeze repeats, because the child regularly gets its copy back to show whether it has recovered.
+
+## Failures from the campaign
+
+| Seed | Cause | Change |
+|---|---|---|
+| 406432 | Part of a chain of moves served a subscription, which was still reported as shed. The validator rejected the plan | The search checks the tree before it reports a failure |
+| 308695 | A private host needed both relay nodes, which were full with a tree that needed only one | The search may rebuild another tree without its relay nodes |
+| 702350 | Both ends of a broken link depended on one reserve, and the backup declined one | Such copies count against the backup's budget |
+
+The first version of the last change also charged a weak publisher for the copy of a child that it could not reach. Two orphans then took
+that backup in turns, in 1 of 15,000 random histories.

@@ -96,3 +96,39 @@ waiting would remove it, and that overloads an uplink whenever one of them hears
 
 Publishers now retire at different times, so a degraded session has 10 to 20 planner runs after a scene change. A retirement for which
 nothing waits is delayed by 200 ms, so that those of one change share a run.
+
+## One retirement
+
+In 0.1.1, some subscriptions of a `heavy` scene change waited for two retirements, for two reasons.
+
+- Orphans are placed first and take every free copy. A full publisher then cannot move a child away for its own new subscriber.
+- After a partial retirement, a subscriber that was still waiting for its backup took the capacity of a reservation.
+
+The figures count plans alone, from a driver that was not committed. `heavy` has 720 scene changes on 120 seeds, which stage about 39,000 subscriptions.
+The slow publishers adopt routes up to 5 s late, under the reference load with two changes a second, on 20 seeds.
+
+| Change, each by itself | `heavy`: not served after one retirement | Slow publishers: staged for over 900 ms |
+|---|---|---|
+| None | 98 | 340 |
+| Repeat a failed run with the failed tracks first | 30 | 340 |
+| Only a newly lost backup displaces a reservation | 75 | |
+| A staged subscription takes any parent that has room | 95 | 121 |
+| All three | 12 | 121 |
+| **Also place the publisher's other tracks first** | 8 | |
+
+On 120 other seeds, all changes together took the count from 80 to 5. The repetitions raise the p99 CPU time of such a scene change from 6-8 to 7-9 ms.
+They also halve the running subscriptions that `overload-renditions` interrupts, from 35 to 18 on 20 seeds.
+
+What failed:
+
+- Repetitions in `overload` cut interruptions from 17 to 6 on 20 seeds, but raised the p99 of a change from 21 to 36 ms.
+- A deeper search within the repetition gained nothing.
+- A price on an uplink's last free copy, and a margin against optional moves, each removed a quarter to two thirds of the remaining long waits for
+  slow publishers. They cost 1 to 5 ms of modelled video p99, and did not reliably shorten the longest wait.
+
+A subscription that needs its own publisher's uplink still waits for the slow publishers whose old routes fill it.
+
+## Shedding before a host is declared down
+
+`heavy` seed 606 reported one subscription as shed for 14 ms. Its publisher had hung 670 ms earlier. A child's report of that was older than 500 ms, while the other
+peers' reports were still hidden, so a run for a manifest change saw a broken link. Outages of several links to one host are now hidden for 1 s.
