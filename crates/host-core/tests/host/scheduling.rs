@@ -3,7 +3,7 @@ use trackmesh_protocol::control::SessionUpdate;
 use crate::network::Network;
 
 /// One copy takes 14 ms on an uplink, and a hop 20 ms.
-const KEYFRAME: [u8; 40_000] = [0; 40_000];
+static KEYFRAME: [u8; 40_000] = [0; 40_000];
 
 fn get_last_delay_ms(network: &Network, index: usize) -> u32 {
     network.hosts[index].frames.last().unwrap().metadata.delay_us / 1000
