@@ -25,6 +25,8 @@ const MAX_TRANSIT_DECREASE: i64 = 30_000;
 const MAX_ROUND_TRIP_INCREASE: i64 = 50_000;
 /// The standing delay is the minimum over the current and the previous window of this length.
 const STANDING_DELAY_WINDOW: Duration = Duration::from_millis(1500);
+/// If a new connection's round trip stays above its predecessor's for this long, the path has changed.
+const INHERITED_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(10);
 
 pub fn to_ticks(time: MonotonicTime) -> i64 {
     time.0.div_euclid(TICK_MICROSECONDS)
@@ -98,6 +100,8 @@ pub struct LinkClock {
     pub outbound_queue_delay: Duration,
     /// `None` before the first feedback: a handshake's round trip includes key agreement.
     smoothed_round_trip: Option<i64>,
+    /// The minimum round trip of the previous connection with the peer, and when it expires.
+    inherited_round_trip: Option<(i64, MonotonicTime)>,
 }
 
 impl LinkClock {
@@ -108,7 +112,19 @@ impl LinkClock {
             latest_inbound_transit: inbound_transit,
             outbound_queue_delay: Duration::ZERO,
             smoothed_round_trip: None,
+            inherited_round_trip: None,
         }
+    }
+
+    /// A connection may open behind a standing queue, whose direction it cannot tell. Any excess
+    /// over `round_trip` therefore counts as inbound delay, so that no message looks too young.
+    pub fn inherit_round_trip(&mut self, now: MonotonicTime, round_trip: i64) {
+        self.inherited_round_trip = Some((round_trip, now + INHERITED_ROUND_TRIP_LIFETIME));
+    }
+
+    /// Returns the part of the minimum round trip that both directions share equally.
+    pub fn get_symmetric_round_trip(&self) -> i64 {
+        self.inherited_round_trip.map_or(i64::MAX, |(value, _)| value).min(self.sum_minimums())
     }
 
     /// Returns the time on the peer's clock that the truncated `timestamp` denotes.
@@ -130,6 +146,7 @@ impl LinkClock {
         sent_at: MonotonicTime,
         transit: i64,
     ) -> Duration {
+        self.inherited_round_trip.take_if(|(_, expires_at)| *expires_at <= now);
         // The packet may have arrived before the peer's clock stepped.
         if self.outbound.inferred && sent_at < self.outbound.updated_at {
             return Duration::ZERO;
@@ -154,8 +171,9 @@ impl LinkClock {
         let transit = self.inbound.value.min(self.latest_inbound_transit);
         // A handshake can span a pause of this process, so until the first feedback its whole
         // round trip counts as inbound delay.
-        let divisor = if self.smoothed_round_trip.is_some() { 2 } else { 1 };
-        MonotonicTime(peer_time + transit - self.sum_minimums() / divisor)
+        let outbound_delay =
+            self.smoothed_round_trip.map_or(0, |_| self.get_symmetric_round_trip() / 2);
+        MonotonicTime(peer_time + transit - (self.sum_minimums() - outbound_delay))
     }
 
     /// Returns the earliest arrival time of a packet sent at `now`.

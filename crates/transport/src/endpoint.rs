@@ -58,9 +58,19 @@ pub(crate) struct Context {
     pub plaintext: Vec<u8>,
     pub receive_block: BytesMut,
     handshakes: VecDeque<(SocketAddr, Vec<u8>)>,
+    /// The round trip of each peer's last closed connection, in microseconds.
+    pub closed_round_trips: SmallMap<HostId, i64>,
 }
 
 impl Context {
+    /// Keeps what the next connection with `peer` inherits, for the 1,024 greatest host IDs.
+    pub fn record_closed_connection(&mut self, peer: HostId, connection: &Connection) {
+        self.closed_round_trips.insert(peer, connection.clock.get_symmetric_round_trip());
+        if self.closed_round_trips.len() > LinkId::LINK_COUNT {
+            self.closed_round_trips.pop_first();
+        }
+    }
+
     /// Drops `datagram` if the queue is full. The initiator retries.
     pub fn enqueue_handshake(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
         if self.handshakes.len() < MAX_QUEUED_HANDSHAKES {
@@ -106,6 +116,7 @@ impl Endpoint {
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
                 handshakes: VecDeque::new(),
+                closed_round_trips: SmallMap::default(),
                 config,
             },
             links: Vec::new(),
@@ -140,7 +151,9 @@ impl Endpoint {
     /// Discards the keys and queued messages of `host` and rejects its datagrams.
     pub fn remove_peer(&mut self, host: HostId) {
         if let Some(index) = self.link_indexes.remove(&host) {
-            self.links[index] = None;
+            if let Some(connection) = self.links[index].take().and_then(|link| link.connection) {
+                self.context.record_closed_connection(host, &connection);
+            }
             self.context.padding_schedules.retain(|schedule| schedule.peer != host);
             self.reschedule_link(index);
         }

@@ -209,13 +209,19 @@ impl Link {
         link_id: LinkId,
         context: &mut Context,
     ) {
-        let (identity, clock) = self.keys.confirm_key(now, link_id);
+        let (identity, mut clock) = self.keys.confirm_key(now, link_id);
         context.counters.completed_handshakes += 1;
         match &mut self.connection {
             Some(connection) if connection.identity == identity => {
                 connection.requests_feedback = true
             }
-            _ => {
+            previous => {
+                if let Some(previous) = previous {
+                    context.record_closed_connection(self.host, previous);
+                }
+                if let Some(&round_trip) = context.closed_round_trips.get(&self.host) {
+                    clock.inherit_round_trip(now, round_trip);
+                }
                 self.connection = Some(Connection::new(now, self.host, identity, source, clock));
                 self.set_fast_heartbeats(self.fast_heartbeats);
                 let (peer, incarnation) = (self.host, identity.incarnation);
@@ -229,7 +235,8 @@ impl Link {
     }
 
     fn close_connection(&mut self, now: MonotonicTime, context: &mut Context) {
-        if self.connection.take().is_some() {
+        if let Some(connection) = self.connection.take() {
+            context.record_closed_connection(self.host, &connection);
             self.report_suspicion(now, context);
         }
         self.schedule_handshake(now);

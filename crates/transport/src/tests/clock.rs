@@ -1,3 +1,5 @@
+use trackmesh_protocol::ids::HostId;
+
 use super::network::Network;
 use crate::MessageClass;
 
@@ -51,4 +53,28 @@ fn offset_recovers_from_a_suspend_that_stops_the_clock() {
         network.advance_ms(300);
         assert_origin_time(&mut network, 0, 2000);
     }
+}
+
+#[test]
+fn peer_that_restarts_behind_a_standing_queue_keeps_the_age_of_its_messages() {
+    for is_removed in [false, true] {
+        let mut network = Network::create_connected(2);
+        network.nodes[0].extra_delay_us = 100_000;
+        network.restart_node(0);
+        if is_removed {
+            network.nodes[1].endpoint.remove_peer(HostId(0));
+            network.introduce_peers(1);
+        }
+        network.advance_ms(2000);
+        assert_origin_time(&mut network, 0, 2000);
+    }
+}
+
+#[test]
+fn longer_path_of_a_restarted_peer_counts_as_symmetric_after_ten_seconds() {
+    let mut network = Network::create_connected(2);
+    network.delay_us = 70_000;
+    network.restart_node(0);
+    network.advance_ms(11_000);
+    assert_origin_time(&mut network, 0, 2000);
 }
