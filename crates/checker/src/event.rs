@@ -110,7 +110,7 @@ pub enum Event {
         host: HostIndex,
         manifest_version: u64,
     },
-    /// At a reply to `GET /v1/status` in which `replica` is the leader.
+    /// At a reply to `GET /v1/status` in which `replica` is the leader, or at a simulated election.
     LeaderObserved {
         replica: u32,
         term: u64,

@@ -88,6 +88,7 @@ impl DirectorGroup {
         let replica_count = world.workload.replica_count;
         let replicas: Vec<_> = (0..replica_count).map(|_| Replica::new(world)).collect();
         world.schedule_after(0, GroupInput::Heartbeat);
+        world.record_event(Event::LeaderObserved { replica: 0, term: 0 });
         Self {
             last_leader: 0,
             leader: Some(Leader::new(MonotonicTime(world.now_us), &replicas[0].state)),

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use trackmesh_checker::Event;
 use trackmesh_director_core::Leader;
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -93,6 +94,7 @@ impl DirectorGroup {
             return;
         }
         (self.last_leader, self.term) = (candidate, term);
+        world.record_event(Event::LeaderObserved { replica: candidate as u32, term });
         // The first entry of the term commits the candidate's uncommitted ones, whose proposers
         // were told that the outcome is unknown.
         let entry = self.create_entry(None);

@@ -66,6 +66,7 @@ fn promises_hold_under_disk_faults() {
 fn a_rollback_loses_a_saved_change_only_without_the_floor() {
     let report = check_faults(ROLLBACK_BESIDE_STALE_REPLICA, false);
     assert!(report.passed, "{report}");
+    assert_eq!(report.metrics.election_count, Some(1));
     assert_lost_change(&check_faults(ROLLBACK_BESIDE_STALE_REPLICA, true));
 }
 
