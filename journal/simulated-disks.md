@@ -15,7 +15,7 @@ Only the last was built.
 
 The floor's decisions moved to `director-core`, so the Raft driver and the simulator run the same code for them.
 
-While all is well, only the leader executes a command and the followers share its state, as before. A restart or a catch-up
+Between faults, only the leader executes a command and the followers share its state, as before. A restart or a catch-up
 decodes the snapshot and replays the log. The result of a catch-up must equal the leader's state, so each one also tests
 that commands are deterministic and survive their stored encoding.
 
@@ -28,7 +28,9 @@ An entry that only the leader wrote would be more realistic, but would change th
 |---|---|
 | Campaign seeds 1-200 before and after: the 137 without a disk fault | All reports are identical |
 | The 63 with a disk fault | 22 differ, 20 of them with a full disk, which now stops a replica only at its next write |
-| Campaign seeds 1-1000 | None fails. The disk faults revealed no product bug |
+| Campaign seeds 1-3000 | None with a disk fault fails, so these faults revealed no product bug |
+| `disk-faults` with 40 hosts, seeds 1-10 | All pass. Changes resume 655 to 742 ms after a restart |
+| CPU time of campaign seeds 1-60, in three simultaneous pairs of runs | 20.1 (19.6-21.1) s against 19.5 (19.2-20.2) before: 3% more |
 | A rollback while the only other copy is paused and the third replica is stale | No leader until that copy returns, and no violation |
 | The same without the floor | The stale replica wins, and the checker reports two changes that were saved as one version |
 

@@ -61,3 +61,25 @@ and about 1.75 on the loaded one, where other processes evict the shared cache.
 
 No function is over 5% now. Encryption takes 10%, the handshakes 3% (over 10% of a run of 12 s) and the checker 2%.
 The 10 ms pass over all streams stays, at about 6%: a deadline per stream would have to repeat every rule of repair.
+
+## Each change by itself
+
+The builds of the [host's ablation](host-cpu.md#each-change-by-itself) also ran `lab run steady --engine sim --seed 2 --duration 6s`,
+in 89 rounds of four, with 18 to 24 runs each. The unchanged build took 4.91 (4.21-7.43) CPU-s in 64 runs.
+
+| Removed | Added CPU time, % (95% bootstrap interval) |
+|---|---|
+| mimalloc, with its huge pages | 17.4 (14.0 to 21.0) |
+| `SmallMap` | 3.7 (0.1 to 6.8) |
+| Frames in a ring | 2.4 (-1.6 to 5.4) |
+| No encoding of an unused advertisement | 0.3 (-2.8 to 3.6) |
+| One buffer per published frame | 0.0 (-2.4 to 2.4) |
+| Encryption in place | -0.8 (-5.2 to 2.4) |
+| Link timers in an array | -1.0 (-3.2 to 1.1) |
+| One allocation per delivered frame | -1.2 (-3.6 to 1.3) |
+| Linear search in a short `SmallMap` | -1.4 (-4.3 to 1.7) |
+| An inlined link status | -2.2 (-5.7 to 1.1) |
+| All but mimalloc | 11.7 (8.7 to 16.2) |
+
+One thread varies far more than 40 processes. Three builds whose simulator code was unchanged measured -3.4, -0.8 and 0.6%,
+so only the first and last rows are clearly beyond noise.
