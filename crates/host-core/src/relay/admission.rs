@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
 use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::route::{RouteNode, estimate_signaling_bps};
+use trackmesh_protocol::route::RouteNode;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Streams;
@@ -174,13 +174,16 @@ fn find_copies_over_budget(
 
     let percent = if has_decreased { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
     let mut remaining_bps = estimate_bps / 100 * percent;
-    let signaling_headroom_bps =
-        (remaining_bps + estimate_signaling_bps(estimate_bps)).saturating_sub(estimate_bps);
     let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
     let reserve_bps = (remaining_bps as f64 * stall_share) as u64;
     let mut restrictions = BTreeMap::new();
     for candidate in candidates {
-        let headroom_bps = select_headroom_bps(&candidate, signaling_headroom_bps);
+        let needs_headroom = candidate.kind == TrackKind::Video
+            && matches!(
+                candidate.precedence,
+                Precedence::OtherLease { is_starved: Reverse(false), .. }
+            );
+        let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
         let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
             select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
@@ -192,23 +195,6 @@ fn find_copies_over_budget(
         restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
     }
     restrictions
-}
-
-/// Returns the part of the budget that `candidate` must leave free. Like the plan, a video lease
-/// leaves `signaling_headroom_bps`, by which signaling exceeds the rest of a slow uplink.
-fn select_headroom_bps(candidate: &Candidate, signaling_headroom_bps: u64) -> u64 {
-    match candidate.precedence {
-        _ if candidate.kind == TrackKind::Audio => 0,
-        Precedence::FirstCopy
-        | Precedence::ChildWithoutBackup
-        | Precedence::Child
-        | Precedence::CorroboratedFailure => 0,
-        Precedence::PlannedBackup { .. }
-        | Precedence::BypassedChild
-        | Precedence::OtherLease { is_starved: Reverse(true), .. }
-        | Precedence::UnrequestedLease => signaling_headroom_bps,
-        Precedence::OtherLease { is_starved: Reverse(false), .. } => UNPLANNED_LEASE_HEADROOM_BPS,
-    }
 }
 
 /// The reserve restricts only video whose receiver has another supplier.
