@@ -38,6 +38,7 @@ uplinks of 0.8 to 3.6 Mbps also exposed costs that are negligible at 25 Mbps.
 | 24886 | P5 | The uplinks were full before the second relay node had connected | Joining hosts wait for it; it cannot join below the host that it protects |
 | 30744 | Recovery | A reservation lacked the edges of its relay nodes, and newer ones took its retirement | It records them, and the oldest goes first |
 | 108679 | Recovery | After a cut, loss among sparse packets was measured as a downlink of 32 kbps, which shed the host's video | Heavy loss counts only if most arriving bytes are video, like the other symptoms. A downlink that audio alone overloads is therefore not detected |
+| 448982 | P2 | A host rejoined behind a full router queue, and its frames looked younger by half of it | An increase over the previous connection's round trip counts as inbound delay |
 
 The trace of seed 296 also showed hosts flooding each other with expired segments.
 
@@ -45,7 +46,7 @@ The trace of seed 296 also showed hosts flooding each other with expired segment
 
 Seeds 99387, 102533, 108168, 109321 and 109819 froze video for more than 500 ms after recovery. The subscriber stayed in the route.
 Descendants requested leases for lag and holes from a weak publisher, which declined copies; in two seeds, frames waited about 300 ms in
-its queue. All five pass since the change under "Standing queues". Seeds 105283 and 304548 still freeze for 550 ms and have not been traced.
+its queue. All five pass since the change under "Standing queues". [slow-uplink-repair.md](slow-uplink-repair.md) traces the sources of such queues.
 
 ## Director messages at the uplink limit
 
@@ -58,8 +59,8 @@ of 20 seeds of each built-in scenario did not change.
 
 Shorter backfills removed only one source of a backlog, and seed 58754 failed again. Now, when the uplink's queue has been at least 180 ms
 for 300 ms, the queued video goes behind newer frames. With the fault of both seeds shifted by ten offsets from -90 to 130 ms,
-15 of 20 runs failed before, with freezes of up to 5.8 s, and 2 fail now: 58754 at +90 ms (2.4 s) and 41381 at -90 ms (2.25 s).
-Those two have not been traced, and no other thresholds were tried.
+15 of 20 runs failed before, with freezes of up to 5.8 s, and 2 after: 58754 at +90 ms (2.4 s) and 41381 at -90 ms (2.25 s).
+Both pass since [backfills are limited](slow-uplink-repair.md), and a test runs five offsets of each.
 
 ## Checks that were wrong
 
@@ -71,6 +72,7 @@ These demanded what no system can do, or what the design excludes. Each exceptio
 | 201, 296 | Frame age within 20 ms when a clock steps during a pause or behind a full queue | Allows the step, or 100 ms, in schedules with both kinds of fault |
 | 34 | Frames between the two ends of a cut link, without a director | Excludes that pair; `mixed-faults` still requires them |
 | 525, 2302 | A staged or just saved subscription starts without a director | Waits for the director |
+| 208538, 305241 | The same, because a frame of the host's previous subscription was still in flight and counted as the start | Counts only frames captured after the publisher applied the change |
 | 327 | No interruption by a downgrade in overload | Excludes reported staging there, and rejects staging that lasts |
 | 75976 | A host leaves a restarted replica that lost its hello, although the simulated TCP never retransmitted | Simulates the retransmission, and so the reset |
 | 76619 | No shedding at demand 0.67 while a host receives everything and sends nothing, which makes it 0.78 | Allows shedding down to 0.7 of the other uplinks during that fault |

@@ -28,6 +28,18 @@ although they might still be running.
 | Replicate measurements | 2,000 log entries a second at 4,000 hosts, against 50 for changes |
 | Mirror its neighbors' reports, and commit only its uplink, inside the plan entry | Chosen: no further log entry |
 
+## Hearing of it late
+
+A host with a slow director connection can recover before it receives the withdrawal of its routes. Its tracks then stopped again, for as
+long as it had been down. These options were compared by reasoning:
+
+| Option | Consequence |
+|---|---|
+| The state machine withholds the withdrawal | Replaying a stored log would give other revisions |
+| The gateway skips it | A host that resumes at another replica keeps the old routes forever |
+| The host guesses from routes without receivers | Shedding looks the same |
+| The gateway sends `MarkedDown` first, and the host keeps its routes for two round trips | Chosen: no effect on a fast connection, and an unsubscription still ends a route |
+
 ## A wrong guess
 
 Retirement first waited 200 ms to share planner runs, unless the plan listed a degraded subscription.
