@@ -210,6 +210,7 @@ bypass, and six seeds froze for at most 1,033 ms. The freeze repeats, because th
 |---|---|---|
 | 406432 | Part of a chain of moves served a subscription, which was still reported as shed. The validator rejected the plan | The search checks the tree before it reports a failure |
 | 308695 | A private host needed both relay nodes, which were full with a tree that needed only one | The search may rebuild another tree without its relay nodes |
+| 433451, 600983 | New audio at a full publisher shed running video, which a chain of moves restored 600 ms later | The chain is searched before any preemption |
 | 702350 | Both ends of a broken link depended on one reserve, and the backup declined one | Such copies count against the backup's budget |
 
 The first version of the last change also charged a weak publisher for the copy of a child that it could not reach. Two orphans then took

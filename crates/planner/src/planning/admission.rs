@@ -277,8 +277,9 @@ impl Draft<'_> {
         if suppliers.len() == 1 && self.insert_leaf(stream, node, Guarantee::Unprotected) {
             return Ok(());
         }
-        // In overload, a downgrade may interrupt a running subscription.
-        let prefers_moves = self.is_overloaded && request.renditions.len() > 1;
+        // Preemption may interrupt a lower rank, and in overload also a downgraded subscription.
+        let prefers_moves = Some(request.rank) > self.lowest_rank
+            || (self.is_overloaded && request.renditions.len() > 1);
         if prefers_moves && let Some(result) = self.admit_by_lookahead(request) {
             return result;
         }

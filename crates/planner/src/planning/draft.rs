@@ -81,6 +81,8 @@ pub struct Draft<'a> {
     pub is_lightly_loaded: bool,
     /// Whether the lowest renditions of all subscriptions may fit, which justifies longer searches.
     pub may_fit: bool,
+    /// The lowest rank of all subscriptions.
+    pub lowest_rank: Option<Rank>,
     /// How many more calls of `prepare_insertion` may fail.
     pub remaining_lookaheads: u8,
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
@@ -102,6 +104,9 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub fn new(input: &PlanInput<'a>) -> Self {
         let network = Network::new(input);
+        let ranks = input.manifest.tracks.values().flat_map(|track| {
+            track.subscriptions.values().map(|subscription| Rank::new(track.kind, subscription))
+        });
         Self {
             input: *input,
             ledger: Ledger::new(network.hosts.len()),
@@ -111,6 +116,7 @@ impl<'a> Draft<'a> {
             is_reserve_scarce: false,
             is_lightly_loaded: false,
             may_fit: false,
+            lowest_rank: ranks.min(),
             remaining_lookaheads: 0,
             min_relayed_subscriber_count: 0,
             streams: Vec::with_capacity(input.manifest.tracks.len()),

@@ -88,6 +88,28 @@ fn backup_supplies_the_ends_of_a_broken_link_only_within_its_uplink() {
     assert_eq!(session.plan.degradations, []);
 }
 
+/// Host 1 is full. Its child can move only after the routes of tracks 1 and 8 have retired.
+#[test]
+fn new_audio_waits_for_a_move_instead_of_interrupting_video() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 0, None), (3, 1, Some(0))]);
+    add_route(&mut session, TrackId(1), &[(4, 0, None)]);
+    add_route(&mut session, TrackId(8), &[(4, 2, None)]);
+    for (host, copy_count) in [(0, 3), (2, 1), (3, 0), (4, 0)] {
+        limit_uplink(&mut session, HostId(host), copy_count);
+    }
+    session.get_measurement_mut(HostId(1)).uplink_limit_bps = 3_350_000;
+    session.get_track_mut(TrackId(8)).subscriptions.clear();
+    session.get_track_mut(TrackId(1)).subscriptions.clear();
+    session.add_subscription(HostId(4), TrackId(6), 0);
+    while session.run_planner().is_some() {
+        assert!(
+            session.collect_parents().contains_key(&(StreamId::primary(TrackId(0)), HostId(3)))
+        );
+        session.adopt_routes();
+    }
+    assert_eq!(session.plan.degradations, []);
+}
+
 #[test]
 fn child_that_stays_on_a_collapsed_uplink_keeps_its_backup() {
     let mut session =
