@@ -104,7 +104,7 @@ It covers the commits after d86b1f4 and three earlier changes. No built-in scena
 | 58de774 removed seed 58754 from `failed-seeds.txt` because it failed again | **Less strict.** On that commit, it froze two subscriptions for 2.4 and 5.8 s. It is back in the list after later fixes, but the manual names a variant that still fails |
 | 742958d: a weak publisher needs no reserve in the validator and the property test | **Less strict**, as the design changed. 20dc72a narrowed the test's exception and added `weak-publisher-failure.toml`, which froze for at most 767 ms on three seeds |
 | 5ea0175: the staging test skipped subscriptions without a reservation | **Less strict.** 20dc72a bounds them at two retirements, instead of the former one |
-| a6b4e37 moved a test's assertion on duplicates before its loss | Restored for the frames after the lost one. Parity marks a frame as repaired, so `non_repair_duplicates` can miss a duplicate of such a keyframe |
+| a6b4e37 moved a test's assertion on duplicates before its loss | Restored for the frames after the lost one. Parity marks a frame as repaired, so `non_repair_duplicates` can miss a duplicate of such a keyframe. 8b3266a counts each fragment, and 412da48 restored the whole assertion |
 | 1d86a8c: the new `disk-faults` excuses a subscription saved just before an outage | Less strict, after seed 2 failed, but it is a limit that P5 already stated. It adds the recovery rule |
 | 8321a10 omits changes of failed hosts from the plan latency | Limited to its cause; the figures are not comparable with earlier ones |
 | 3993d33: the simulator retransmits a hello | As strict: TCP does so |

@@ -113,3 +113,5 @@ another track's keyframe, two loss bursts on one frame, or a failure while the r
 
 Most of the frames that `global` missed in the traces were in transit when the relay failed, with the backup on another continent. Three
 one-way delays plus 65 ms of detection exceed the deadline from 108 ms. Only a second copy into each continent would save them.
+
+`delivery-gap.md` continues from here.
