@@ -132,3 +132,17 @@ A subscription that needs its own publisher's uplink still waits for the slow pu
 
 `heavy` seed 606 reported one subscription as shed for 14 ms. Its publisher had hung 670 ms earlier. A child's report of that was older than 500 ms, while the other
 peers' reports were still hidden, so a run for a manifest change saw a broken link. Outages of several links to one host are now hidden for 1 s.
+
+## Results in the simulator
+
+`lab run NAME --engine sim`, with the two sections above and the transport changes of the same period. These seeds were also used for diagnosis.
+
+| Scenario | Seeds | 0.1.1 | After |
+|---|---|---|---|
+| `heavy`, subscribe latency p99 | 601-620 | 429 to 729 ms, six seeds above 515 | 415 to 515 ms, and 739 on seed 610 |
+| `heavy`, subscriptions shed | 601-620 | 1 | 0 |
+| Demand ratio 0.88, subscriptions shed | 601-604 | 0, 5, 4, 13 | 0 |
+| `overload-renditions`, longest freeze | 601-604 | 833 ms | 200 ms |
+
+In seed 610 a scene change follows the hang by 470 ms. One running orphan found no parent with room, was staged, and froze for 500 ms.
+The 200 ms freeze is a queue at a publisher whose uplink is full.
