@@ -20,7 +20,7 @@ to drain a queue. Limits that were negligible at 25 Mbps built it:
 
 A rate of 1 in 10,000 cannot compare two variants, and any change reshuffles which seeds fail. We therefore narrowed the campaign's
 generator, in a patch that is not committed, to demand ratios of 0.67 to 1.2 and mostly uneven uplinks, and counted shorter freezes too.
-The rows without a seed above come from these runs.
+The rows without a seed above come from these runs. Their failed schedules are in `crates/lab/src/campaign/*-schedules`.
 
 No network fault and 0.3% loss, 3,000 seeds:
 

@@ -1,3 +1,5 @@
+use std::fs;
+
 use super::*;
 
 fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> CampaignReport {
@@ -33,5 +35,18 @@ fn a_repair_on_a_full_uplink_passes_at_any_fault_time() {
             let report = run_schedule(seed, &shifted).unwrap().report;
             assert!(report.passed, "seed={seed} shift_ms={shift_ms}\n{report}");
         }
+    }
+}
+
+/// These schedules come from a generator that was narrowed to slow uplinks. A file's name is its seed.
+#[test]
+fn stored_schedules_that_once_failed_pass() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/src/campaign/fixed-schedules");
+    let paths = Vec::from_iter(fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(!paths.is_empty());
+    for path in paths {
+        let seed = path.file_stem().unwrap().to_string_lossy().parse().unwrap();
+        let report = run_schedule(seed, &fs::read_to_string(&path).unwrap()).unwrap().report;
+        assert!(report.passed, "seed={seed}\n{report}");
     }
 }
