@@ -72,7 +72,7 @@ These demanded what no system can do, or what the design excludes. Each exceptio
 | 201, 296 | Frame age within 20 ms when a clock steps during a pause or behind a full queue | Allows the step, or 100 ms, in schedules with both kinds of fault |
 | 34 | Frames between the two ends of a cut link, without a director | Excludes that pair; `mixed-faults` still requires them |
 | 525, 2302 | A staged or just saved subscription starts without a director | Waits for the director |
-| 208538, 305241 | The same, because a frame of the host's previous subscription was still in flight and counted as the start | Counts only frames captured after the publisher applied the change |
+| 208538, 305241 | The same, because a frame of the host's previous subscription was still in flight and counted as the start | Counts only frames captured after the publisher applied the change, or 200 ms after the save |
 | 327 | No interruption by a downgrade in overload | Excludes reported staging there, and rejects staging that lasts |
 | 75976 | A host leaves a restarted replica that lost its hello, although the simulated TCP never retransmitted | Simulates the retransmission, and so the reset |
 | 76619 | No shedding at demand 0.67 while a host receives everything and sends nothing, which makes it 0.78 | Allows shedding down to 0.7 of the other uplinks during that fault |

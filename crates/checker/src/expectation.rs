@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::changes::{ChangeHistory, Lifetime, UnresolvedEffects};
 use crate::criteria::{Criteria, Recovery};
 use crate::event::{Event, FaultScope, PlanObservation, SessionIndex, Subscription};
-use crate::interval::{DEADLINE_US, INFINITY_US, Interval, RECOVERY_US, SECOND_US};
+use crate::interval::{DEADLINE_US, INFINITY_US, Interval, MILLISECOND_US, RECOVERY_US, SECOND_US};
 use crate::run::Run;
 use crate::shedding::find_needless_shedding;
 
 /// Shedding may take effect this long before a client sees it reported.
 const SHED_REPORT_US: i64 = SECOND_US;
+/// A withdrawal of a route that the directors sent before a save reaches its publisher within this time.
+const ROUTE_TRANSIT_US: i64 = 200 * MILLISECOND_US;
 
 pub struct Expectation {
     pub subscription: Subscription,
@@ -41,14 +43,17 @@ impl Lifetime {
     }
 
     /// Returns the time of the first delivery that shows a route for this lifetime. A frame that was
-    /// captured before its publisher had the adding version belongs to an earlier lifetime.
+    /// captured before its publisher had the adding version belongs to an earlier lifetime, unless
+    /// its route outlasts `ROUTE_TRANSIT_US` and so was not withdrawn.
     fn find_start_time(&self, run: &Run, subscription: Subscription) -> Option<i64> {
         let track = &run.tracks[&subscription.track];
-        let (applied_us, _) = run.events().find(|(_, event)| {
+        let application = run.events().find(|(_, event)| {
             matches!(**event, Event::ManifestApplied { host, version }
                 if host == track.declaration.publisher && Some(version) >= self.added_version)
-        })?;
-        let first_index = track.find_capture_index(applied_us);
+        });
+        let applied_us = application.map_or(INFINITY_US, |(time_us, _)| time_us);
+        let first_index =
+            track.find_capture_index(applied_us.min(self.added.saved_us + ROUTE_TRANSIT_US));
         let mut deliveries = run.get_deliveries(subscription).iter();
         deliveries.find(|entry| entry.capture_index >= Some(first_index)).map(|entry| entry.time_us)
     }

@@ -162,3 +162,12 @@ fn a_director_outage_excuses_only_the_start_of_a_subscription_that_was_just_save
         run.assert_violates(Rule::Gate, expected_text);
     }
 }
+
+#[test]
+fn a_route_that_was_never_withdrawn_must_continue_through_a_director_outage() {
+    let mut run = build_resubscription_before_outage(3015);
+    run.recording.records.retain(|record| !matches!(record.event, Event::ManifestApplied { .. }));
+    run.add_event(6100, Event::ManifestApplied { host: PUBLISHER, version: 3 });
+    run.remove_deliveries(LEAF_VIDEO, 3280..8000);
+    run.assert_violates(Rule::P5, "froze for 4000 ms");
+}
