@@ -125,7 +125,7 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         option: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
         let transfer = async {
-            // openraft repeats a failed transfer at once, and each would read the whole snapshot.
+            // Otherwise each retry for a replica that is down would read the whole snapshot.
             self.probe_target().await?;
             let state = snapshot.await.map_err(|error| {
                 StorageError::from_io_error(ErrorSubject::Snapshot(None), ErrorVerb::Read, error)

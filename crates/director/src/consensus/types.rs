@@ -106,7 +106,7 @@ impl EncodedCommand {
         Self(Bytes::copy_from_slice(&encode_stored(command)))
     }
 
-    /// Returns whether sending and decoding take milliseconds, which other commands would wait.
+    /// Returns whether sending and decoding take long enough to delay other commands.
     pub fn is_large(&self) -> bool {
         self.0.len() > 256 << 10
     }
