@@ -220,11 +220,18 @@ impl DownlinkEstimator {
 
     /// Withdraws the estimate or probes for an increase, if that is due.
     fn review_estimate(&mut self, now: MonotonicTime) {
-        let is_due = |estimate: &&Estimate| {
-            now >= estimate.next_probe_at && !estimate.reserve.is_overloaded()
-        };
-        let Some(estimate) = self.estimate.as_ref().filter(is_due) else { return };
+        let Some(estimate) = &mut self.estimate else { return };
+        // The end of an overload restores subscriptions, which the baseline must include.
+        if estimate.reserve.is_overloaded() {
+            estimate.next_probe_at = estimate.next_probe_at.max(now + MIN_HOLD_TIME);
+        }
         let baseline = self.history.merge_all_samples();
+        let is_burst_queued =
+            self.history.get_queue_delay().saturating_sub(baseline.min_queue_delay)
+                >= BOTTLENECK_DELAY;
+        if now < estimate.next_probe_at || is_burst_queued {
+            return;
+        }
         let rate_bps = baseline.compute_unpadded_rate_bps();
         let sufficient_bps = rate_bps.max(self.demand_bps as f64) * SUFFICIENT_DEMAND_FACTOR;
         if estimate.capacity_bps * (1.0 - estimate.reserve.get_share()) >= sufficient_bps
