@@ -118,3 +118,17 @@ A probe at the limit that met no queue is now credited with that deficit, up to 
 limit is restored; an estimate below the limit still comes from the measured rate. All five seeds pass. With limits of 0.4 to 1.2 Mbps and a
 bottleneck at 60%, the estimate stays below 62% of the limit, and returns to the limit 0.3-1.3 s after the bottleneck ends (12 runs; 0.4-3.2 s
 without the credit).
+
+## Backlog of shed copies
+
+In the worst seeds of `lossy`, the estimate was right after 200 ms, yet the slowed host's own video froze for 500 ms. Its own copies took
+8 of 18 Mbps. The rest of its queue held older fragments of the relayed copies that it had just shed, and their retransmissions,
+which are sent first. They now go last; their receivers get backfill from their backups.
+
+| `lossy --duration 4s`, seeds 1-30 | Missed frames | Longest freeze |
+|---|---:|---:|
+| Before | 446 | 567 ms |
+| The backlog of a shed copy goes last | 18 | 100 ms |
+
+On seeds 601 and 602 at 12 s, `overload`, `heavy` and `stampede` miss the same number of frames, and `stalls` 49 instead of 45.
+With 12 hosts, one of eight seeds of `lossy` still misses 63 frames.

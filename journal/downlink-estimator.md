@@ -1,0 +1,56 @@
+# Downlink estimator
+
+## Problem
+
+The [independent check](independent-check.md) found a slow downlink that was reported after 4.5 s, and one that never was.
+The [first detector](congestion.md#shedding-for-a-slow-downlink) recognized a bottleneck by its constant rate. Audio has a constant
+rate on any link, so every rule required that most bytes came in packets of 1,000 bytes or more. Video at 120 kbps has almost none.
+Such traffic also has no bursts that confirm an estimate, so the estimate expired, and each trial cost a second of every track.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Remove the condition on packet size | Not built. Loss among sparse packets then reads as a bottleneck again (campaign seed 108679) |
+| Restore one subscription at a time | Not built. One track can exceed the whole downlink, so a trial still costs audio |
+| Request padding from peers (chosen) | It raises the receive rate under random loss, and displaces other traffic at a bottleneck, whatever the media is |
+
+[wire-format.md](../docs/wire-format.md#the-downlink-estimate) has the rules. The planner now also counts signaling per link and
+per subscription, which exceeds its 10% margin at low bitrates. The probes, that margin and the reserve were measured only together.
+
+## Simulated cases
+
+```sh
+cargo test --release --lib slow_downlink_is_detected_in_sessions -- --ignored --nocapture   # seeds 1-300
+```
+
+A seed draws 3 to 40 hosts, 2 to 11 videos of 120 kbps to 2.5 Mbps, 2 to 22 audio tracks and a router queue of 10 to 600 ms.
+One downlink carries 20 to 90% of its demand for 8 s. Missed frames count only subscriptions that the plan serves. Seeds 601-800 were
+not used for tuning.
+
+| | Before, seeds 1-240 | Now, 1-240 | Now, 601-800 |
+|---|---:|---:|---:|
+| Nothing shed in 8 s | 39 | 0 | 0 |
+| Nothing shed in 2 s | 54 | 1 | 0 |
+| Time to shed: median and 90th percentile, s | 0.86, never | 0.77, 0.94 | 0.78, 0.98 |
+| Cases that miss audio after 2 s | 136 | 20 | 9 |
+| Cases that miss audio after 3 s | 130 | 9 | 4 |
+| Audio frames missed after 3 s | 82,156 | 209 | 313 |
+| Restoration after the fault: median and maximum, s | 2.6, over 5 | 1.7, 2.8 | 1.6, 3.0 |
+
+The one late case has 89% of its demand and a 300 ms queue, and misses no audio. Most remaining misses are on downlinks of about
+2 Mbps or less with a queue of 300 or 600 ms, which stays full after the shedding. The worst missed audio for 7.6 s.
+
+A second set applies loss of 5 to 40%, stalls, reordering, a cut or an uplink at a fifth, to one host or to all. With one faulty host, or
+any fault but the last, no estimate decreased in 450 cases. In 3 cases in which all uplinks fell to a fifth at once, some did.
+
+`slow-downlink` on seeds 601-604 misses about as many frames as before. Its longest freeze rose from 1.1 to 1.8 s, because a frame
+that is missed when the reserve ends counts toward the earlier freeze. The median over seeds 601-612 is 1.0 s.
+
+## What failed
+
+| Version | Result | Change |
+|---|---|---|
+| One probe confirms a bottleneck | 18 of 270 cases of the second set decreased an estimate, mostly when 40% loss or slow uplinks began on all hosts during the probe | Without a 30 ms queue, two probes must agree, and the other traffic must fall: 1 of 270. The 10th percentile of the time to shed rose from 0.47 to 0.71 s |
+| Loss during a probe counts as an overload | Behind a 20 ms queue, each probe for an increase shed more video | Samples with padding are excluded |
+| Liveness probes tolerate the downlink's queue | In 19 of the worst cases, audio frames missed after 3 s fell from 1,257 to 544, but the worst case lasted longer | Not kept, because it also delays the detection of failures |
