@@ -4,9 +4,6 @@ use std::ops::{Bound, Index, RangeBounds};
 
 use smallvec::SmallVec;
 
-/// The cache misses of a linear search overlap, while those of a binary search are serial.
-const MAX_LINEAR_SEARCH_BYTES: usize = 2048;
-
 /// A sorted array with the interface of `BTreeMap`. A single entry is stored inline, so reading it
 /// follows no pointer. Insertion and removal take linear time.
 #[derive(Clone, Debug)]
@@ -105,13 +102,7 @@ impl<K: Ord, V> SmallMap<K, V> {
 
     #[inline]
     fn find_index(&self, key: &K) -> Result<usize, usize> {
-        if size_of_val(self.0.as_slice()) > MAX_LINEAR_SEARCH_BYTES {
-            return self.0.binary_search_by(|(other, _)| other.cmp(key));
-        }
-        match self.0.iter().position(|(other, _)| other >= key) {
-            Some(index) if self.0[index].0 == *key => Ok(index),
-            index => Err(index.unwrap_or(self.len())),
-        }
+        self.0.binary_search_by(|(other, _)| other.cmp(key))
     }
 
     #[inline]

@@ -32,7 +32,6 @@ pub fn to_ticks(time: MonotonicTime) -> i64 {
     time.0.div_euclid(TICK_MICROSECONDS)
 }
 
-#[inline]
 fn to_duration(microseconds: i64) -> Duration {
     Duration::from_micros(microseconds.max(0) as u64)
 }
@@ -181,22 +180,18 @@ impl LinkClock {
         MonotonicTime(now.0 + self.sum_minimums() / 2)
     }
 
-    #[inline]
     pub fn get_round_trip(&self) -> Duration {
         to_duration(self.smoothed_round_trip.unwrap_or(0).max(self.sum_minimums()))
     }
 
-    #[inline]
     pub fn get_min_round_trip(&self) -> Duration {
         to_duration(self.sum_minimums())
     }
 
-    #[inline]
     pub fn get_inbound_queue_delay(&self) -> Duration {
         to_duration(self.latest_inbound_transit - self.inbound.value)
     }
 
-    #[inline]
     fn sum_minimums(&self) -> i64 {
         (self.inbound.value + self.outbound.value).max(0)
     }

@@ -96,7 +96,6 @@ impl Connection {
         }
     }
 
-    #[inline(always)]
     pub fn get_status(&self) -> LinkStatus {
         LinkStatus {
             suspected: self.liveness.is_suspected(),

@@ -233,16 +233,13 @@ impl Endpoint {
         timeout.min(self.pacer.get_next_send_time())
     }
 
-    #[inline]
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
         self.context.events.pop_front()
     }
 
     /// Returns `None` until a link with the peer's current incarnation is established.
-    /// It is inlined, so that a caller reads only the fields that it uses.
-    #[inline(always)]
     pub fn get_link_status(&self, peer: HostId) -> Option<LinkStatus> {
-        Some(self.find_connection(*self.link_indexes.get(&peer)?)?.get_status())
+        self.find_connection(*self.link_indexes.get(&peer)?).map(Connection::get_status)
     }
 
     /// Lists the peers whose datagrams come from an address that their `Peer` entry lacks.
@@ -421,7 +418,6 @@ impl Endpoint {
         }
     }
 
-    #[inline]
     fn find_connection(&self, index: usize) -> Option<&Connection> {
         self.links[index].as_ref()?.connection.as_ref()
     }

@@ -141,7 +141,6 @@ impl SendHistory {
         })
     }
 
-    #[inline]
     pub fn get_loss_permille(&self) -> u16 {
         let sample_bytes = self.window_sent_bytes.max(MIN_LOSS_SAMPLE_BYTES);
         (self.window_lost_bytes * 1000 / sample_bytes).clamp(0, 1000) as u16

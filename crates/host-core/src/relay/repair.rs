@@ -1,6 +1,5 @@
 //! The repair messages of one stream: advertisements, requests, leases and backfill.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -45,7 +44,7 @@ impl Stream {
         };
         let signal =
             Signal::Advertisement { incarnation: self.incarnation, segment: newest.segment, frame };
-        let body = LazyCell::new(|| encode_signal(self.id, &signal));
+        let body = encode_signal(self.id, &signal);
         for host in position.iter_protected_hosts() {
             links.send_advertisement(host, newest.captured_at, &body);
         }

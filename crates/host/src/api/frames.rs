@@ -3,8 +3,7 @@
 use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
-use futures_util::stream::{SplitSink, select_all};
-use futures_util::{FutureExt, SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt};
 use trackmesh_host_core::DeliveredFrame;
 use trackmesh_protocol::api::{Problem, ReaderMessage};
 use trackmesh_protocol::frame::{FrameMetadata, encode_frame_message};
@@ -81,17 +80,14 @@ pub(super) fn limit_incoming_messages(upgrade: WebSocketUpgrade) -> WebSocketUpg
         .max_message_size(MAX_INCOMING_BYTES)
 }
 
-async fn forward_frames(socket: WebSocket, mut reader: FrameReader) -> Result<(), axum::Error> {
-    let (mut socket, messages) = socket.split();
-    // `SelectAll` polls `messages` only when the socket wakes it, instead of after every frame.
-    let mut messages = select_all([messages]);
+async fn forward_frames(mut socket: WebSocket, mut reader: FrameReader) -> Result<(), axum::Error> {
     loop {
         tokio::select! {
             frame = reader.read_frame() => match frame {
                 Some(frame) => send_batch(&mut socket, &mut reader, frame).await?,
                 None => return socket.close().await,
             },
-            message = messages.next() => match message.transpose()? {
+            message = socket.recv() => match message.transpose()? {
                 Some(Message::Text(text)) => handle_message(&mut socket, &reader, &text).await?,
                 Some(_) => {}
                 None => return Ok(()),
@@ -101,7 +97,7 @@ async fn forward_frames(socket: WebSocket, mut reader: FrameReader) -> Result<()
 }
 
 async fn handle_message(
-    socket: &mut SplitSink<WebSocket, Message>,
+    socket: &mut WebSocket,
     reader: &FrameReader,
     text: &str,
 ) -> Result<(), axum::Error> {
@@ -118,7 +114,7 @@ async fn handle_message(
 
 /// Sends `first` and the frames that are already queued behind it in one write.
 async fn send_batch(
-    socket: &mut SplitSink<WebSocket, Message>,
+    socket: &mut WebSocket,
     reader: &mut FrameReader,
     first: DeliveredFrame,
 ) -> Result<(), axum::Error> {

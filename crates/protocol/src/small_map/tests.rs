@@ -9,8 +9,6 @@ proptest! {
     fn operations_match_btree_map(operations in prop::collection::vec((0..6, 0..8_u8), 0..64)) {
         let (mut map, mut expected) = (SmallMap::default(), BTreeMap::new());
         for (value, (operation, key)) in operations.into_iter().enumerate() {
-            // From four entries on, the search is binary.
-            let value = [[value; 32]; 2];
             match operation {
                 0 => prop_assert_eq!(map.remove(&key), expected.remove(&key)),
                 1 => prop_assert_eq!(map.pop_first(), expected.pop_first()),
