@@ -124,6 +124,7 @@ runs passed. Four runs keep 23 cores busy, and CPU s/Gbit is about a fifth highe
 - Five changes give nearly all of the gain. The largest is mimalloc, which alternating runs could not tell from noise.
 - The next three gain at most about 0.5% each, and their intervals overlap the control's.
 - The last four gain nothing measurable in a host: none exceeds the control. Nor do they [in the simulator](simulator.md#each-change-by-itself).
+  They were removed.
 - Storing a segment without an `Arc` has no patch. Batching, LTO and huge pages are measured by themselves above.
 
 ## Late wake-ups

@@ -23,4 +23,5 @@ intervals of 30 ms or more. Real stalls could pay for that, but `stalls` (simula
 | The longest interval only | 29 (257) | 217 (767) | 193 (221) |
 | Also three long intervals | 28 (219) | 300 (733) | 197 (220) |
 
+Seed 454664 reached 100.3% with jumps of 28 and 157 ms, so the longest shorter interval is now omitted in addition.
 No rule covers any number of jumps, because a host has no other clock with which to compare.

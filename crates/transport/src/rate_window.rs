@@ -1,8 +1,8 @@
 //! The hard limit on the IP bytes sent in any second.
 //!
 //! A forward jump of the clock looks like a late wake-up. Bytes therefore stay in the window for
-//! 1 s plus the longest interval between two readings of the clock since they were sent, or
-//! plus the latest long intervals if their sum is greater.
+//! 1 s plus the clock intervals since then that may be jumps: the latest long ones, and the
+//! longest of the others.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,8 +28,8 @@ pub struct RateWindow {
     reserved_bytes: usize,
     /// The time at which bytes were sent, and their count.
     entries: VecDeque<(MonotonicTime, usize)>,
-    /// The end and length of each clock interval after the first entry that exceeds all later ones.
-    intervals: VecDeque<(MonotonicTime, Duration)>,
+    /// The end and length of each short interval after the first entry that exceeds all later ones.
+    short_intervals: VecDeque<(MonotonicTime, Duration)>,
     /// The end and length of the latest long intervals.
     long_intervals: [(MonotonicTime, Duration); MAX_LONG_INTERVALS],
     updated_at: MonotonicTime,
@@ -43,7 +43,7 @@ impl RateWindow {
             used_bytes: 0,
             reserved_bytes: 0,
             entries: VecDeque::new(),
-            intervals: VecDeque::new(),
+            short_intervals: VecDeque::new(),
             long_intervals: [(now, Duration::ZERO); _],
             updated_at: now,
         }
@@ -54,21 +54,22 @@ impl RateWindow {
             return;
         }
         let interval = now - std::mem::replace(&mut self.updated_at, now);
-        while self.intervals.pop_back_if(|(_, length)| *length <= interval).is_some() {}
-        self.intervals.push_back((now, interval));
         if interval >= MIN_LONG_INTERVAL {
             self.long_intervals.rotate_right(1);
             self.long_intervals[0] = (now, interval);
+        } else {
+            while self.short_intervals.pop_back_if(|(_, length)| *length <= interval).is_some() {}
+            self.short_intervals.push_back((now, interval));
         }
         while let Some(&(sent_at, ip_bytes)) = self.entries.front() {
-            while self.intervals.pop_front_if(|(end, _)| *end <= sent_at).is_some() {}
+            while self.short_intervals.pop_front_if(|(end, _)| *end <= sent_at).is_some() {}
             if self.compute_expiry(sent_at) > now {
                 return;
             }
             self.entries.pop_front();
             self.used_bytes -= ip_bytes;
         }
-        self.intervals.clear();
+        self.short_intervals.clear();
     }
 
     pub fn record_packet(&mut self, now: MonotonicTime, ip_bytes: usize) {
@@ -104,9 +105,10 @@ impl RateWindow {
     }
 
     fn compute_expiry(&self, sent_at: MonotonicTime) -> MonotonicTime {
-        let longest_interval = self.intervals.front().map_or(Duration::ZERO, |(_, length)| *length);
+        let short_interval =
+            self.short_intervals.front().map_or(Duration::ZERO, |(_, length)| *length);
         let long_intervals = self.long_intervals.iter().filter(|(end, _)| *end > sent_at);
-        let long_total = long_intervals.map(|(_, length)| length).sum();
-        sent_at + WINDOW + RESOLUTION + longest_interval.max(long_total)
+        let long_total: Duration = long_intervals.map(|(_, length)| length).sum();
+        sent_at + WINDOW + RESOLUTION + short_interval + long_total
     }
 }
