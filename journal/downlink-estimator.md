@@ -47,6 +47,20 @@ any fault but the last, no estimate decreased in 450 cases. In 3 cases in which 
 `slow-downlink` on seeds 601-604 misses about as many frames as before. Its longest freeze rose from 1.1 to 1.8 s, because a frame
 that is missed when the reserve ends counts toward the earlier freeze. The median over seeds 601-612 is 1.0 s.
 
+## Real processes
+
+These are all runs of the independent check, with `PROMISES_EXTENDED=1 PROMISES_HOSTS=12`, on 32 cores with a load average of 25 to 90.
+
+| Build | Seeds | Client stalls | `checkDownlinkShedding` | First shed, s | Other failed checks |
+|---|---|---|---|---|---|
+| Two drafts | 703, 711, 721, 722 | 24-184 | passed | 1.3-1.6; 4.1 in a slight overload | One frame at 505 and one at 512 ms |
+| 9ae4bad | 1703, 1711, 731, 732 | 43-100 | passed | 1.0-1.3 | Seed 732: `checkLossRecovery`, `checkLosslessSteps`; not analyzed |
+| Final | 703, 711 | 358, 366 | **failed**: nothing shed for the downlink | | `checkLateFrames`; seed 711 also `checkLossRecovery` and `checkUplinkLimit` |
+| Final | 741, 742 | 3, 4 | passed | 0.9, 1.0 | None |
+
+In the two failed runs, the host received only about 40% of the nominal video frames, also after the cap had ended. The starved client
+probably published too little to reach the cap. That is an inference; the records were not kept.
+
 ## What failed
 
 | Version | Result | Change |
