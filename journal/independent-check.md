@@ -20,14 +20,25 @@ fixture that starts `trackmesh up`. [guarantees.md](../docs/guarantees.md#indepe
 | P4: `offset_us` counts on the publisher's clock | `checkEditOffsets` |
 | 99% on time with 1 to 2% loss; retransmitted and reconstructed payloads are intact | `checkLossRecovery`, `checkFrameContents` |
 | A relay that stalls for a third of the time freezes nothing for over 2 s, its own tracks included | `checkFreezes` |
-| A slow downlink sheds video with its cause within 2 s, and the rest is on time | `checkDownlinkShedding`, in extended runs |
 | A session's rate limit holds over all replicas and spares other sessions | `checkRateLimit` |
 | P6, also with an encoder at twice the limit | `checkUplinkLimit`, counted by a UDP proxy |
 | P8: only subscribers, nothing to a removed host, no plaintext, MTU 1,280 | `checkRecipients`, `checkRemovedHosts`, `checkDatagrams` |
 | P8: revoked tokens, an invitation with another key, a removed host's restart | `checkCredentials` |
 
-Not checked: partitions among replicas, clock faults, unsynced writes, TLS, roles, private hosts, relay nodes, `drop_media`,
-renditions, shedding for uplinks, backup and restore, and size limits. P6 counts only UDP, not the director connection. P8 sees delivered frames, not which
+Extended runs add these. Each limit was set from the manual before its first run.
+
+| Promise | Check |
+|---|---|
+| A slow downlink sheds video with its cause within 2 s, and the rest is on time | `checkDownlinkShedding` |
+| After those 2 s, neither a probe nor the restoration costs an audio frame | `checkDownlinkAudio` |
+| Subscriptions return within about 3 s after the capacity | `checkDownlinkRestoration` (4 s) |
+| A demand that does not fit sheds only video, and every subscription is reported or on time | `checkOverloadShedding`, `checkFreezes` |
+| A link that drops only large datagrams counts as failed at both ends, freezes neither, and recovers | `checkBlackHoleLinks` (1.5 s in the status), `checkFreezes` |
+| A host with only such links is declared down, and up afterward | `checkBlackHoleHosts` (1.5 s) |
+| A relay whose uplink is cut or suddenly slow freezes no other host | `checkFreezes` |
+
+Not checked: partitions among replicas, a slow director connection, clock faults, unsynced writes, TLS, roles, private hosts, relay nodes,
+renditions, uplinks of about 1 Mbps, intercontinental delays, upgrades, backup and restore, and size limits. P6 counts only UDP, not the director connection. P8 sees delivered frames, not which
 tracks the encrypted datagrams carry.
 
 **Each check can fail.** Every run also requires each check to reject mutations of its record. On real processes,

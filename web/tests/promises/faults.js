@@ -8,12 +8,10 @@ import { pollUntil, sendRequest } from "./http.js";
 import { NodeProcess } from "./node-process.js";
 
 /** Exceeds the 2 s of P3, so that the victim's return cannot hide a missing repair. */
-const FAULT_DURATION_MS = 2700;
+export const FAULT_DURATION_MS = 2700;
 const STALL_PERIOD_MS = 3000;
 const FLOOD_DURATION_MS = 2000;
 const FLOOD_OPERATION_COUNT = 1000;
-const SLOW_DOWNLINK_DURATION_MS = 8000;
-const DOWNLINK_RECOVERY_MS = 8000;
 
 async function recordFault(run, properties, injectFault) {
   const fault = { ...properties, startMs: getTimeMs() };
@@ -56,7 +54,7 @@ async function crashHost(run, host, downtimeMs) {
 }
 
 /** Returns the host of `candidates` that forwards the highest bitrate for other publishers. */
-function findBusiestRelay(run, candidates = run.hosts) {
+export function findBusiestRelay(run, candidates = run.hosts) {
   return pollUntil("the plan has a relaying host", async () => {
     const { routes } = await run.crew.getResource("plan");
     const getRelayedBps = ({ name }) =>
@@ -78,7 +76,7 @@ function findLeader(run) {
 }
 
 /** Submits edits to the tracks of `host` for 120 ms, and returns after half of that time. */
-function startEditBurst(run, host) {
+export function startEditBurst(run, host) {
   const tracks = run.record.tracks.filter((track) => track.publisher === host.name);
   for (let delayMs = 0; delayMs < 120; delayMs += 8) {
     run.startTask(sleep(delayMs).then(() => run.crew.editAndClear(run.chooseItem(tracks))));
@@ -283,35 +281,6 @@ async function readmitHost(run) {
   fault.endMs = getTimeMs();
 }
 
-/** The relay still receives, and keeps its director connection. */
-async function cutRelayUplink(run) {
-  const host = await findBusiestRelay(run);
-  await startEditBurst(run, host);
-  await recordFault(run, { host: host.name }, async () => {
-    run.setConditions({ cutSource: run.hosts.indexOf(host) });
-    await sleep(FAULT_DURATION_MS);
-    run.setConditions({});
-  });
-}
-
-/** Limits one host's downlink to 70% of its subscriptions, and polls the plan meanwhile. */
-async function limitDownlink(run) {
-  const host = run.chooseItem(run.hosts);
-  const tracks = run.record.tracks.filter(({ publisher }) => publisher !== host.name);
-  const downlinkBps = 0.7 * tracks.reduce((sum, { bitrateBps }) => sum + bitrateBps, 0);
-  await recordFault(run, { host: host.name }, async (fault) => {
-    run.setConditions({ slowDestination: run.hosts.indexOf(host), downlinkBps });
-    fault.downlinkPlans = [];
-    while (getTimeMs() < fault.startMs + SLOW_DOWNLINK_DURATION_MS) {
-      await sleep(100);
-      const { shed } = await run.crew.getResource("plan");
-      fault.downlinkPlans.push({ shed, timeMs: getTimeMs() });
-    }
-    run.setConditions({});
-    await sleep(DOWNLINK_RECOVERY_MS);
-  });
-}
-
 /** Steps that can run in any order and any number of times. */
 export const REPEATABLE_STEPS = [
   killRelay,
@@ -324,9 +293,6 @@ export const REPEATABLE_STEPS = [
   eraseDisk,
   restartAllNodes,
 ];
-
-/** Further repeatable steps, for which the default run has no time. */
-export const EXTENDED_STEPS = [cutRelayUplink, limitDownlink];
 
 export const FINAL_STEPS = [sendRefusedRequests, removeRelay, readmitHost, saturateUplink];
 

@@ -25,6 +25,29 @@ const dropDeliveries = (stepName, durationMs) => (record) => {
   return { deliveries: record.deliveries.filter(isKept), stalls: [] };
 };
 
+/** Applies `mutateStatus` to a copy of each status that was read for an impairment of `kind`. */
+const mutateStatuses = (kind, mutateStatus) => (record) => {
+  const impairments = structuredClone(record.impairments);
+  for (const impairment of impairments.filter((other) => other.kind === kind)) {
+    for (const status of impairment.statuses) mutateStatus(status, impairment);
+  }
+  return { impairments, stalls: [] };
+};
+
+/** Removes the deliveries of each host's `trackName` between two offsets from the end of an impairment. */
+const dropTrackDeliveries = (kind, trackName, startOffsetMs, endOffsetMs) => (record) => {
+  const { endMs } = record.impairments.find((impairment) => impairment.kind === kind);
+  const isKept = ({ track, timeMs }) =>
+    !track.endsWith(trackName) || timeMs < endMs + startOffsetMs || timeMs > endMs + endOffsetMs;
+  return { deliveries: record.deliveries.filter(isKept), stalls: [] };
+};
+
+function setReachability({ hosts }, isReachable) {
+  for (const link of hosts.flatMap(({ measurement }) => measurement?.links ?? [])) {
+    link.reachable = isReachable;
+  }
+}
+
 const matchAny = () => true;
 const isSaved = ({ attempts }) => attempts.at(-1).status === 200;
 const hasPayload = ({ byteCount }) => byteCount > 0;
@@ -125,9 +148,46 @@ export const MUTATIONS = {
     }),
   },
   checkDownlinkShedding: {
-    "an unreported slow downlink": mutateLast("faults", matchAny, (fault) => {
-      fault.downlinkPlans = [{ shed: [], timeMs: fault.endMs }];
-    }),
+    "an unreported slow downlink": mutateStatuses("slowDownlink", (status) => (status.shed = [])),
+    "1 s without the remaining video": dropTrackDeliveries("slowDownlink", "camera", -2000, -1000),
+  },
+  checkDownlinkAudio: {
+    "100 ms without audio in a probe": dropTrackDeliveries("slowDownlink", "voice", -2000, -1900),
+    "100 ms without audio in the restoration": dropTrackDeliveries(
+      "slowDownlink",
+      "voice",
+      2000,
+      2100,
+    ),
+  },
+  checkDownlinkRestoration: {
+    "a subscription that stays shed": mutateStatuses("slowDownlink", ({ shed }, { host }) =>
+      shed.push({ host, track: "host-00/camera" }),
+    ),
+    "video that returns after 5 s": dropTrackDeliveries("slowDownlink", "camera", 0, 5000),
+  },
+  checkOverloadShedding: {
+    "unreported shedding": mutateStatuses("overload", ({ shed }) => shed.splice(1)),
+    "shed audio": mutateStatuses("overload", ({ shed }) =>
+      shed.push({ host: "host-01", track: "host-00/voice" }),
+    ),
+    "500 ms without the remaining video": dropTrackDeliveries("overload", "camera", -1000, -500),
+  },
+  checkBlackHoleLinks: {
+    "a link that stays reachable": mutateStatuses("blackHoleLink", (status) =>
+      setReachability(status, true),
+    ),
+    "a link that stays unreachable": mutateStatuses("blackHoleLink", (status) =>
+      setReachability(status, false),
+    ),
+  },
+  checkBlackHoleHosts: {
+    "a host that stays up": mutateStatuses("blackHoleHost", ({ hosts }) =>
+      hosts.forEach((host) => (host.state = "up")),
+    ),
+    "a host that stays down": mutateStatuses("blackHoleHost", ({ hosts }) =>
+      hosts.forEach((host) => (host.state = "down")),
+    ),
   },
   checkEditOffsets: {
     "a target that is 10 s early": mutateLast(

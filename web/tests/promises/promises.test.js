@@ -8,6 +8,7 @@ import { deserialize } from "node:v8";
 import { listSavedChanges } from "./checks/common.js";
 import * as delivery from "./checks/delivery.js";
 import * as edits from "./checks/edits.js";
+import * as impairments from "./checks/impairments.js";
 import * as manifest from "./checks/manifest.js";
 import * as traffic from "./checks/traffic.js";
 import { MUTATIONS } from "./mutations.js";
@@ -85,7 +86,9 @@ test("the record exercises every promise", (context) => {
   }
 });
 
-for (const [name, check] of Object.entries({ ...manifest, ...delivery, ...edits, ...traffic })) {
+const extendedChecks = record.impairments.length > 0 ? impairments : {};
+const checks = { ...manifest, ...delivery, ...edits, ...traffic, ...extendedChecks };
+for (const [name, check] of Object.entries(checks)) {
   if (!name.startsWith("check")) continue;
   test(name, async (context) => {
     const violations = [...check(record)];

@@ -11,7 +11,8 @@ import { Cluster } from "../support/cluster.js";
 import { DEADLINE_MS } from "./checks/common.js";
 import { getTimeMs, recordStalls } from "./clock.js";
 import { CrewClient, MARKER_TRACK } from "./crew-client.js";
-import { EXTENDED_STEPS, FINAL_STEPS, REPEATABLE_STEPS, STEP_CONDITIONS } from "./faults.js";
+import { EXTENDED_STEPS } from "./extended-faults.js";
+import { FINAL_STEPS, REPEATABLE_STEPS, STEP_CONDITIONS } from "./faults.js";
 import { HostClient, PAYLOAD_MARKER } from "./host-client.js";
 import { pollUntil, sendRequest } from "./http.js";
 import { NodeProcess } from "./node-process.js";
@@ -57,6 +58,7 @@ class Run {
     hostFeeds: [],
     hostReads: [],
     hostStarts: [],
+    impairments: [],
     publishErrors: [],
     refusals: [],
     stalls: [],

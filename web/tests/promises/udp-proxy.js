@@ -14,7 +14,8 @@ const ONE_WAY_DELAYS_MS = [7, 45, 20, 50];
 const SAMPLE_INTERVAL_MS = 20;
 const MEAN_LOSS_BURST_LENGTH = 2;
 const REORDERING_DELAY_MS = 10;
-const DOWNLINK_QUEUE_MS = 100;
+const ROUTER_QUEUE_MS = 100;
+const BLACK_HOLE_MTU_BYTES = 1200;
 
 const { listenIp, listenPorts, payloadMarker } = workerData;
 const sentBytes = listenPorts.map(() => 0);
@@ -22,10 +23,11 @@ const receivedBytes = listenPorts.map(() => 0);
 const traffic = { samples: [], stalls: [], maxPacketBytes: 0, plaintextCount: 0, lostCount: 0 };
 const sockets = listenPorts.map(() => createSocket({ type: "udp4", recvBufferSize: 1 << 22 }));
 const linksInLossBurst = new Set();
-let downlinkIdleMs = 0;
+let bottleneckIdleMs = 0;
 /**
  * `loss` is the share of datagrams that are lost; a tenth as many each are corrupted, duplicated
- * and reordered. `cutSource` and `slowDestination`, which has `downlinkBps`, are host indices.
+ * and reordered. `cut`, `blackHole` and `bottleneck`, which has `capacityBps`, select links by the
+ * host indices `source` and `destination`. An omitted index matches every host.
  */
 let conditions = {};
 
@@ -43,14 +45,20 @@ function drawImpairment() {
 
 /** Returns the delay of each copy of a packet that reaches `destination`. */
 function drawDelaysMs(source, destination, packetBytes) {
-  if (source === conditions.cutSource || drawLoss(`${source} ${destination}`)) return [];
+  const { cut, blackHole, bottleneck } = conditions;
+  const matchesLink = (links) =>
+    links &&
+    (links.source ?? source) === source &&
+    (links.destination ?? destination) === destination;
+  if (matchesLink(cut) || drawLoss(`${source} ${destination}`)) return [];
+  if (matchesLink(blackHole) && packetBytes > BLACK_HOLE_MTU_BYTES) return [];
   let delayMs = ONE_WAY_DELAYS_MS[(source + destination) % ONE_WAY_DELAYS_MS.length];
-  if (destination === conditions.slowDestination) {
+  if (matchesLink(bottleneck)) {
     const nowMs = getTimeMs();
-    if (downlinkIdleMs - nowMs > DOWNLINK_QUEUE_MS) return [];
-    downlinkIdleMs =
-      Math.max(downlinkIdleMs, nowMs) + (packetBytes * 8000) / conditions.downlinkBps;
-    delayMs += Math.round(downlinkIdleMs - nowMs);
+    if (bottleneckIdleMs - nowMs > ROUTER_QUEUE_MS) return [];
+    bottleneckIdleMs =
+      Math.max(bottleneckIdleMs, nowMs) + (packetBytes * 8000) / bottleneck.capacityBps;
+    delayMs += Math.round(bottleneckIdleMs - nowMs);
   }
   if (drawImpairment()) delayMs += REORDERING_DELAY_MS;
   return drawImpairment() ? [delayMs, delayMs + REORDERING_DELAY_MS] : [delayMs];

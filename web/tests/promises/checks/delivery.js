@@ -15,7 +15,6 @@ import {
 const CLIENT_DELAY_MS = 100;
 const SUBSCRIPTION_START_MS = 1000;
 const MAX_MISSED_SHARE = 0.01;
-const MIN_TRIAL_INTERVAL_MS = 3000;
 const LOSSLESS_STEPS = ["restartAllNodes", "removeRelay"];
 
 const expectedFramesCache = new WeakMap();
@@ -57,7 +56,7 @@ export function* checkGapFlags(record) {
   }
 }
 
-function overlapsStall({ stalls }, startMs, endMs) {
+export function overlapsStall({ stalls }, startMs, endMs) {
   return stalls.some((stall) => overlapsInterval(stall, startMs, endMs));
 }
 
@@ -94,12 +93,42 @@ export function listExpectedFrames(record) {
   return expectedFramesCache.get(record);
 }
 
-function computeExpectedFrames(record) {
+/**
+ * Returns the intervals around each status that reports a subscription as not served, by
+ * subscription. Only the `sheddable` subscriptions of an impairment have any.
+ */
+function groupReportedOutages({ impairments }) {
+  const outages = impairments.flatMap(({ sheddable = [], statuses }) =>
+    statuses.flatMap(({ shed, staged, timeMs }) =>
+      [...shed, ...staged]
+        .map(formatSubscription)
+        .filter((subscription) => sheddable.includes(subscription))
+        .map((subscription) => ({
+          subscription,
+          startMs: timeMs - DEADLINE_MS,
+          endMs: timeMs + SUBSCRIPTION_START_MS,
+        })),
+    ),
+  );
+  return groupItems(outages, ({ subscription }) => subscription);
+}
+
+/** Returns the result of `listExpectedFrames` for the frames that were captured in `interval`. */
+export function computeExpectedFrames(record, interval = { startMs: 0, endMs: Infinity }) {
+  const deliveries = record.deliveries.filter(({ timeMs }) =>
+    overlapsInterval(interval, timeMs - DEADLINE_MS, timeMs),
+  );
+  const reportedOutages = groupReportedOutages(record);
   const onTime = groupItems(
-    matchDeliveries(record).filter(([{ timeMs }, frame]) => timeMs - frame?.timeMs <= DEADLINE_MS),
+    matchDeliveries({ ...record, deliveries }).filter(
+      ([{ timeMs }, frame]) => timeMs - frame?.timeMs <= DEADLINE_MS,
+    ),
     ([, frame]) => frame,
   );
-  const framesByTrack = groupItems(record.frames, ({ track }) => track);
+  const framesByTrack = groupItems(
+    record.frames.filter(({ timeMs }) => overlapsInterval(interval, timeMs)),
+    ({ track }) => track,
+  );
   return listSubscriptionPeriods(record).map(({ host, track, added, removed }) => {
     const ownFaults = record.faults.filter(
       (fault) => fault.host === host || track.startsWith(`${fault.host}/`),
@@ -107,8 +136,11 @@ function computeExpectedFrames(record) {
     const faults = [...ownFaults, ...record.faults.filter((fault) => !fault.host)];
     const startMs = Math.max(record.steps[0].startMs, getExpectedStartMs(faults, added));
     const endMs = Math.min(record.steps.at(-1).endMs, removed?.startMs ?? Infinity) - DEADLINE_MS;
+    const subscription = formatSubscription({ host, track });
+    const outages = reportedOutages.get(subscription) ?? [];
     const isExpected = ({ timeMs }) =>
       overlapsInterval({ startMs, endMs }, timeMs) &&
+      !outages.some((outage) => overlapsInterval(outage, timeMs)) &&
       !ownFaults.some((fault) =>
         overlapsInterval(fault, timeMs - RECOVERY_MS, timeMs + DEADLINE_MS),
       );
@@ -119,12 +151,12 @@ function computeExpectedFrames(record) {
         timeMs: frame.timeMs,
         isMissed: !onTime.get(frame)?.some(([delivery]) => delivery.host === host),
       }));
-    return { subscription: formatSubscription({ host, track }), frames };
+    return { subscription, frames };
   });
 }
 
 /** A stall of the clients or the proxy fails every host, so it excludes frames as a fault does. */
-function omitStalledFrames(record, frames) {
+export function omitStalledFrames(record, frames) {
   return frames.filter(
     ({ timeMs }) => !overlapsStall(record, timeMs - RECOVERY_MS, timeMs + DEADLINE_MS),
   );
@@ -160,7 +192,7 @@ export function* checkLosslessSteps(record) {
   }
 }
 
-function* requireOnTimeShare(record, subject, frames) {
+export function* requireOnTimeShare(record, subject, frames) {
   const expected = omitStalledFrames(record, frames);
   const missedCount = expected.filter(({ isMissed }) => isMissed).length;
   if (missedCount > MAX_MISSED_SHARE * expected.length) {
@@ -174,41 +206,4 @@ export function* checkLossRecovery(record) {
     .flatMap((period) => period.frames)
     .filter(({ timeMs }) => steps.some((step) => overlapsInterval(step, timeMs)));
   yield* requireOnTimeShare(record, "steps with datagram loss", frames);
-}
-
-/** Returns the overloads that follow the restoration of subscriptions on trial. */
-function listFailedTrials({ downlinkPlans }) {
-  const timesMs = [...listAdjacentPairs(downlinkPlans)]
-    .filter(([previous, next]) => next.shed.length > previous.shed.length)
-    .map(([, { timeMs }]) => timeMs);
-  return timesMs
-    .filter((timeMs) => timeMs > timesMs[0] + MIN_TRIAL_INTERVAL_MS)
-    .map((timeMs) => ({ startMs: timeMs - RECOVERY_MS, endMs: timeMs + DEADLINE_MS }));
-}
-
-/** From 2 s after a downlink becomes slow, video is reported as shed and the rest is on time. */
-export function* checkDownlinkShedding(record) {
-  for (const fault of record.faults.filter(({ downlinkPlans }) => downlinkPlans)) {
-    const startMs = fault.startMs + RECOVERY_MS;
-    const endMs = fault.downlinkPlans.at(-1).timeMs - DEADLINE_MS;
-    const shed = fault.downlinkPlans.flatMap((plan) => (plan.timeMs > startMs ? plan.shed : []));
-    if (!shed.some(({ host, cause }) => host === fault.host && cause === "downlink_capacity")) {
-      yield `no subscription of host=${fault.host} is shed with cause=downlink_capacity`;
-    }
-    const shedVideo = shed.filter(
-      ({ host, track }) => host === fault.host && track.endsWith("/camera"),
-    );
-    const shedSubscriptions = new Set(shedVideo.map(formatSubscription));
-    const trials = listFailedTrials(fault);
-    const faults = record.faults.filter((other) => other !== fault);
-    const frames = listExpectedFrames({ ...record, faults })
-      .filter(
-        ({ subscription }) =>
-          subscription.includes(fault.host) && !shedSubscriptions.has(subscription),
-      )
-      .flatMap((period) => period.frames)
-      .filter(({ timeMs }) => overlapsInterval({ startMs, endMs }, timeMs))
-      .filter(({ timeMs }) => !trials.some((trial) => overlapsInterval(trial, timeMs)));
-    yield* requireOnTimeShare(record, `slow downlink of host=${fault.host}`, frames);
-  }
 }
