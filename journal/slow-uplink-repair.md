@@ -46,6 +46,13 @@ One `drop_media` fault of 2.7 s, in 60% of the seeds without directors, about 1,
 Continued leases gain nothing measurable here. They stay because they save a round trip at each new route: in their test, the first frame takes under
 30 ms instead of 61 ms.
 
+The unchanged campaign, on new seeds each time:
+
+| Code | Seeds | Failures |
+|---|---|---|
+| While these changes were made, four builds | 68,694 | 5: 441022, 448982, 454664 (pacer), 433451 and 462648 (planner) |
+| Commit `68373ab` | 10,000 from 800001 | 0 |
+
 ## What failed
 
 - **A headroom for signaling.** Hosts admit leases up to 97% of the uplink, while signaling takes 12% of the slowest. Leaving that free
@@ -60,3 +67,6 @@ Continued leases gain nothing measurable here. They stay because they save a rou
 An overloaded plan can leave a running subscription `unprotected` without any failure. If its parent then fails during a director outage, and no
 uplink has room, it freezes until the outage ends. P3 excludes such subscriptions, but the checker does not, so the seed fails. That happened in 3 of
 2,477 narrowed seeds with one failure of 2.7 s.
+
+At a demand of 0.67, new load on a full host can shed a running video subscription until a route retires, about 600 ms later. Seed 462648
+did that on commit `e5ea6a0`. It passes on later commits without a change aimed at it, so the cause probably remains.

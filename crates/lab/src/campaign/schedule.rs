@@ -237,8 +237,9 @@ impl ScheduleGenerator {
         }
     }
 
-    /// Replaces `kind` with a crash if a majority could otherwise lack data at one time, which P7
-    /// does not cover. Must be called for each director fault, in order of `start_ms`.
+    /// Replaces `kind` with a crash if a majority could otherwise lack data at one time. P7 then
+    /// holds only if another replica has each saved change, which a schedule cannot ensure.
+    /// Must be called for each director fault, in order of `start_ms`.
     fn limit_data_loss(&mut self, kind: &mut Value, start_ms: u64, duration_ms: u64) {
         if start_ms >= self.catch_up_end_ms {
             self.lost_disk_count = 0;
