@@ -51,7 +51,7 @@ The unchanged campaign, on new seeds each time:
 | Code | Seeds | Failures |
 |---|---|---|
 | While these changes were made, four builds | 68,694 | 5: 441022, 448982, 454664 (pacer), 433451 and 462648 (planner) |
-| Commit `68373ab` | 10,000 from 800001 | 0 |
+| Commit `68373ab` | 20,000 from 800001 | 0 |
 
 ## What failed
 
