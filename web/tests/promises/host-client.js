@@ -77,8 +77,8 @@ export class HostClient {
     socket.on("message", (message) => {
       const payloadOffset = 4 + message.readUInt32BE();
       const payload = message.subarray(payloadOffset);
-      this.#run.record.deliveries.push({
-        ...JSON.parse(message.subarray(4, payloadOffset)),
+      // Spread syntax takes over three times the memory here, and its collection stalls the client.
+      const delivery = Object.assign(JSON.parse(message.subarray(4, payloadOffset)), {
         host: this.#host.name,
         connectedMs,
         timeMs: getTimeMs(),
@@ -86,6 +86,7 @@ export class HostClient {
         byteCount: payload.length,
         checksum: crc32(payload),
       });
+      this.#run.record.deliveries.push(delivery);
     });
     return closed;
   }
