@@ -13,6 +13,8 @@ use crate::shedding::find_needless_shedding;
 const SHED_REPORT_US: i64 = SECOND_US;
 /// A withdrawal of a route that the directors sent before a save reaches its publisher within this time.
 const ROUTE_TRANSIT_US: i64 = 200 * MILLISECOND_US;
+/// The reply to a change that was stored before a director fault arrives within this time of it.
+const REPLY_TRANSIT_US: i64 = 20 * MILLISECOND_US;
 
 pub struct Expectation {
     pub subscription: Subscription,
@@ -137,7 +139,8 @@ impl Expectation {
         }
         for lifetime in &self.lifetimes {
             let saved_us = lifetime.added.saved_us;
-            let grace = Interval::new(saved_us, saved_us + criteria.subscription_grace_us());
+            let stored_us = lifetime.added.submitted_us.max(saved_us - REPLY_TRANSIT_US);
+            let grace = Interval::new(stored_us, saved_us + criteria.subscription_grace_us());
             for outage in outages().filter(|outage| grace.contains(outage.start_us)) {
                 let start_us = lifetime.find_start_time(run, self.subscription);
                 let end_us = start_us.unwrap_or(INFINITY_US).min(outage.end_us + RECOVERY_US);

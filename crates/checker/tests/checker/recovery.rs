@@ -148,12 +148,21 @@ fn a_frame_of_the_previous_subscription_does_not_show_that_the_next_one_was_rout
 }
 
 #[test]
+fn a_director_outage_may_begin_while_the_reply_to_a_subscription_is_in_transit() {
+    let mut run = build_resubscription_before_outage(3001);
+    run.remove_deliveries(LEAF_VIDEO, 3040..8000);
+    run.assert_passes();
+}
+
+#[test]
 fn a_director_outage_excuses_only_the_start_of_a_subscription_that_was_just_saved() {
     for (outage_start_ms, missed_ms, expected_text) in [
         // The subscription had started.
         (3015, 3080..8000, "froze for 4000 ms"),
         // It starts too long after the outage.
         (3015, 3040..10_200, "froze for 2200 ms"),
+        // The directors saved it although the fault had begun.
+        (2999, 3040..8000, "froze for 3960 ms"),
         // The directors had the whole grace period to route it.
         (4100, 3040..8000, "froze for 4000 ms"),
     ] {
