@@ -174,3 +174,73 @@ limited another host's downlink than above.
 P1 to P8 held in all four. Only seed 703 needs the exclusion for stalls, for 15 single frames in steps that must lose none.
 
 **Open:** in seed 711, the slow downlink was reported after 4.5 s instead of 2 s, and its host missed audio frames until then.
+
+## Review of changed fault tests for 0.1.2
+
+It covers the commits from 88b61d5 to f1c5b92. No built-in scenario changed, and no seed of 88b61d5 left `failed-seeds.txt`.
+
+| Earlier finding | State |
+|---|---|
+| 742958d, weak publishers | Closed by 5c8325e: the validator and the property test count exactly one freed video copy for each stream, and a scenario gates the freeze at 1.5 s. The design remains weaker than in 0.1.0, because such a repair loses frames |
+| 5ea0175, two retirements | Closed by a4f58de: one retirement again, on eight seeds |
+| a6b4e37, duplicates beside parity | Closed by 8b3266a and 412da48. The host still classifies its own duplicates |
+| 1bef66f, 3% for clock steps | Closed by ba27a6e. The gate of 1.0 then failed twice more, and 8e7e3e0 and 68373ab fixed the pacer |
+
+| Change | Verdict |
+|---|---|
+| 34a514d: a frame of an earlier subscription no longer ends the exclusion for one that was saved just before a director fault | **Less strict**, after two seeds failed. The old rule demanded more than P5, but the new one also excused a route that was never withdrawn. 51e9edb limits it to its cause |
+| f1c5b92 extends that exclusion to a reply within 20 ms after the fault began | **Less strict**, after seed 900183 of the final campaign failed, but limited to a case that P5 excludes. Both freezes began when the grace period ended, before the host fault. No test rejects a reply after more than 20 ms |
+| ca0f39c turns data loss beyond a minority into a crash | As strict: all simulated disk faults were crashes before. P7 also covers a rolled-back majority whose changes another replica holds, which the campaign never draws |
+| 47e41c7 gives simulated replicas stored logs | Stricter. It changes what the listed seeds with disk faults exercise |
+| 193270a counts a publisher as weak if its audio exceeds its budget | Less strict than 5c8325e, after a random history failed, and stricter than 88b61d5. The validator now shares the planner's budget formula; the property test has its own |
+| 785fe7a lets the model's peers send padding; d0f7722 permits no false decrease | As strict, and stricter. The simulator's new tests allow 5 s for a restoration that the manual puts at about 3 s |
+| 6c8d28f and 21b8692 listed seeds 702350 and 600983 | **They tested nothing**: both had failed under a modified generator. 94a67ef stores the schedules. They equal the originals, except that seven omit a recovery rule for which they are too short |
+| 94a67ef keeps five failing schedules out of the test | **Open**, and stated in the manual. Four still freeze for 2.25 to 2.8 s. 710242 passes without a fix of its own, and is now run |
+| 7463638 and 8e7e3e0 add cases to existing tests | Stricter |
+| e4ceaa0 simplifies the `SmallMap` test | As strict: the second search path is gone |
+
+**Two unchanged tests depend on their seed.** The scenario of `repair_does_not_overload_downlinks_with_little_headroom` has no fault, and
+fails on 1 of the seeds 1 to 30, against 3 on 0.1.1. Seed 4 sheds and reports 32 subscriptions, for up to 14 s.
+`paced_cross_traffic_meets_no_full_queue` reportedly passes on about 10 of 30 network seeds; this review did not repeat that measurement.
+
+## Results for 0.1.2
+
+The exclusion for failed downlink trials is removed, and a slow downlink must be in every status from 2 s on, instead of in one.
+All runs are extended, except those of seed 1. They ran at low priority with a load average of 20 to 80.
+
+| Build | Seed | Hosts, replicas | Stalls | Expected frames | Missed | Longest freeze | Result |
+|---|---:|---|---:|---:|---:|---:|---|
+| 0.1.1 | 801 | 6, 3 | 3 | 275,116 | 68 | 2,299 ms | **failed** the three downlink checks and both black-hole checks, as it must, and `checkFreezes` |
+| Rehearsal | 801 | 6, 3 | 2 | 243,943 | 31 | 744 ms | passed |
+| Rehearsal | 703 | 12, 5 | 64 | 1,064,826 | 1,015 | 649 ms | passed; the checks were stopped after 10 minutes and run on the saved record |
+| Rehearsal | 711 | 12, 3 | 19 | 1,272,453 | 594 | one frame at most | passed |
+| Rehearsal | 1 | 6, 3 | 0 | 138,135 | 2 | one frame | passed in 121 s |
+| Rehearsal | 802 | 12, 3 | 0 | 1,500,755 | 20 | 242 ms | passed; from here on, the client needs less memory |
+| 2a21bc8 | 703 | 12, 5 | 0 | 1,488,131 | 6 | 100 ms | passed |
+| 2a21bc8 | 711 | 12, 3 | 0 | 1,482,643 | 33 | 268 ms | passed |
+| 2a21bc8 | 901 | 6, 3 | 0 | 284,122 | 24 | 367 ms | passed |
+| 2a21bc8 | 902 | 8, 5 | 0 | 585,014 | 5 | 33 ms | passed |
+| 2a21bc8 | 903 | 12, 3 | 45 | 1,371,686 | 22,099 | 1,392 ms | **failed** `checkLateFrames`, `checkDownlinkAudio` and `checkDownlinkShedding` |
+| 2a21bc8 | 904 | 12, 5 | 33 | 1,389,606 | 23,498 | 890 ms | **failed** `checkLateFrames` and `checkDownlinkAudio` |
+| 2a21bc8 | 905 | 12, 3 | 1 | 1,498,835 | 13 | 367 ms | passed |
+| 2a21bc8 | 906 | 12, 5 | 0 | 1,510,001 | 3 | 101 ms | passed |
+| 2a21bc8 | 1 | 6, 3 | 0 | 140,613 | 0 | none | passed in 91 s |
+
+The rehearsals used a less optimized build from before aa9e00e; 2a21bc8 is a plain release build. In seeds 703, 711, 901 and 902 on it, the
+slow downlink was reported within 1 s, and all subscriptions returned 0.7 to 2.5 s after the capacity. The status showed a black hole
+after 0.7 to 0.9 s for a host, and 1.2 to 1.4 s for a link. The manual had stated about 500 ms, and was corrected.
+
+**Seeds 903 and 904 failed, and were not repeated.** They ran at the same time, and their violations lie in the same 20 s, in which two
+analyses of earlier records ran at a higher priority, beside a campaign. Both clients and both proxies then stalled for up to 370 ms.
+
+| Violation | Evidence |
+|---|---|
+| 10 frames reached the client after 500 to 506 ms | No host reported a delay over 390 ms. The rest was spent outside the hosts' measurement |
+| Seed 903: the downlink was reported after 3.9 s, and 63 audio frames were missed after 2 s | Delays at the other hosts were also near the deadline until then, and the stalls had already shed video |
+| Seed 904: 14 audio frames were missed after 2 s, although the report took 1.1 s | The proxy still paused for up to 76 ms, against its queue of 100 ms. No stall was recorded in that step, so this is the least certain case |
+
+Starvation is the probable cause. Seeds 905 and 906 were added to test that; they support it, but do not prove it.
+
+**Open:** those stalls lowered an uplink estimate to a tenth of its capacity, and up to 94 subscriptions were shed. Without the exclusion for stalls,
+the longest freezes are 6.7 and 13.3 s. Under such starvation, the 2 s of P3 and of the downlink detection do not hold.
+The checks of P1, P4, P6, P7 and P8, and those of order and duplicates, passed in every run.
