@@ -90,8 +90,61 @@ sessions' commit p50 and p99 in ms, on one 8-core machine.
 | After, the worse of two runs | 6.6; 18 | 13; 34 | 10; 33 | 14; 247 |
 
 Applied commands now charge a limit that every replica reads, a change counts by its cost, refusal precedes parsing, and a session
-has at most 8 changes in flight per replica. These were measured only together. The burst still admits several of the largest changes
-at once, and each blocks the state machine; that is the likely rest of the tail.
+has at most 8 changes in flight per replica. These were measured only together.
+
+The rest of the tail was blamed on large changes that block the state machine. That guess was mostly wrong: the flooding client and
+its 40 hosts took the directors' cores. Each cell is the other sessions' commit p99 in ms, one figure per run.
+
+| Operations per change | Code | No flood | 2 | 99 | 20,000 |
+|---|---|---|---|---|---|
+| Everything on 8 cores | 0.1.1 | 12; 10 | 33; 22 | 25; 24 | 188; 83 |
+| | 1eaefa3 | 19; 13 | 37; 22 | 27; 24 | 27; 15 |
+| The same, `--idle-priority` | 0.1.1 | 11 | 16 | 14 | 17 |
+| | b3d58f2 | 8 | 16 | 16 | 42 |
+| | 1eaefa3 | 17; 13 | 19; 17 | 15; 15 | 14; 18 |
+| Separate machines | 0.1.1 | 17 | 21 | 15 | 17 |
+| | 1eaefa3 | 15 | 18 | 18 | 19 |
+
+The machine's speed drifted between rows, so compare within a row. Two changes concern the last column:
+
+- A refusal precedes reading the body, and its delay grows with the body. That cut the refused requests from 18,707 to 2,401. The flood
+  added 0.24 cores to each follower before, and 0.07 after.
+- All five replicas admitted a large change when the limit reopened. The leader now commits one at a time and reuses its decoded form,
+  which is the difference between b3d58f2 and 1eaefa3 here.
+
+## 40,000 simultaneous joins
+
+The replicas' logs showed the sequence. Heartbeats waited for over a second in a run queue full of TLS handshakes. Replicas then
+replaced their silent connections, whose handshakes queued behind those of the hosts. Hosts that were refused came back with another
+handshake. Each step below is cumulative, with hosts and directors on one 8-core machine.
+
+| Step | Result |
+|---|---|
+| 0.1.1 | The leader lost its majority repeatedly |
+| Raft and its sockets on their own thread; queued hosts stay connected; a semaphore around each handshake | The leader stayed, in this and every later run. The run did not start. P-384 arithmetic took 65% of all CPU time |
+| A P-256 certificate; the library's default was P-384 | The run did not start |
+| At most 64 connections between `accept` and their handshake, in place of the semaphore | No host joined. P-384 still took 35%, as the provider's first key exchange group, and the clients' search for a free port 36% |
+| X25519 first | 7 hosts joined |
+
+That machine cannot run 40,000 clients. A host starts another attempt each second, all from one address, and the clients had 79% of
+the CPU time while the listen backlogs were empty. A backoff of those attempts would also delay the recovery from a partition, and was not built.
+On a loaded 32-core machine all hosts then joined without an election, but changes were left unanswered at the end of the run.
+
+One run each with five 8-core directors and the hosts on eight other machines; the steps were not measured alone there:
+
+| | Hosts up after 30 s; 40 s | Leader lost its majority | CPU s of the leader; of each follower |
+|---|---|---|---|
+| 0.1.1, with a P-256 certificate | 14,804; 34,804 | Once | 229; 146 to 159 |
+| 1eaefa3 | 40,000; 40,000 | Never | 160; 75 to 81 |
+
+### The thread's effect at 4,050 hosts
+
+A thread for Raft had gained nothing when first tried. This one also owns the replica sockets, and on 8 shared cores it took the
+leader from 11,000 to 5,900 context switches a second and from 1.22 to 1.13 cores, in one run each. With 4 and 2 worker threads
+instead of 8, it took 1.15 and 1.08 cores. Three alternating runs gave 1.33, 1.36 and 1.31 cores for 0.1.1, and 1.15, 1.18 and 1.15 for 1eaefa3.
+On its own 8-core machine the leader went from 1.67 to 1.23 cores.
+
+The remaining profile is flat: the Raft thread has 30%, the planner 0.16 cores for 100 runs a second, and writing and syncing the log 12%.
 
 ## The commit tail on machines
 
@@ -120,10 +173,30 @@ machine led. The median gained about 1 ms. The tail did not clearly change; afte
 Runs of 30 s had hidden the cost of full histories. After 10 minutes on a starved machine, followers had about 400 MiB and the leader
 up to 750. With updates expiring after 20 s and the snapshot buffer sized once, another machine had 297 and 341 MiB.
 
-RSS still rose after 25 minutes. To separate filling from leaking, 15 sessions ran at ten times the rate for 28 minutes, at low
-priority beside compilers. Followers had about 145 MiB at 15 minutes. In minute 19 the term rose from 1 to 10 and RSS by 20 to
-90 MiB; it then stayed within 5 MiB for the last 7 minutes. **That run failed its check, and the script did not keep the violation.**
-It now prints violations. A stall of the machine is the likely cause of the elections, but was not confirmed.
+RSS still rose after 25 minutes, which looked like a leak. Runs of 60 minutes, each on its own 8-core machine, showed none:
+
+| Leader RSS, MiB | 10 min | 20 min | 30 min | 40 min | 50 min | 60 min | Peak (`VmHWM`) |
+|---|---|---|---|---|---|---|---|
+| 0.1.1 | 370 | 435 | 445 | 445 | 447 | 447 | 542 |
+| b3d58f2 | 261 | 333 | 337 | 342 | 343 | 348 | 359 |
+
+The histories fill for about 20 minutes, and three other things grew with them. The log in memory was compacted only at the snapshot's
+size; it now is at half of it. A snapshot was encoded into one buffer, a peak that samples a minute apart had missed; it now streams
+to disk, which accounts for the 84 MiB less between plateau and peak. And a connection's codec kept a buffer as large as the largest
+snapshot that it had carried. The history also holds its operations encoded now. The shares of log and history were not measured alone.
+
+One accelerated run of 28 minutes, at low priority beside compilers, went from term 1 to 10 in a minute and **failed with a violation that
+the script did not keep**. It now prints the report. Runs of about a minute tried to reproduce it:
+
+| Condition | Final term of 0.1.1; 1eaefa3 | Result |
+|---|---|---|
+| 100 busy loops, directors at nice 15 | 4; not run | Passed |
+| 600 busy loops, nice 15 | 3; 1 | Passed |
+| 100 busy loops, `SCHED_IDLE` | 1; not run | Passed |
+| Every process stopped at random for up to 5 s | 8; 11 | Failed P1; P4 held. Each listed violation is a host that applied a change after the propagation limit |
+
+The last row has the same rise of the term. The checker excuses only recorded faults, so a stall of seconds breaks that limit.
+That is the likely explanation, not a proof.
 
 The limit of 8 worker threads rests on different scenarios, not on alternating runs: 4,000 hosts took 1.05 cores and 255 MiB with 8
 threads, against 0.97 to 1.39 cores and 326 MiB or more with 32.
