@@ -173,7 +173,7 @@ machine led. The median gained about 1 ms. The tail did not clearly change; afte
 Runs of 30 s had hidden the cost of full histories. After 10 minutes on a starved machine, followers had about 400 MiB and the leader
 up to 750. With updates expiring after 20 s and the snapshot buffer sized once, another machine had 297 and 341 MiB.
 
-RSS still rose after 25 minutes, which looked like a leak. Runs of 60 minutes, each on its own 8-core machine, showed none:
+RSS still rose after 25 minutes, which looked like a leak. Runs of 60 minutes, each on its own 8-core machine, showed a plateau:
 
 | Leader RSS, MiB | 10 min | 20 min | 30 min | 40 min | 50 min | 60 min | Peak (`VmHWM`) |
 |---|---|---|---|---|---|---|---|
@@ -184,6 +184,9 @@ The histories fill for about 20 minutes, and three other things grew with them. 
 size; it now is at half of it. A snapshot was encoded into one buffer, a peak that samples a minute apart had missed; it now streams
 to disk, which accounts for the 84 MiB less between plateau and peak. And a connection's codec kept a buffer as large as the largest
 snapshot that it had carried. The history also holds its operations encoded now. The shares of log and history were not measured alone.
+
+At 1eaefa3, a follower's disk was deleted after 22 minutes. The transfer took the leader from 352 MiB to a peak of 545 and back to 367:
+it holds the snapshot and the frame that contains it. Sending chunks would avoid that, but changes the replica protocol.
 
 One accelerated run of 28 minutes, at low priority beside compilers, went from term 1 to 10 in a minute and **failed with a violation that
 the script did not keep**. It now prints the report. Runs of about a minute tried to reproduce it:

@@ -73,13 +73,13 @@ The recordings took 151 MB. `lab check` needed 167 s and 6.5 GiB on one core.
 
 ## After stalls stopped lowering the estimate
 
-Nine checked runs on 100 machines, with 93 media hosts, kept every promise and shed nothing. `docs/performance.md` has the last
-three. The first six preceded keyframe parity; cells list seeds 1, 2 and 3.
+Nine checked runs on 100 machines, with 93 media hosts, kept every promise and shed nothing. The first six preceded keyframe parity; cells list seeds 1, 2 and 3.
 
 | Appends | Missed frames | Longest freeze, ms | Commit p99, ms | Changes resume, ms |
 |---|---|---|---|---|
 | Sequential | 2; 0; 371 | 67; 0; 140 | 23; 35; 17 | 755; 886; 871 |
 | Pipelined | 0; 0; 0 | 0; 0; 0 | 19; 16; 57 | 787; 720; 670 |
+| Pipelined, 58de774, seeds 4 to 6 | 0; 3; 0 | 0; 33; 0 | 40; 22; 21 | 815; 822; 915 |
 
 Five runs are void, all through errors in operating them:
 
@@ -91,7 +91,26 @@ Five runs are void, all through errors in operating them:
 The start time of those two was chosen in advance, outside the machines. In the nine checked runs, the crew's machine chose it
 after `lab prepare` and distributed it with the invitations.
 
+## Injecting the stalls
+
+Those runs depended on the hypervisor to stall a host. For 2a21bc8, hosts had two cores, and a `SCHED_FIFO` loop took both cores of six
+machines at the same moments: for 25 to 40 ms, and one time in ten for 70 to 100 ms. It measured 31% to 33% of the time on three, and 49% on
+three. Nothing was shed, and 10 frames were missed. This stalls the host, its client and its tunnel, but unlike a hypervisor not the kernel.
+`docs/performance.md` has all ten runs of that commit; none was void or repeated.
+
+Two rehearsals with seed 1, on a build from minutes earlier, failed:
+
+| Scenario | Failure |
+|---|---|
+| `fleet-replica-loss`, with stalls injected on two hosts | The promises held and nothing was shed, but 456 frames were missed, with freezes of up to 600 ms. The worst began at one moment, on tracks of publishers without injected stalls. The run was not traced. |
+| `fleet-surges` | False P1 violations. On separate machines nothing records the hangs of control hosts. For the measured runs, the 199 hangs in the roster were added with `lab record-fault`. |
+
+Seed 901 of `fleet-replica-loss` missed its gate. The scenario adds two subscriptions 0.5 s after a replica falls silent, and the publisher
+of one applied that version 2.03 s after its submission. A host picks its replica at random and leaves a silent one after 2 s, so this is
+expected in about two runs of five. Avoiding it needs a second connection or a shorter timeout; neither was tried.
+
 ## Earlier runs on 40 machines
 
 Commits 595ed9a (seed 3) and e929bab (seed 1) missed none of 8.5 and 8.4 million frames. Video p99 was 117 and 126 ms, and the longest
-delivery gap 242 and 263 ms. The simulator gave 127 and 288 ms for the second run.
+delivery gap 242 and 263 ms. The simulator gave 127 and 288 ms for the second run. Commit 345e4ad (seed 5) also missed none, with
+115 and 239 ms.
