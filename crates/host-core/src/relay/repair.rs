@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::TrackKind;
 
 use super::backlog::compute_backfill_limit_bytes;
 use super::position::{Lease, Output, compute_provisional_expiry};
@@ -20,6 +21,8 @@ const LEASE_DURATION: Duration = Duration::from_secs(1);
 const HOLE_FRAME_COUNT: u64 = 2;
 /// Holes and unrequested repairs use spare capacity only, so that they cannot feed a collapse.
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// A publisher with a longer queue is itself the likely cause of a descendant's lag.
+const MAX_LAG_REPAIR_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The frames that a failed parent has typically not forwarded by the time that it is suspected.
 const PUSH_WINDOW: Duration = Duration::from_millis(140);
 /// A backup upstream of the failed parent is ahead of it by their round trip plus this time.
@@ -164,6 +167,15 @@ impl Stream {
                 self.send_backfill(links, peer, request, peer_end_frame);
             }
             return RequestOutcome::Done;
+        }
+        // A publisher's queue delays its whole tree, so a further copy would increase the lag.
+        if request.cause == RepairCause::Lag
+            && !request.is_starved
+            && position.upstream.is_none()
+            && position.route.kind == TrackKind::Video
+            && links.endpoint.estimate_video_delay() >= MAX_LAG_REPAIR_QUEUE_DELAY
+        {
+            return RequestOutcome::Refused;
         }
         let lease = Lease {
             cause: request.cause,
