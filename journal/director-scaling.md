@@ -146,6 +146,19 @@ On its own 8-core machine the leader went from 1.67 to 1.23 cores.
 
 The remaining profile is flat: the Raft thread has 30%, the planner 0.16 cores for 100 runs a second, and writing and syncing the log 12%.
 
+### The thread's effect at 25,000 hosts
+
+`fleet-headroom` had a commit p99 of 56 and 53 ms on a busy machine, where 0.1.1 had 10 ms on an idle one, so the single thread was
+suspected. Two alternating runs without media, with 8-core directors on their own machines, showed no regression. The comparison was not
+repeated on one machine. The leader's Raft thread was 47% to 54% busy, so it would saturate at about twice this load.
+
+| | Commit p50, ms | Commit p99, ms | Leader, cores | Largest replica, MiB |
+|---|---|---|---|---|
+| 0.1.1 | 19; 20 | 50; 46 | 3.6; 3.4 | 944; 1,015 |
+| 2a21bc8 | 14; 13 | 34; 29 | 3.4; 3.4 | 693; 684 |
+
+One follower lost 14% to 16% of its time to the hypervisor in the runs of 0.1.1, and none over 7% in the others.
+
 ## The commit tail on machines
 
 On 1,000 machines, reads had the same tail as commits, second by second, so the disk was not the cause. Every client used the first
