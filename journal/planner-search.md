@@ -215,3 +215,6 @@ bypass, and six seeds froze for at most 1,033 ms. The freeze repeats, because th
 
 The first version of the last change also charged a weak publisher for the copy of a child that it could not reach. Two orphans then took
 that backup in turns, in 1 of 15,000 random histories.
+
+Moving a preempted video subscriber onto its backup's reserve was tried for campaign seed 462648. The seed still failed on
+`e5ea6a0`, so the change was dropped.

@@ -70,3 +70,16 @@ uplink has room, it freezes until the outage ends. P3 excludes such subscription
 
 At a demand of 0.67, new load on a full host can shed a running video subscription until a route retires, about 600 ms later. Seed 462648
 did that on commit `e5ea6a0`. It passes on later commits without a change aimed at it, so the cause probably remains.
+
+## A publisher that repairs its own lag
+
+In seed 907906, a publisher on 0.8 Mbps had a queue of 250 ms. Its descendants saw lag and asked it for leases, which kept the
+queue long. A publisher whose queue is 100 ms or more now refuses a video lease for lag, unless the holder is starved.
+
+| | Before | After |
+|---|---|---|
+| Seed 907906: missed frames; longest freeze | 97; 2,300 ms | 1; 50 ms |
+| 10,000 seeds from 910001: schedules with a freeze over 250 ms; over 1 s | 62; 4 | 61; 4 |
+| `overload`, seeds 901 to 920: median and worst freeze | 183; 267 ms | 167; 767 ms |
+
+So the case is rare, and one seed of `overload` is worse. The summary figures of `relay-failure`, `steady` and `lossy` are identical.
