@@ -244,3 +244,21 @@ Starvation is the probable cause. Seeds 905 and 906 were added to test that; the
 **Open:** those stalls lowered an uplink estimate to a tenth of its capacity, and up to 94 subscriptions were shed. Without the exclusion for stalls,
 the longest freezes are 6.7 and 13.3 s. Under such starvation, the 2 s of P3 and of the downlink detection do not hold.
 The checks of P1, P4, P6, P7 and P8, and those of order and duplicates, passed in every run.
+
+### After the last repair fix
+
+Another reviewer ran the unchanged extended check on 42fc9cb, three runs at a time, on a machine that ran nothing else. The list was fixed
+beforehand. Seeds 903 and 904 test the starvation diagnosis, and do not replace their failures above.
+
+| Seed | Hosts, replicas | Stalls | Expected frames | Missed | Longest freeze | Result |
+|---:|---|---:|---:|---:|---:|---|
+| 903 | 12, 3 | 0 | 1,508,341 | 33 | 400 ms | passed |
+| 904 | 12, 5 | 2 | 1,527,406 | 13 | 267 ms | passed |
+| 907 | 6, 3 | 0 | 285,751 | 15 | 395 ms | **failed** `checkDownlinkAudio` and `checkDownlinkShedding` |
+| 908 | 8, 5 | 1 | 559,006 | 22 | 454 ms | **failed** the same two, and `checkBlackHoleHosts` (not down after 2.2 s) |
+| 909 | 12, 3 | 1 | 1,395,028 | 205 | 1,247 ms | passed |
+| 910 | 10, 5 | 1 | 941,476 | 9 | 267 ms | passed |
+
+The machine waited 71 CPU s for its hypervisor in the first three runs, and 1,077 s in the others. The checks of P1 to P8 passed in all six.
+
+**Open:** starvation does not explain seed 907. Its slow downlink was not in every status from 2 s on, and that host missed 12 audio frames after 2 s.
