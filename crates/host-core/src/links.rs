@@ -6,6 +6,7 @@ use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::{CONGESTED_QUEUE_DELAY, Endpoint, MessageClass, OutboundMessage};
 
@@ -82,6 +83,12 @@ impl Links<'_> {
             body: body.clone(),
         };
         self.endpoint.send_message(self.now, peer, message);
+    }
+
+    /// Returns the video that can be queued before new video waits `max_delay`.
+    pub fn compute_free_video_bytes(&self, max_delay: Duration) -> usize {
+        let free_time = max_delay.saturating_sub(self.endpoint.estimate_video_delay());
+        compute_transfer_bytes(self.endpoint.uplink_estimate_bps(), free_time)
     }
 
     /// Sends the outstanding video of `stream` to `peer` only with spare uplink.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use trackmesh_protocol::route::{Route, compute_transfer_bytes};
+use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::links::Links;
@@ -23,8 +23,7 @@ pub(super) fn compute_backfill_limit_bytes(links: &Links, route: &Route) -> usiz
     if route.wire_bitrate_bps() <= uplink_bps / MIN_COPY_COUNT_FOR_FULL_BACKFILL {
         return usize::MAX;
     }
-    let free_time = MAX_BACKFILL_QUEUE_DELAY.saturating_sub(links.endpoint.estimate_video_delay());
-    compute_transfer_bytes(uplink_bps, free_time)
+    links.compute_free_video_bytes(MAX_BACKFILL_QUEUE_DELAY)
 }
 
 #[derive(Default)]

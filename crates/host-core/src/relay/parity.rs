@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
 use super::frame_window::CachedFrame;
@@ -62,10 +61,8 @@ impl Stream {
             let sent = SentFrame { age: links.now - frame.captured_at, fragment_count };
             let previous = std::mem::replace(&mut output.previous_frame, sent);
             let byte_count = fragment_count.min(MAX_REDUNDANT_MESSAGES) * MAX_MEDIA_MESSAGE_BYTES;
-            let free_time = MAX_QUEUE_DELAY.saturating_sub(links.endpoint.estimate_video_delay());
             if sent.needs_parity(previous, output.one_way_delay * 2)
-                && byte_count
-                    <= compute_transfer_bytes(links.endpoint.uplink_estimate_bps(), free_time)
+                && byte_count <= links.compute_free_video_bytes(MAX_QUEUE_DELAY)
                 && !links.was_outbound_congested(peer)
             {
                 let urgency = Urgency::Parity(self.forwarder.compute_lead(output, frame));
