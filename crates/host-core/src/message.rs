@@ -109,6 +109,8 @@ pub enum Observation {
     /// To a restarted host: the greatest timestamp that the sender received from its earlier
     /// incarnations, on any track.
     Timestamp(Option<SessionTimestamp>),
+    /// The sender has applied a manifest that adds a subscription to one of the receiver's tracks.
+    NewSubscription { manifest_version: u64 },
 }
 
 /// The fields of a pending [`Edit`] from which a subscriber infers its verdict.

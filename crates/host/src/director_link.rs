@@ -40,16 +40,21 @@ pub enum LinkEvent {
     Disconnected,
 }
 
+enum TaskCommand {
+    Send(HostMessage),
+    Close,
+}
+
 enum TaskEvent {
-    Connected(mpsc::Sender<HostMessage>, Duration),
+    Connected(mpsc::Sender<TaskCommand>, Duration),
     Message(DirectorMessage),
     Disconnected,
 }
 
 pub struct DirectorLink {
     events: mpsc::Receiver<TaskEvent>,
-    /// Dropping it closes the connection after the queued messages.
-    outgoing: Option<mpsc::Sender<HostMessage>>,
+    /// Dropping it ends the connection without waiting for the replica.
+    outgoing: Option<mpsc::Sender<TaskCommand>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -98,7 +103,7 @@ impl DirectorLink {
 
     /// Queues `message`. Disconnects if the queue is full, so no message is lost unnoticed.
     pub fn send_message(&mut self, message: HostMessage) {
-        self.outgoing.take_if(|outgoing| outgoing.try_send(message).is_err());
+        self.outgoing.take_if(|outgoing| outgoing.try_send(TaskCommand::Send(message)).is_err());
     }
 
     /// Closes the current connection and connects to the next replica.
@@ -108,7 +113,11 @@ impl DirectorLink {
 
     /// Sends the queued messages and stops reconnecting.
     pub async fn close(mut self) {
-        if self.outgoing.take().is_some() {
+        if self
+            .outgoing
+            .take()
+            .is_some_and(|outgoing| outgoing.try_send(TaskCommand::Close).is_ok())
+        {
             self.receive_event().await;
         }
     }
@@ -170,23 +179,36 @@ async fn exchange_messages(
     events.send(TaskEvent::Connected(sender, connect_duration)).await?;
     loop {
         tokio::select! {
-                    message = outgoing.recv() => {
-                        let Some(message) = message else { break };
-                        let message = Message::binary(encode_wire(&message));
-                        timeout(SEND_TIMEOUT, connection.send(message)).await??;
-                    }
-                    message = connection.next() => {
-                        let message = match message {
-         None | Some(Err(Error::Io(_) | Error::Protocol(ResetWithoutClosingHandshake))) => bail!(CLOSED_MESSAGE),
-         Some(message) => message?,
-        };
-                        if let Message::Binary(bytes) = message {
-                            forward_message(decode(&bytes)?, events).await?;
-                        }
-                    }
+            command = outgoing.recv() => match command {
+                Some(TaskCommand::Send(message)) => {
+                    let message = Message::binary(encode_wire(&message));
+                    timeout(SEND_TIMEOUT, connection.send(message)).await??;
                 }
+                Some(TaskCommand::Close) => return close_connection(connection).await,
+                None => return Ok(()),
+            },
+            message = receive_message(&mut connection) => forward_message(message?, events).await?,
+        }
     }
-    // Closing with unread data would reset the connection and could discard the last message.
+}
+
+/// Cancel safe.
+async fn receive_message(connection: &mut Connection) -> anyhow::Result<DirectorMessage> {
+    loop {
+        match connection.next().await {
+            Some(Ok(Message::Binary(bytes))) => return Ok(decode(&bytes)?),
+            Some(Ok(_)) => {}
+            None | Some(Err(Error::Io(_) | Error::Protocol(ResetWithoutClosingHandshake))) => {
+                bail!(CLOSED_MESSAGE)
+            }
+            Some(Err(error)) => return Err(error.into()),
+        }
+    }
+}
+
+/// Reads until the replica closes, because closing with unread data would reset the connection
+/// and could discard the last message.
+async fn close_connection(mut connection: Connection) -> anyhow::Result<()> {
     let closing_handshake = async {
         connection.close(None).await?;
         while let Some(Ok(_)) = connection.next().await {}

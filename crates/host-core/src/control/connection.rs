@@ -73,6 +73,7 @@ impl DirectorConnection {
 
     pub fn handle_disconnected(&mut self) {
         self.state = State::Disconnected;
+        self.round_trip = None;
         self.outgoing.clear();
     }
 
@@ -94,6 +95,11 @@ impl DirectorConnection {
     pub fn send_ping(&mut self, now: MonotonicTime) {
         self.next_ping_at = now + PING_INTERVAL;
         self.send_message(HostMessage::Ping { sent_at: now });
+    }
+
+    /// Sends the next ping no later than `time`.
+    pub fn schedule_ping(&mut self, time: MonotonicTime) {
+        self.next_ping_at = self.next_ping_at.min(time);
     }
 
     pub fn send_report(&mut self, report: HostReport) {

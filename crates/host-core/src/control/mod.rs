@@ -1,12 +1,14 @@
 //! The host's side of the director protocol.
 
 mod connection;
+mod lag_detector;
 mod observed_addresses;
 mod reconnect_policy;
 mod reporter;
 mod session_clock;
 
 pub(crate) use connection::{DirectorConnection, TCP_HEADER_BYTES};
+pub(crate) use lag_detector::LagDetector;
 pub(crate) use observed_addresses::ObservedAddresses;
 pub use reconnect_policy::ReconnectPolicy;
 pub(crate) use reporter::Reporter;

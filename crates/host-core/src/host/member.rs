@@ -13,7 +13,7 @@ use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEve
 
 use super::HostConfig;
 use super::restart_survey::RestartSurvey;
-use crate::control::{DirectorConnection, ObservedAddresses, Reporter, SessionClock};
+use crate::control::{DirectorConnection, LagDetector, ObservedAddresses, Reporter, SessionClock};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{Observation, PeerMessage, Signal, decode_message};
@@ -31,6 +31,14 @@ pub(super) struct Outputs {
     pub events: EventSink,
 }
 
+impl Outputs {
+    /// Makes the driver connect to the next replica.
+    pub fn disconnect_director(&mut self) {
+        self.director.handle_disconnected();
+        self.events.push_event(HostEvent::DirectorUnresponsive);
+    }
+}
+
 pub(super) struct Member {
     pub host: HostId,
     pub incarnation: Incarnation,
@@ -46,6 +54,7 @@ pub(super) struct Member {
     pub restart_survey: Option<RestartSurvey>,
     pub clock: SessionClock,
     pub reporter: Reporter,
+    pub lag_detector: LagDetector,
     pub addresses: ObservedAddresses,
     uplink_limit_bps: u64,
     reported_route_id: Option<RouteId>,
@@ -82,6 +91,7 @@ impl Member {
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
+            lag_detector: LagDetector::new(),
             addresses: ObservedAddresses::new(config.addresses.clone()),
             uplink_limit_bps: config.uplink_limit_bps,
             reported_route_id: None,
@@ -91,7 +101,7 @@ impl Member {
     }
 
     /// Borrows the parts of the media path separately.
-    fn split_media_path<'a>(
+    pub fn split_media_path<'a>(
         &'a mut self,
         outputs: &'a mut Outputs,
         now: MonotonicTime,
@@ -186,6 +196,9 @@ impl Member {
                 }
                 self.finish_restart_survey(outputs, now);
             }
+            Some(PeerMessage::Observation(Observation::NewSubscription { manifest_version })) => {
+                self.handle_announced_subscription(outputs, now, manifest_version);
+            }
             Some(decoded) => relay.handle_message(&mut links, decoded, message),
         }
     }
@@ -214,6 +227,7 @@ impl Member {
             .poll_timeout()
             .min(self.relay.poll_timeout())
             .min(self.reporter.poll_timeout())
+            .min(self.lag_detector.poll_timeout())
             .min(self.leave_at)
     }
 
@@ -223,6 +237,7 @@ impl Member {
         self.process_transport_events(outputs, now);
         let (mut links, relay, _) = self.split_media_path(outputs, now);
         relay.handle_timeout(&mut links);
+        self.check_replica_lag(outputs, now);
         self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());
         if now >= self.reporter.poll_timeout() {
             self.send_reports(outputs, now);

@@ -1,6 +1,7 @@
 //! The host state machine as its driver sees it.
 
 mod member;
+mod replica_lag;
 mod restart_survey;
 mod session_updates;
 mod traversal;
@@ -99,6 +100,7 @@ impl HostCore {
                     Member::new(&self.config, host, incarnation, timestamp, now)
                 });
                 member.request_address_report(now);
+                member.lag_detector.clear_deadlines();
             }
             DirectorMessage::Rejected(rejection) => {
                 self.outputs.director.handle_disconnected();
@@ -118,8 +120,7 @@ impl HostCore {
                     && member.handle_director_message(&mut self.outputs, now, message).is_err()
                 {
                     self.outputs.events.counters.malformed_messages += 1;
-                    self.outputs.director.handle_disconnected();
-                    self.outputs.events.push_event(HostEvent::DirectorUnresponsive);
+                    self.outputs.disconnect_director();
                 }
             }
         }

@@ -23,6 +23,7 @@ impl Member {
         now: MonotonicTime,
         message: DirectorMessage,
     ) -> Result<(), InconsistentMessage> {
+        self.lag_detector.record_message();
         match message {
             DirectorMessage::Snapshot(snapshot) if Some(snapshot.revision) > self.revision => {
                 self.validate_snapshot(&snapshot)?;
@@ -118,7 +119,9 @@ impl Member {
                 let manifest = (self.manifest.apply_operations(&operations).ok())
                     .filter(|manifest| manifest.version == version)
                     .ok_or(InconsistentMessage)?;
+                let previous = self.manifest.clone();
                 self.apply_manifest(outputs, now, Arc::new(manifest));
+                self.announce_subscriptions(outputs, now, &previous);
             }
             SessionUpdate::PeerChanged { host, peer: Some(peer) } => {
                 self.upsert_peer(now, host, &peer)
@@ -149,6 +152,7 @@ impl Member {
             .filter(|track| track.subscriptions.contains_key(&self.host))
             .map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps));
         self.endpoint.set_downlink_demand(bitrates_bps.fold(0, u64::saturating_add));
+        self.lag_detector.record_version(manifest.version);
         self.manifest = manifest.clone();
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));
     }

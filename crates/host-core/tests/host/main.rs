@@ -7,5 +7,6 @@ mod network;
 mod parity;
 mod reconnect_policy;
 mod repair;
+mod replica_lag;
 mod scheduling;
 mod session;

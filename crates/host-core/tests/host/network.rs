@@ -38,6 +38,7 @@ pub struct Network {
     pub revision: u64,
     /// Whether a delivered frame whose timestamp is over 400 ms old fails the test.
     pub verifies_timestamps: bool,
+    pub answers_pings: bool,
     uplink_limit_bps: u64,
     link_delay: Duration,
     in_flight: VecDeque<(MonotonicTime, usize, usize, Vec<u8>)>,
@@ -82,6 +83,7 @@ impl Network {
             published_count: 0,
             revision: 1,
             verifies_timestamps: true,
+            answers_pings: true,
             uplink_limit_bps,
             link_delay,
             in_flight: VecDeque::new(),
@@ -257,7 +259,9 @@ impl Network {
             }
         }
         while let Some(message) = host.core.poll_director_message() {
-            if let HostMessage::Ping { sent_at } = message {
+            if let HostMessage::Ping { sent_at } = message
+                && self.answers_pings
+            {
                 host.core.handle_director_message(
                     self.now,
                     DirectorMessage::Pong { sent_at, timestamp },
