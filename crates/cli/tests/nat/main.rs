@@ -9,3 +9,4 @@ mod media;
 mod namespace;
 mod show;
 mod traversal;
+mod whip;

@@ -8,12 +8,14 @@ use serde_json::Value;
 use tempfile::TempDir;
 use trackmesh_client::{DirectorClient, HostClient};
 use trackmesh_protocol::api::PlanView;
+use trackmesh_protocol::keys::Secret;
 use trackmesh_support::{load_or_create_secret, read_secret_file};
 
 use crate::home::{DIRECTOR_IPS, Home, Nat, create_internet};
 use crate::namespace::{enter_namespace, read_output, wait_until};
 
 pub const CAMERA: &str = r#"tracks.camera = { kind = "video", bitrate = "1.5 Mbps" }"#;
+pub const HOST_API_URL: &str = "http://127.0.0.1:7500";
 
 pub struct Show {
     pub homes: BTreeMap<&'static str, Home>,
@@ -95,8 +97,11 @@ impl Show {
 
     /// The client reaches the host of the namespace in which it is first used.
     pub fn create_host_client(&self) -> HostClient {
-        let token = read_secret_file(&self.directory.path().join("trackmesh-host.token")).unwrap();
-        HostClient::new("http://127.0.0.1:7500", token).unwrap()
+        HostClient::new(HOST_API_URL, self.read_host_token()).unwrap()
+    }
+
+    pub fn read_host_token(&self) -> Secret {
+        read_secret_file(&self.directory.path().join("trackmesh-host.token")).unwrap()
     }
 
     /// Returns `Null` while the host is starting.

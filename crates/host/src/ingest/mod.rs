@@ -5,6 +5,7 @@ mod mpegts;
 mod session;
 mod udp;
 mod whip;
+mod whip_sockets;
 
 pub use listener::{IngestAddress, IngestListener};
 pub(crate) use mpegts::receive_byte_stream;

@@ -1,18 +1,17 @@
-//! The socket and the task of one WHIP connection.
+//! The task of one WHIP connection.
 
 use std::net::IpAddr;
 use std::time::Instant;
 
-use tokio::net::UdpSocket;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 use trackmesh_media::ingest::{SourceEvent, TrackMapping};
 use trackmesh_media::whip::{WhipError, WhipOutput, WhipReceiver};
 use trackmesh_protocol::api::Problem;
-use trackmesh_support::bind_udp_socket;
 
 use super::session::IngestSession;
 use super::udp::MAX_DATAGRAM_BYTES;
+use super::whip_sockets::{CandidateSockets, ReceivedDatagram};
 use crate::handle::HostHandle;
 
 fn convert_whip_error(error: WhipError) -> Problem {
@@ -26,7 +25,8 @@ fn convert_socket_error(error: std::io::Error) -> Problem {
     Problem::new(500, "webrtc_failed", format!("cannot open a UDP socket: {error}"))
 }
 
-/// Starts to receive on a free UDP port of `local_ip`. Returns the connection's ID and SDP answer.
+/// Starts to receive from the encoder whose request arrived at `local_ip`. Returns the
+/// connection's ID and SDP answer.
 pub async fn start_whip_connection(
     host: &HostHandle,
     local_ip: IpAddr,
@@ -35,29 +35,27 @@ pub async fn start_whip_connection(
 ) -> Result<(String, String), Problem> {
     let session = IngestSession::open(host, "whip".into(), mapping)?;
     let negotiate = async {
-        let socket = bind_udp_socket((local_ip, 0).into())
-            .and_then(UdpSocket::from_std)
-            .map_err(convert_socket_error)?;
-        let address = socket.local_addr().map_err(convert_socket_error)?;
+        let sockets = CandidateSockets::bind(local_ip).map_err(convert_socket_error)?;
+        let addresses = sockets.list_addresses();
         let (mut receiver, answer) =
-            WhipReceiver::accept_offer(Instant::now(), offer, address, rand::random())
+            WhipReceiver::accept_offer(Instant::now(), offer, &addresses, rand::random())
                 .map_err(convert_whip_error)?;
         let (_, video_bitrate_bps) = session.assign_tracks(&receiver.list_streams()).await?;
         receiver.set_bitrate_limit(video_bitrate_bps);
-        Ok((socket, receiver, answer))
+        Ok((sockets, receiver, answer))
     };
-    let (socket, receiver, answer) =
+    let (sockets, receiver, answer) =
         negotiate.await.inspect_err(|problem| session.record.record_error(problem))?;
     let (id, close_request) = session.record.enable_close_request();
     tokio::spawn(
-        WhipConnection { host: host.clone(), socket, receiver, session, close_request }.run(),
+        WhipConnection { host: host.clone(), sockets, receiver, session, close_request }.run(),
     );
     Ok((id, answer))
 }
 
 struct WhipConnection {
     host: HostHandle,
-    socket: UdpSocket,
+    sockets: CandidateSockets,
     receiver: WhipReceiver,
     session: IngestSession,
     close_request: CancellationToken,
@@ -80,10 +78,12 @@ impl WhipConnection {
                 biased;
                 () = self.close_request.cancelled() => break,
                 () = self.host.calls.closed() => break,
-                result = self.socket.recv_from(&mut buffer) => {
-                    // Windows reports an earlier datagram's ICMP error here.
-                    let Ok((length, source)) = result else { continue };
-                    self.receiver.handle_datagram(Instant::now(), source, &buffer[..length])
+                received = self.sockets.receive_datagram(&mut buffer) => {
+                    let Some(ReceivedDatagram { source, destination, length }) = received else {
+                        continue;
+                    };
+                    let datagram = &buffer[..length];
+                    self.receiver.handle_datagram(Instant::now(), source, destination, datagram)
                 }
                 () = sleep_until(timeout.into()) => self.receiver.handle_timeout(Instant::now()),
             };
@@ -96,8 +96,10 @@ impl WhipConnection {
     async fn flush_outputs(&mut self) -> Result<Option<Instant>, Problem> {
         loop {
             match self.receiver.poll_output().map_err(convert_whip_error)? {
-                WhipOutput::Transmit { destination, datagram } => {
-                    if let Err(error) = self.socket.send_to(&datagram, destination).await {
+                WhipOutput::Transmit { source, destination, datagram } => {
+                    if let Err(error) =
+                        self.sockets.send_datagram(source, destination, &datagram).await
+                    {
                         tracing::debug!(%error, "cannot send to the WHIP encoder");
                     }
                 }

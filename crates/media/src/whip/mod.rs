@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid};
-use str0m::net::{Protocol, Receive};
+use str0m::net::{Protocol, Receive, Transmit};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::to_microseconds;
@@ -31,13 +31,22 @@ pub enum WhipError {
     #[error("invalid SDP offer: {0}")]
     InvalidOffer(String),
     #[error("WebRTC failed: {0}")]
-    Rtc(#[from] RtcError),
+    Rtc(RtcError),
+    #[error("WebRTC failed: {0}; check that the encoder's certificate is ECDSA, not RSA")]
+    Dtls(RtcError),
     #[error("the encoder sent nothing for {IDLE_TIMEOUT:?}")]
     IdleTimeout,
 }
 
+impl From<RtcError> for WhipError {
+    fn from(error: RtcError) -> Self {
+        if matches!(error, RtcError::Dtls(_)) { Self::Dtls(error) } else { Self::Rtc(error) }
+    }
+}
+
 pub enum WhipOutput {
     Transmit {
+        source: SocketAddr,
         destination: SocketAddr,
         datagram: Vec<u8>,
     },
@@ -57,7 +66,6 @@ struct WhipStream {
 /// After each other call, drain `poll_output` up to its `Timeout`.
 pub struct WhipReceiver {
     rtc: Rtc,
-    local_address: SocketAddr,
     streams: Vec<WhipStream>,
     synchronizer: Synchronizer,
     events: VecDeque<SourceEvent>,
@@ -68,17 +76,20 @@ pub struct WhipReceiver {
 }
 
 impl WhipReceiver {
-    /// Returns the receiver and its SDP answer. `ice_secrets` must be unpredictable.
+    /// Returns the receiver and its SDP answer. `local_addresses` are its candidates, the
+    /// preferred one first. `ice_secrets` must be unpredictable.
     pub fn accept_offer(
         now: Instant,
         offer: &str,
-        local_address: SocketAddr,
+        local_addresses: &[SocketAddr],
         ice_secrets: (u64, u128),
     ) -> Result<(Self, String), WhipError> {
         let offer = parse_offer(offer).map_err(WhipError::InvalidOffer)?;
         let offered_streams = list_offered_streams(&offer);
         let mut rtc = build_rtc(now, ice_secrets);
-        rtc.add_local_candidate(Candidate::host(local_address, "udp").map_err(RtcError::from)?);
+        for address in local_addresses {
+            rtc.add_local_candidate(Candidate::host(*address, "udp").map_err(RtcError::from)?);
+        }
         let answer = rtc.sdp_api().accept_offer(offer);
         let answer = answer.map_err(|error| WhipError::InvalidOffer(error.to_string()))?;
         let build_stream = |(mid, codec_names)| {
@@ -93,7 +104,6 @@ impl WhipReceiver {
         let receiver = Self {
             streams: offered_streams.into_iter().filter_map(build_stream).collect(),
             rtc,
-            local_address,
             synchronizer: Synchronizer::default(),
             events: VecDeque::new(),
             bitrate_limit_bps: None,
@@ -119,9 +129,10 @@ impl WhipReceiver {
         &mut self,
         now: Instant,
         source: SocketAddr,
+        destination: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), WhipError> {
-        let receive = Receive::new(Protocol::Udp, source, self.local_address, datagram);
+        let receive = Receive::new(Protocol::Udp, source, destination, datagram);
         if let Ok(input) = receive.map(|receive| Input::Receive(now, receive))
             && self.rtc.accepts(&input)
         {
@@ -161,9 +172,9 @@ impl WhipReceiver {
             }
             match self.rtc.poll_output() {
                 Ok(Output::Timeout(at)) => return Ok(WhipOutput::Timeout(at.min(self.expires_at))),
-                Ok(Output::Transmit(transmit)) => {
-                    let (destination, datagram) = (transmit.destination, transmit.contents.into());
-                    return Ok(WhipOutput::Transmit { destination, datagram });
+                Ok(Output::Transmit(Transmit { source, destination, contents, .. })) => {
+                    let datagram = contents.into();
+                    return Ok(WhipOutput::Transmit { source, destination, datagram });
                 }
                 Ok(Output::Event(Event::Closed)) => break,
                 Ok(Output::Event(Event::MediaData(data))) => self.handle_media(data),

@@ -16,7 +16,7 @@ fn create_offer(config: RtcConfig) -> String {
 
 fn accept_offer(offer: &str) -> Result<WhipReceiver, WhipError> {
     let address = "127.0.0.1:5000".parse().unwrap();
-    Ok(WhipReceiver::accept_offer(Instant::now(), offer, address, (1, 2))?.0)
+    Ok(WhipReceiver::accept_offer(Instant::now(), offer, &[address], (1, 2))?.0)
 }
 
 #[test]
@@ -33,9 +33,10 @@ fn foreign_datagrams_do_not_keep_a_connection_open() {
     let mut receiver = accept_offer(&create_offer(Rtc::builder())).unwrap();
     let now = Instant::now() + IDLE_TIMEOUT;
     let mut random = ChaCha8Rng::seed_from_u64(1);
+    let [source, destination] = ["127.0.0.1:9", "127.0.0.1:5000"].map(|text| text.parse().unwrap());
     for length in 0..2_000 {
         let datagram: Vec<u8> = (0..length % 100).map(|_| random.random()).collect();
-        receiver.handle_datagram(now, "127.0.0.1:9".parse().unwrap(), &datagram).unwrap();
+        receiver.handle_datagram(now, source, destination, &datagram).unwrap();
     }
     assert!(matches!(receiver.handle_timeout(now), Err(WhipError::IdleTimeout)));
 }
@@ -102,7 +103,8 @@ fn sender_reports_restore_lip_sync_through_drift_and_the_32_bit_wrap() {
 fn a_sendrecv_offer_gets_a_recvonly_answer() {
     let offer = create_offer(Rtc::builder()).replace("a=sendonly", "a=sendrecv");
     let address = "127.0.0.1:5000".parse().unwrap();
-    let (_, answer) = WhipReceiver::accept_offer(Instant::now(), &offer, address, (1, 2)).unwrap();
+    let (_, answer) =
+        WhipReceiver::accept_offer(Instant::now(), &offer, &[address], (1, 2)).unwrap();
     assert_eq!(answer.matches("a=recvonly").count(), 2, "{answer}");
 }
 
