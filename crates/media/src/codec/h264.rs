@@ -37,10 +37,21 @@ fn get_unit_type(unit: &[u8]) -> Option<UnitType> {
     Some(NalHeader::new(*unit.first()?).ok()?.nal_unit_type())
 }
 
-/// Returns whether `bytes` starts at a NAL unit.
-pub fn has_start_code(bytes: &[u8]) -> bool {
+/// Returns what follows the start code, if `bytes` starts at a NAL unit.
+pub fn strip_start_code(bytes: &[u8]) -> Option<&[u8]> {
     let zero_count = bytes.iter().take_while(|byte| **byte == 0).count();
-    zero_count >= 2 && bytes.get(zero_count) == Some(&1)
+    bytes[zero_count..].strip_prefix(&[1]).filter(|_| zero_count >= 2)
+}
+
+/// Returns whether `unit` is a slice whose `first_mb_in_slice` is not 0, which is coded as a 1 bit.
+pub fn is_continuation_slice(unit: &[u8]) -> bool {
+    matches!(
+        get_unit_type(unit),
+        Some(
+            UnitType::SliceLayerWithoutPartitioningIdr
+                | UnitType::SliceLayerWithoutPartitioningNonIdr
+        )
+    ) && unit.get(1).is_some_and(|byte| byte.leading_zeros() > 0)
 }
 
 /// Returns the offset of the start code of the first access unit delimiter.

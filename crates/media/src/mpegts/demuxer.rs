@@ -7,7 +7,7 @@ use mpeg2ts_reader::packet::Packet;
 
 use super::pes::{DataLoss, PesAssembler, PesPacket};
 use super::picture::{Picture, PictureAssembler};
-use super::program::{Program, ProgramReader};
+use super::program::{Packetization, Program, ProgramReader};
 use super::{TICK_MODULUS, convert_to_microseconds, opus};
 use crate::codec::Codec;
 use crate::codec::audio::parse_adts_frame;
@@ -154,6 +154,8 @@ impl Demuxer {
                 stream.previous_decode_ticks = None;
                 stream.pictures = PictureAssembler::default();
             }
+            // The input may now come from another muxer. FFmpeg repeats its SDT every 500 ms.
+            self.program_reader.packetization = Packetization::Unknown;
             self.events.push(SourceEvent::Discontinuity);
         }
         self.streams[stream_index].previous_decode_ticks = Some(decode_ticks);
@@ -172,8 +174,9 @@ impl Demuxer {
             Codec::Opus => opus::read_access_unit,
             Codec::H264 => {
                 let mut pictures = Vec::new();
-                let result =
-                    self.streams[stream_index].pictures.handle_packet(pes, times_us, &mut pictures);
+                let packetization = self.program_reader.packetization;
+                let assembler = &mut self.streams[stream_index].pictures;
+                let result = assembler.handle_packet(pes, times_us, packetization, &mut pictures);
                 self.events
                     .extend(pictures.into_iter().map(|picture| build_event(stream_index, picture)));
                 return result;

@@ -16,7 +16,6 @@ const OTHER_FIELD_FLAGS: u8 = 0x0f;
 pub(super) struct PesPacket {
     /// The decode time and the presentation time.
     pub ticks: Option<[u64; 2]>,
-    pub has_length: bool,
     pub payload: Bytes,
 }
 
@@ -137,7 +136,6 @@ fn parse_packet(bytes: &Bytes) -> Option<PesPacket> {
     };
     Some(PesPacket {
         ticks: times.map(|times| times.map(|time| time.value())),
-        has_length: parse_length(bytes).is_some(),
         payload: bytes.slice_ref(contents.payload()),
     })
 }

@@ -1,13 +1,14 @@
 //! Joins the PES packets of one H.264 stream into pictures. See `journal/encoder-ingest.md`.
 //!
 //! Only the start of the next picture proves that a picture is complete, and waiting for it adds a
-//! frame of delay. A picture is therefore held only while the muxer may have split it.
+//! frame of delay. Only the pictures of a muxer that is known never to split them are not held.
 
 use bytes::Bytes;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 
 use super::pes::{DataLoss, PesPacket};
-use crate::codec::h264::{AccessUnit, find_delimiter, has_start_code};
+use super::program::Packetization;
+use crate::codec::h264::{find_delimiter, is_continuation_slice, strip_start_code};
 
 pub(super) struct Picture {
     /// The decode time and the presentation time.
@@ -28,10 +29,6 @@ pub(super) struct PictureAssembler {
     latest_times_us: Option<[i64; 2]>,
     has_split_pictures: bool,
     has_delimiters: bool,
-    /// A muxer that splits at slices shows that in its first keyframe.
-    has_complete_keyframe: bool,
-    /// A muxer that limits the length of its packets splits no picture up to this size.
-    max_complete_bytes: usize,
 }
 
 impl PictureAssembler {
@@ -40,6 +37,7 @@ impl PictureAssembler {
         &mut self,
         pes: &PesPacket,
         times_us: Option<[i64; 2]>,
+        packetization: Packetization,
         pictures: &mut Vec<Picture>,
     ) -> Result<(), DataLoss> {
         let new_times_us = times_us.filter(|_| times_us != self.latest_times_us);
@@ -55,9 +53,8 @@ impl PictureAssembler {
         pictures.extend(self.release_picture());
         let times_us = times_us.ok_or(DataLoss)?;
         self.held = Some(HeldPicture { times_us, payload: payload.into(), is_idle: false });
-        let may_exceed_packet = pes.has_length && payload.len() > self.max_complete_bytes;
-        if self.has_complete_keyframe && !self.has_split_pictures && !may_exceed_packet {
-            pictures.extend(self.release_picture());
+        if packetization == Packetization::WholePictures {
+            pictures.extend(self.flush_picture());
         }
         Ok(())
     }
@@ -70,13 +67,15 @@ impl PictureAssembler {
     ) -> Result<usize, DataLoss> {
         let delimiter_offset = find_delimiter(payload);
         self.has_delimiters |= delimiter_offset.is_some();
-        if !has_new_time || payload.is_empty() {
+        let first_unit = strip_start_code(payload);
+        // GStreamer gives the later slices of a picture the time of the next picture.
+        if !has_new_time || payload.is_empty() || first_unit.is_some_and(is_continuation_slice) {
             return Ok(delimiter_offset.unwrap_or(payload.len()));
         }
         let lacks_first_part =
             self.has_split_pictures && self.has_delimiters && delimiter_offset.is_none();
         // Some encoders omit the delimiter, or put parameter sets before it.
-        if has_start_code(payload) && !lacks_first_part {
+        if first_unit.is_some() && !lacks_first_part {
             return Ok(0);
         }
         delimiter_offset.ok_or(DataLoss)
@@ -97,9 +96,6 @@ impl PictureAssembler {
 
     fn release_picture(&mut self) -> Option<Picture> {
         let HeldPicture { times_us, payload, .. } = self.held.take()?;
-        self.max_complete_bytes = self.max_complete_bytes.max(payload.len());
-        self.has_complete_keyframe =
-            self.has_complete_keyframe || AccessUnit::parse(&payload).is_keyframe();
         Some(Picture { times_us, payload: payload.into() })
     }
 

@@ -1,4 +1,4 @@
-//! Reads the program's audio and video streams from the PAT and PMT.
+//! Reads the program's audio and video streams from the PAT and PMT, and its muxer from the SDT.
 
 use mpeg2ts_reader::descriptor::UnknownDescriptor;
 use mpeg2ts_reader::descriptor_enum;
@@ -18,6 +18,11 @@ use crate::ingest::{IngestError, StreamDescription};
 
 const PAT_TABLE_ID: u8 = 0;
 const PMT_TABLE_ID: u8 = 2;
+const SDT_TABLE_ID: u8 = 0x42;
+const SDT_PID: u16 = 0x11;
+const SERVICE_DESCRIPTOR_TAG: u8 = 0x48;
+/// The offset of the first service's first descriptor in the body of an SDT.
+const SERVICE_DESCRIPTOR_OFFSET: usize = 8;
 const CRC_BYTES: usize = 4;
 
 descriptor_enum! {
@@ -57,11 +62,22 @@ fn create_section_reader() -> SectionReader {
 
 pub(super) type Program = Vec<(Pid, StreamDescription)>;
 
+/// How the muxer divides video into PES packets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Packetization {
+    /// Any picture may span several packets.
+    Unknown,
+    /// One packet per picture.
+    WholePictures,
+}
+
 /// Ignores table versions, because a restarted encoder sends different tables as version 0 again.
 pub(super) struct ProgramReader {
     association_reader: SectionReader,
     map_reader: SectionReader,
     map_pid: Option<Pid>,
+    service_reader: SectionReader,
+    pub packetization: Packetization,
 }
 
 impl ProgramReader {
@@ -70,6 +86,8 @@ impl ProgramReader {
             association_reader: create_section_reader(),
             map_reader: create_section_reader(),
             map_pid: None,
+            service_reader: create_section_reader(),
+            packetization: Packetization::Unknown,
         }
     }
 
@@ -80,10 +98,13 @@ impl ProgramReader {
             self.association_reader.consume(&mut section, packet);
         } else if Some(packet.pid()) == self.map_pid {
             self.map_reader.consume(&mut section, packet);
+        } else if u16::from(packet.pid()) == SDT_PID {
+            self.service_reader.consume(&mut section, packet);
         }
         match section {
             Some((PAT_TABLE_ID, body)) => self.map_pid = Some(find_map_pid(&body)?),
             Some((PMT_TABLE_ID, body)) => return Ok(parse_program(&body)),
+            Some((SDT_TABLE_ID, body)) => self.packetization = parse_packetization(&body),
             _ => {}
         }
         Ok(None)
@@ -97,6 +118,18 @@ fn find_map_pid(body: &[u8]) -> Result<Pid, IngestError> {
     match &programs[..] {
         [program] => Ok(program.pid()),
         _ => Err(IngestError::ProgramCount(programs.len())),
+    }
+}
+
+/// FFmpeg's muxer, which OBS also uses, names itself as the service provider.
+fn parse_packetization(body: &[u8]) -> Packetization {
+    match body.get(SERVICE_DESCRIPTOR_OFFSET..) {
+        Some([SERVICE_DESCRIPTOR_TAG, _length, _service_type, names @ ..])
+            if names.starts_with(b"\x06FFmpeg") =>
+        {
+            Packetization::WholePictures
+        }
+        _ => Packetization::Unknown,
     }
 }
 
