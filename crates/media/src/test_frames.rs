@@ -33,6 +33,15 @@ pub fn build_payload(codec: Codec, body_bytes: usize) -> Bytes {
     payload.into()
 }
 
+/// Returns the transport packet with the SDT of ffmpeg 5.1 and 9.0.
+pub fn build_ffmpeg_service_table() -> Vec<u8> {
+    let mut packet = b"\x47\x40\x11\x10\x00\x42\xf0\x25\x00\x01\xc1\x00\x00\xff\x01\xff\x00\x01\
+        \xfc\x80\x14\x48\x12\x01\x06FFmpeg\x09Service01\x77\x7c\x43\xca"
+        .to_vec();
+    packet.resize(mpeg2ts_reader::packet::Packet::SIZE, 0xff);
+    packet
+}
+
 pub fn build_frame(stream_index: usize, time_us: i64, payload: Bytes) -> SourceFrame {
     SourceFrame { stream_index, presentation_time_us: time_us, decode_time_us: time_us, payload }
 }

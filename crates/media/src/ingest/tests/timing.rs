@@ -17,6 +17,8 @@ const WRAP_US: i64 = (1 << 33) * 100 / 9;
 const CODECS: [Codec; 2] = [Codec::H264, Codec::Opus];
 /// Each video frame is captured together with an audio frame.
 const FRAME_INTERVAL_US: i64 = 40_000;
+/// ffmpeg repeats its SDT about every 500 ms.
+const SERVICE_TABLE_PERIOD_FRAMES: i64 = 12;
 const MAX_JITTER_US: i64 = 15_000;
 
 #[derive(Clone, Copy, Default)]
@@ -30,6 +32,8 @@ struct EncoderRun {
     /// Frames that are due in this period arrive at its end.
     stall_us: (i64, i64),
     has_b_frames: bool,
+    /// Without the SDT of ffmpeg, the demuxer holds each picture.
+    omits_service_table: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +46,8 @@ struct Sample {
 struct Receiver {
     demuxer: Demuxer,
     pipeline: IngestPipeline,
+    /// By stream, the capture time and arrival time of each frame that the demuxer holds.
+    pending: [VecDeque<(i64, i64)>; 2],
     /// By stream, in order of capture.
     samples: [Vec<Sample>; 2],
 }
@@ -75,7 +81,8 @@ impl EncoderRun {
 impl Receiver {
     fn receive_runs(runs: &[EncoderRun]) -> Result<Self, IngestError> {
         let (demuxer, pipeline) = (Demuxer::new(Framing::ByteStream), IngestPipeline::default());
-        let mut receiver = Self { demuxer, pipeline, samples: Default::default() };
+        let (pending, samples) = Default::default();
+        let mut receiver = Self { demuxer, pipeline, pending, samples };
         receiver.pipeline.set_streams(&CODECS.map(Into::into), SessionTimestamp(0));
         runs.iter().try_for_each(|run| receiver.receive_run(*run))?;
         receiver.samples[0].sort_by_key(|sample| sample.capture_us);
@@ -87,27 +94,36 @@ impl Receiver {
         muxer.set_codec(0, CODECS[0]);
         muxer.set_codec(1, CODECS[1]);
         muxer.write_tables(&mut packets);
-        let mut pending = [VecDeque::new(), VecDeque::new()];
         for (arrival_us, index, stream_index) in run.schedule_frames() {
             let is_reordered = run.has_b_frames && stream_index == 0;
             let capture_index = index + i64::from(is_reordered) * [2, -1, -1][index as usize % 3];
             let payload = build_payload(CODECS[stream_index], 10);
             let mut frame = build_frame(stream_index, run.read_clock(capture_index), payload);
             frame.decode_time_us = run.read_clock(index - i64::from(is_reordered));
+            if !run.omits_service_table && index % SERVICE_TABLE_PERIOD_FRAMES == 0 {
+                packets.extend(build_ffmpeg_service_table());
+            }
             muxer.write_frame(&frame, true, &mut packets);
-            let now = SessionTimestamp((SESSION_START_US + arrival_us).cast_unsigned());
             let events = self.demuxer.handle_input(&std::mem::take(&mut packets))?;
-            if events.contains(&SourceEvent::Discontinuity) {
-                self.pipeline.handle_discontinuity();
-            }
             let capture_us = run.start_us + capture_index * FRAME_INTERVAL_US;
-            pending[stream_index].push_back((capture_us, arrival_us));
-            for frame in select_frames(events) {
-                let (capture_us, arrival_us) = pending[stream_index].pop_front().unwrap();
-                let frame = self.pipeline.handle_frame(now, frame)?.unwrap();
-                let timestamp_us = frame.timestamp.0.cast_signed() - SESSION_START_US;
-                self.samples[stream_index].push(Sample { capture_us, arrival_us, timestamp_us });
-            }
+            self.pending[stream_index].push_back((capture_us, arrival_us));
+            self.handle_events(arrival_us, events)?;
+        }
+        let events = self.demuxer.finish_input();
+        self.handle_events(run.start_us + run.duration_us, events)
+    }
+
+    fn handle_events(&mut self, now_us: i64, events: Vec<SourceEvent>) -> Result<(), IngestError> {
+        let now = SessionTimestamp((SESSION_START_US + now_us).cast_unsigned());
+        if events.contains(&SourceEvent::Discontinuity) {
+            self.pipeline.handle_discontinuity();
+        }
+        for frame in select_frames(events) {
+            let stream_index = frame.stream_index;
+            let (capture_us, arrival_us) = self.pending[stream_index].pop_front().unwrap();
+            let frame = self.pipeline.handle_frame(now, frame)?.unwrap();
+            let timestamp_us = frame.timestamp.0.cast_signed() - SESSION_START_US;
+            self.samples[stream_index].push(Sample { capture_us, arrival_us, timestamp_us });
         }
         Ok(())
     }
@@ -175,6 +191,14 @@ fn lip_sync_holds_through_an_encoder_restart() {
             receive_and_check(&[build_run(0, first_duration_s), second], 0);
         }
     }
+}
+
+#[test]
+fn held_pictures_keep_lip_sync_through_drift_a_restart_and_b_frames() {
+    let first = EncoderRun { omits_service_table: true, drift_ppm: 1_000, ..build_run(0, 60) };
+    receive_and_check(&[first, EncoderRun { start_us: 63 * SECOND_US, ..first }], 0);
+    let reordered = EncoderRun { has_b_frames: true, stall_us: (0, SECOND_US), ..first };
+    Receiver::receive_runs(&[reordered]).unwrap().assert_synchronized();
 }
 
 #[test]

@@ -91,6 +91,18 @@ fn pictures_split_at_slices_are_joined_and_a_lost_part_costs_the_whole_picture()
 }
 
 #[test]
+fn a_later_slice_continues_its_picture_although_it_has_the_time_of_the_next() {
+    let parts = [join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]), join_units(&[b"\x65\x01\xe2\x22"])];
+    let (mut source, mut events) = (Source::new(), Vec::new());
+    for time_us in [0, 20_000, 40_000] {
+        events.extend(source.send_part(Some(time_us), &parts[0]));
+        events.extend(source.send_part(Some(time_us + 20_000), &parts[1]));
+    }
+    let expected = [0, 20_000].map(|time_us| build_frame(0, time_us, parts.concat().into()));
+    assert_eq!(events, to_events(&expected));
+}
+
+#[test]
 fn a_packet_may_end_one_picture_and_start_the_next() {
     let (frames, mut source) = (build_pictures(&[500; 4]), Source::new());
     let (mut remainder, mut events) = (&[][..], Vec::new());
@@ -103,13 +115,22 @@ fn a_packet_may_end_one_picture_and_start_the_next() {
 }
 
 #[test]
-fn whole_pictures_after_the_first_keyframe_end_before_the_next_one_starts() {
+fn the_first_split_picture_is_complete_after_larger_ones_that_were_not_split() {
+    let frames = build_pictures(&[9_000, 70_000, 500, 4_000, 500, 500]);
+    let (mut source, mut events) = (Source::new(), Vec::new());
+    for (index, frame) in frames.iter().enumerate() {
+        events.extend(source.send_picture(frame, if index < 3 { usize::MAX } else { 1_000 }));
+    }
+    assert!(events == to_events(&frames[..5]));
+}
+
+#[test]
+fn every_picture_from_ffmpeg_ends_before_the_next_one_starts() {
     // The packet of 70 kB has no length.
     let (frames, mut source) =
         (build_pictures(&[9_000, 500, 9_000, 70_000, 30_000]), Source::new());
-    assert_eq!(source.send_picture(&frames[0], usize::MAX), []);
-    assert_eq!(source.send_picture(&frames[1], usize::MAX), to_events(&frames[..2]));
-    for frame in frames[2..].chunks(1) {
+    source.demuxer.handle_input(&build_ffmpeg_service_table()).unwrap();
+    for frame in frames.chunks(1) {
         assert_eq!(source.send_picture(&frame[0], usize::MAX), to_events(frame));
     }
 }
