@@ -6,10 +6,11 @@ const MAX_ATTEMPTS = 3;
 const RETRY_DELAY_MS = 300;
 
 export class ApiError extends Error {
-  /** @param {{status: number, detail: string}} problem */
+  /** @param {{status: number, code: string, detail: string}} problem */
   constructor(problem) {
     super(problem.detail);
     this.status = problem.status;
+    this.code = problem.code;
   }
 }
 

@@ -1,6 +1,6 @@
 // The live state of one session, and the writes to it.
 
-import { callApi, followFeed, sleep } from "./api.js";
+import { ApiError, callApi, followFeed, sleep } from "./api.js";
 import { describeVerdict } from "./format.js";
 import { showNotice } from "./notice.js";
 
@@ -10,6 +10,7 @@ import { showNotice } from "./notice.js";
 const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 150;
 const HISTORY_LENGTH = 100;
+const MAX_SAVE_ATTEMPTS = 5;
 
 export class Session {
   /** Set before the first call of `handleState`. */
@@ -108,7 +109,7 @@ export class Session {
 
   /**
    * @param {Operation[]} operations
-   * @param {number} [expectedVersion] For operations that replace what another user may have changed.
+   * @param {number} [expectedVersion]
    */
   async saveChange(operations, expectedVersion) {
     const { version } = await callApi(`${this.#path}/changes`, {
@@ -120,6 +121,28 @@ export class Session {
     this.state = { ...this.state, manifest };
     showNotice(`Saved as version ${version}`, "good");
     this.#requestRefresh();
+  }
+
+  /**
+   * Saves operations that are valid only for the manifest from which they were built. If another
+   * change is saved first, reads the manifest and builds them again. Returns false if cancelled.
+   *
+   * @param {() => Operation[] | null} buildOperations Reads `state.manifest`; null cancels.
+   */
+  async saveConditionalChange(buildOperations) {
+    for (let attempt = 1; ; attempt++) {
+      const operations = buildOperations();
+      if (!operations) return false;
+      try {
+        await this.saveChange(operations, this.state.manifest.version);
+        return true;
+      } catch (error) {
+        const isConflict = error instanceof ApiError && error.code === "version_conflict";
+        if (!isConflict || attempt === MAX_SAVE_ATTEMPTS) throw error;
+      }
+      const manifest = await callApi(`${this.#path}/manifest`);
+      this.state = { ...this.state, manifest };
+    }
   }
 
   /**

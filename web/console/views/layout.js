@@ -121,24 +121,24 @@ export function createLayoutView(session) {
     renderDraft();
   }
 
-  async function saveDraft() {
-    const { subscriptions, version } = session.state.manifest;
+  function buildSaveOperations() {
+    const { subscriptions } = session.state.manifest;
     if (
       JSON.stringify(getSavedLayout()) !== base &&
       !confirm("Someone else has changed this layout. Replace their change?")
     )
-      return;
+      return null;
     const isReceived = (/** @type {string} */ track) =>
       getPublisher(track) === host.value ||
       subscriptions.some((entry) => entry.host === host.value && entry.track === track);
     const subscribe = draft.slots.flatMap(({ source }) =>
       source && !isReceived(source) ? [{ op: "subscribe", host: host.value, track: source }] : [],
     );
-    await session.saveChange(
-      [...subscribe, { op: "set_layout", host: host.value, layout: draft }],
-      version,
-    );
-    discardDraft();
+    return [...subscribe, { op: "set_layout", host: host.value, layout: draft }];
+  }
+
+  async function saveDraft() {
+    if (await session.saveConditionalChange(buildSaveOperations)) discardDraft();
   }
 
   function update() {

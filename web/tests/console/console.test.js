@@ -99,6 +99,27 @@ test("a dragged slot is saved with its source, and lights the tally", async () =
   await page.getByTitle("On air at host-01").waitFor();
 });
 
+test("a layout is saved despite a concurrent change, which it replaces only if confirmed", async () => {
+  const getLayout = async () => (await cluster.callSessionApi("manifest")).hosts[0].layout;
+  const saveAfterChange = async (operation) => {
+    const submitFirst = (route) => cluster.submitChange([operation]).then(() => route.continue());
+    await page.route("**/changes", submitFirst, { times: 1 });
+    await getButton("Add slot").click();
+    await getButton("Save layout").click();
+  };
+  await openView("Layouts");
+  await saveAfterChange({ op: "subscribe", host: "host-02", track: CAMERA, priority: 1 });
+  await page.getByText("not saved").waitFor({ state: "hidden" });
+  assert.equal((await getLayout()).slots.length, 1);
+
+  const layout = { slots: [], background: "#102030" };
+  const dismissal = page.waitForEvent("dialog").then((dialog) => dialog.dismiss());
+  await saveAfterChange({ op: "set_layout", host: "host-00", layout });
+  await dismissal;
+  await getButton("Save layout", { disabled: false }).waitFor();
+  assert.deepEqual(await getLayout(), layout);
+});
+
 test("a source is cut and restored, and a timed edit shows its verdict", async () => {
   await openView("Show");
   await getButton(`Cut ${CAMERA}`).click();
