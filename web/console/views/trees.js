@@ -7,7 +7,7 @@ import { createBox, createField, renderChildren, setOptions } from "../elements.
 /** @import { Route, View } from "../types.js" */
 /** @typedef {{x: number, y: number}} Point */
 
-const NODE_WIDTH = 170;
+const NODE_WIDTH = 190;
 const NODE_HEIGHT = 24;
 const COLUMN_PITCH = 290;
 const ROW_PITCH = 30;
@@ -106,6 +106,7 @@ function drawRoute(route, delays) {
     const detail =
       parent === null ? "publisher" : `${subscriber ? "" : "relay "}${delays.get(host)} ms`;
     const isUnprotected = parent !== null && parent !== route.nodes[0].host && backup === null;
+    const bounds = { x, y: y - NODE_HEIGHT / 2, width: NODE_WIDTH, height: NODE_HEIGHT };
     const node = createSvgElement(
       "g",
       { class: isUnprotected ? "node unprotected" : "node" },
@@ -114,15 +115,16 @@ function drawRoute(route, delays) {
         {},
         parent === null ? host : `${host} receives from ${parent}; backup: ${backup ?? "none"}`,
       ),
-      createSvgElement("rect", {
-        x,
-        y: y - NODE_HEIGHT / 2,
-        width: NODE_WIDTH,
-        height: NODE_HEIGHT,
-        rx: 5,
-      }),
-      createSvgElement("text", { x: x + 8, y }, host),
-      createSvgElement("text", { class: "detail", x: x + NODE_WIDTH - 8, y }, detail),
+      createSvgElement("rect", { ...bounds, rx: 5 }),
+      createSvgElement(
+        "foreignObject",
+        bounds,
+        createBox(
+          "row",
+          createElement("span", { className: "name" }, host),
+          createElement("span", { className: "detail" }, detail),
+        ),
+      ),
     );
     node.onpointerenter = node.onpointerleave = ({ type }) => {
       for (const edge of edges) edge.classList.toggle("highlighted", type === "pointerenter");
