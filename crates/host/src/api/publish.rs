@@ -109,7 +109,9 @@ async fn receive_frames(
             biased;
             request = publisher.wait_for_keyframe_request() => {
                 request?;
-                if feedback { queue_message(replies, encode_reply(&PublisherMessage::KeyframeRequest)); }
+                if feedback {
+                    queue_message(replies, encode_reply(&PublisherMessage::KeyframeRequest));
+                }
                 continue;
             }
             message = stream.next() => message,
