@@ -38,11 +38,13 @@ that it is incomplete.
 |---|---|
 | Always wait for the next picture | One frame of delay for every encoder |
 | Wait once a split has been seen | The first split picture is published truncated |
-| Also wait while the muxer could be about to split (chosen) | One frame of delay up to the first keyframe, and for each new largest picture whose packet has a length |
+| Also wait while the muxer could be about to split (0.1.2) | One frame of delay up to the first keyframe, and for each new largest picture whose packet has a length. A later split that is not due to size is still truncated |
+| Always wait, unless the SDT names FFmpeg (chosen) | One frame of delay for every other muxer |
 
-A muxer that splits at slices does so in its first keyframe. One that splits by size writes a length, and its first
-split part is larger than every whole picture before it, unless one had exactly that size. ffmpeg writes no length, so
-only its first keyframe waits. A timer releases a held picture after 50 to 100 ms, because a slide may have no successor.
+The rule of 0.1.2 inferred a muxer's behavior from its past, which proves nothing about its next picture. FFmpeg's
+`mpegts_write_pes` writes one PES packet for each video packet, and ffmpeg and OBS are the documented encoders, so they keep
+their delay and no longer wait at the first keyframe. A timer releases a held picture after 50 to 100 ms, because a slide may
+have no successor. It stops at the first split. Without it no stall could truncate a picture, but a slide would miss its deadline.
 
 ## Crates
 
@@ -61,3 +63,13 @@ builds with cargo alone.
 - ffmpeg 9 with `-re` over WHIP ran about 4% ahead of real time for its first 15 s, and the mapping
   stepped back 50 ms about every 1.3 s. We take this to be its catch-up after the handshake: over
   MPEG-TS, and with Chromium, there was no step after the first second.
+- GStreamer 1.22 (`webrtcbin`, libnice 0.1.21) got its answer and then failed in ICE, with each of three H.264 profiles. libnice
+  gathers no loopback candidate, and its checks from another interface to our only candidate, 127.0.0.1, got no response.
+  A local encoder is now also offered the machine's other IPv4 addresses. One wildcard socket would not tell str0m the
+  destination of a datagram, so each candidate has its own.
+- The same client then failed in DTLS, because its certificate is RSA and dimpl, the DTLS of `rust-crypto`, has none. str0m's
+  `openssl` backend would add a C library to every host's build, so the error and the manual name ECDSA instead.
+  1.26 fails likewise. With the DTLS plugin of 1.28, whose certificate is ECDSA, all three profiles were published.
+- GStreamer's `mpegtsmux` after `h264parse` with `alignment=nal` writes one PES packet per NAL unit, and gives every slice but the
+  first the time of the next picture. No frame was published. `first_mb_in_slice` now decides before the time does.
+- OBS 29's recording output and libdatachannel 0.24 worked unchanged. OBS's default bitrates exceed those of the example tracks.
