@@ -69,7 +69,8 @@ builds with cargo alone.
   destination of a datagram, so each candidate has its own.
 - The same client then failed in DTLS, because its certificate is RSA and dimpl, the DTLS of `rust-crypto`, has none. str0m's
   `openssl` backend would add a C library to every host's build, so the error and the manual name ECDSA instead.
-  1.26 fails likewise. With the DTLS plugin of 1.28, whose certificate is ECDSA, all three profiles were published.
+  1.26 fails likewise. With the DTLS plugin of 1.28, whose certificate is ECDSA, 1.22 published all three profiles. Its lip sync is
+  unverified: in that mixed installation, the RTP time of the sender reports ran at twice the wall clock, and the host follows them.
 - GStreamer's `mpegtsmux` after `h264parse` with `alignment=nal` writes one PES packet per NAL unit, and gives every slice but the
   first the time of the next picture. No frame was published. `first_mb_in_slice` now decides before the time does.
 - OBS 29's recording output and libdatachannel 0.24 worked unchanged. OBS's default bitrates exceed those of the example tracks.
