@@ -97,6 +97,7 @@ pub enum DirectorMessage {
         timestamp: SessionTimestamp,
     },
     /// A new leader asks for the host's `Measurement` and `RoutesAdopted`.
+    /// Before the `Welcome`, it only keeps a host with a queued join connected.
     ReportRequested,
     /// Asks a subscriber what it saw of an edit whose publisher does not answer.
     EditQuery(Edit),
