@@ -188,6 +188,15 @@ async fn writes_through_every_replica_survive_a_restart_with_one_empty_disk() {
 }
 
 #[tokio::test]
+async fn empty_replicas_receive_a_snapshot_of_several_chunks() {
+    let values: Vec<u64> = (0..300_000).collect();
+    let group = Group::create_files(&ValueList(values.clone()));
+    for replica in &group.start_replicas().await {
+        assert!(replica.read_values().await == values);
+    }
+}
+
+#[tokio::test]
 async fn writes_commit_while_every_application_thread_is_blocked() {
     let group = Group::create_files(&ValueList::default());
     let replicas = group.start_replicas().await;

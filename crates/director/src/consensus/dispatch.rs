@@ -57,7 +57,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_result(raft.vote(request).await)
             }
             RaftRequest::InstallSnapshot { vote, meta, state } => {
-                let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(state) }) };
+                let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(state.into()) }) };
                 encode_result(raft.install_full_snapshot(vote, snapshot).await)
             }
             RaftRequest::TransferLeader(request) => {

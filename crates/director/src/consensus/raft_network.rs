@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -17,8 +18,10 @@ use openraft::{
 };
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
-use super::rpc::{RaftRequest, Request, Transport, call_replica};
+use super::byte_stream::ByteStream;
+use super::rpc::{RaftRequest, Request, Transport, call_replica, wait_for_reply};
 use super::types::{LogId, ReplicaId, Snapshot, SnapshotData, TypeConfig, Vote};
 
 /// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
@@ -63,6 +66,35 @@ impl RaftClient {
             call_replica(&*self.transport, &self.address, Request::GetStatus, RPC_TIMEOUT).await;
         result.map(|IgnoredAny| ()).map_err(|error| Unreachable::new(&error))
     }
+
+    /// A chunk that cannot be read is a failure of this replica's storage, not of the target.
+    async fn transfer_snapshot(
+        &self,
+        request: RaftRequest,
+        ByteStream { length, chunks }: ByteStream,
+        timeout: Duration,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let (error_sender, mut read_errors) = mpsc::channel(1);
+        let chunks = chunks.map_err(move |error| {
+            let kind = error.kind();
+            error_sender.try_send(error).ok();
+            kind.into()
+        });
+        let request = Request::Raft { target: self.target, request };
+        let state = ByteStream { length, chunks: chunks.boxed() };
+        let reply = self.transport.send_snapshot(&self.address, request, state);
+        tokio::select! {
+            biased;
+            Some(error) = read_errors.recv() => Err(convert_read_error(error).into()),
+            result = wait_for_reply(reply, &self.address, timeout) => {
+                Ok(result.map_err(|error| Unreachable::new(&error))?)
+            }
+        }
+    }
+}
+
+fn convert_read_error(error: std::io::Error) -> StorageError<TypeConfig> {
+    StorageError::from_io_error(ErrorSubject::Snapshot(None), ErrorVerb::Read, error)
 }
 
 impl RaftNetworkV2<TypeConfig> for RaftClient {
@@ -127,15 +159,12 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         let transfer = async {
             // Otherwise each retry for a replica that is down would read the whole snapshot.
             self.probe_target().await?;
-            let state = snapshot.await.map_err(|error| {
-                StorageError::from_io_error(ErrorSubject::Snapshot(None), ErrorVerb::Read, error)
-            })?;
+            let state = snapshot.await.map_err(convert_read_error)?;
             let transfer_time =
-                Duration::from_secs((state.len() / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
+                Duration::from_secs((state.length / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
             let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
-            Ok(self
-                .call_target(RaftRequest::InstallSnapshot { vote, meta, state }, timeout)
-                .await?)
+            let request = RaftRequest::InstallSnapshot { vote, meta, state: Bytes::new() };
+            self.transfer_snapshot(request, state, timeout).await
         };
         tokio::select! {
             biased;

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::{decode, encode_stored};
 
+use super::byte_stream::ByteStream;
 use super::types::{ConsensusError, EncodedCommand, ReplicaId, SnapshotMeta, TypeConfig, Vote};
 
 /// The encoded result of a [`Request`].
@@ -38,7 +39,12 @@ pub(crate) enum RaftRequest {
     AppendEntries(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, state: Bytes },
+    /// `state` must be the last field of the frame; see [`Transport::send_snapshot`].
+    InstallSnapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+        state: Bytes,
+    },
     TransferLeader(TransferLeaderRequest<TypeConfig>),
 }
 
@@ -82,6 +88,15 @@ pub(crate) trait Transport: Send + Sync {
     /// Fails with [`ConsensusError::Unavailable`] only if `request` was certainly not executed.
     fn send_request(&self, address: &str, request: Request) -> BoxFuture<'static, Reply>;
 
+    /// As [`Self::send_request`], for a [`RaftRequest::InstallSnapshot`] whose `state` is empty.
+    /// The receiver finds the contents of `state` there.
+    fn send_snapshot(
+        &self,
+        address: &str,
+        request: Request,
+        state: ByteStream,
+    ) -> BoxFuture<'static, Reply>;
+
     /// Sends `request` without a reply. Notifications to one address arrive in order or are lost.
     fn send_notification(&self, address: &str, request: Request);
 }
@@ -93,7 +108,16 @@ pub(crate) async fn call_replica<T: DeserializeOwned>(
     request: Request,
     timeout: Duration,
 ) -> Result<T, ConsensusError> {
-    let reply = tokio::time::timeout(timeout, transport.send_request(address, request)).await;
+    wait_for_reply(transport.send_request(address, request), address, timeout).await
+}
+
+/// Decodes the `reply` of the replica at `address`.
+pub(crate) async fn wait_for_reply<T: DeserializeOwned>(
+    reply: BoxFuture<'static, Reply>,
+    address: &str,
+    timeout: Duration,
+) -> Result<T, ConsensusError> {
+    let reply = tokio::time::timeout(timeout, reply).await;
     decode_reply(reply.map_err(|_| {
         ConsensusError::Indeterminate(format!("no reply from replica={address} within {timeout:?}"))
     })?)

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use trackmesh_protocol::codec::encode_stored;
 
+use super::byte_stream::ByteStream;
+
 /// A deterministic state machine. It is cloned for each snapshot while commits wait, so `clone`
 /// must be cheap.
 pub trait ReplicatedState:
@@ -128,7 +130,7 @@ pub(crate) type Membership = alias::MembershipOf<TypeConfig>;
 pub(crate) type Metrics = openraft::RaftMetrics<TypeConfig>;
 pub(crate) type Raft<S> = openraft::Raft<TypeConfig, super::storage::StateMachine<S>>;
 pub(crate) type Snapshot = alias::SnapshotOf<TypeConfig, SnapshotData>;
-/// Yields the encoded state, which thus takes memory only while it is transferred.
-pub(crate) type SnapshotData = BoxFuture<'static, std::io::Result<Bytes>>;
+/// Yields the encoded state, which is thus read only when it is transferred.
+pub(crate) type SnapshotData = BoxFuture<'static, std::io::Result<ByteStream>>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;

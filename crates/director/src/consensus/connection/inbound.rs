@@ -2,7 +2,7 @@
 
 use axum::Router;
 use axum::http::{StatusCode, header};
-use futures_util::{poll, stream};
+use futures_util::{StreamExt, poll, stream};
 use hyper::upgrade::OnUpgrade;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -12,8 +12,8 @@ use trackmesh_support::move_to_current_runtime;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, read_frame,
-    split_stream, write_frames,
+    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, encode_frame,
+    read_frame, split_stream, write_frames,
 };
 use crate::consensus::rpc::TrafficClass;
 use crate::consensus::{Consensus, ReplicatedState};
@@ -78,6 +78,6 @@ async fn serve_connection<S: ReplicatedState>(
     };
     tokio::select! {
         result = read_requests => result,
-        result = write_frames(writer, replies) => result,
+        result = write_frames(writer, replies.map(|reply| encode_frame(&reply))) => result,
     }
 }

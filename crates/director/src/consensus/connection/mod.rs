@@ -10,7 +10,8 @@ mod outbound;
 use std::pin::pin;
 
 use anyhow::ensure;
-use futures_util::{Stream, StreamExt};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{
@@ -22,6 +23,7 @@ pub(crate) use handshake::GroupKey;
 pub(crate) use inbound::create_replica_router;
 pub(crate) use outbound::ConnectionPool;
 
+use super::byte_stream::ByteStream;
 use super::rpc::{Reply, Request};
 
 const REPLICA_PATH: &str = "/v1/replica";
@@ -54,12 +56,21 @@ fn split_stream<T: AsyncRead + AsyncWrite>(
     (BufReader::new(reader), BufWriter::new(writer))
 }
 
+fn check_frame_length(length: usize) -> anyhow::Result<()> {
+    ensure!(length <= MAX_FRAME_BYTES, "frame length={length} exceeds {MAX_FRAME_BYTES} bytes");
+    Ok(())
+}
+
+fn encode_frame(frame: &impl Serialize) -> ByteStream {
+    Bytes::from(encode_stored(frame)).into()
+}
+
 /// Not safe to cancel.
 async fn read_frame<T: DeserializeOwned>(
     reader: &mut (impl AsyncRead + Unpin),
 ) -> anyhow::Result<T> {
     let length = reader.read_u32().await? as usize;
-    ensure!(length <= MAX_FRAME_BYTES, "frame length={length} exceeds {MAX_FRAME_BYTES} bytes");
+    check_frame_length(length)?;
     let mut frame = vec![0; length];
     reader.read_exact(&mut frame).await?;
     Ok(decode(&frame)?)
@@ -68,14 +79,16 @@ async fn read_frame<T: DeserializeOwned>(
 /// Writes `frames` until the stream ends, with one flush per burst.
 async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
-    frames: impl Stream<Item: Serialize>,
+    frames: impl Stream<Item = ByteStream>,
 ) -> anyhow::Result<()> {
-    let frames = frames.map(|frame| encode_stored(&frame));
     let mut bursts = pin!(frames.ready_chunks(MAX_FRAMES_PER_FLUSH));
     while let Some(burst) = bursts.next().await {
-        for frame in burst {
-            writer.write_u32(frame.len().try_into()?).await?;
-            writer.write_all(&frame).await?;
+        for ByteStream { length, mut chunks } in burst {
+            check_frame_length(length)?;
+            writer.write_u32(length as u32).await?;
+            while let Some(chunk) = chunks.try_next().await? {
+                writer.write_all(&chunk).await?;
+            }
         }
         writer.flush().await?;
     }

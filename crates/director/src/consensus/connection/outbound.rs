@@ -15,10 +15,11 @@ use trackmesh_support::tls::{KeyPin, create_http_client_builder};
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, read_frame,
-    split_stream, write_frames,
+    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, encode_frame,
+    read_frame, split_stream, write_frames,
 };
 use crate::consensus::ConsensusError;
+use crate::consensus::byte_stream::ByteStream;
 use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
 
 /// A connection is replaced when a caller has timed out and no reply has arrived for this long.
@@ -27,6 +28,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct QueuedRequest {
     request: Request,
+    /// See [`Transport::send_snapshot`].
+    state: Option<ByteStream>,
     reply_sender: Option<oneshot::Sender<Reply>>,
 }
 
@@ -66,13 +69,16 @@ impl ConnectionPool {
             ConsensusError::Unavailable(format!("cannot send to replica={address}: {error}"))
         })
     }
-}
 
-impl Transport for ConnectionPool {
-    fn send_request(&self, address: &str, request: Request) -> BoxFuture<'static, Reply> {
+    fn queue_call(
+        &self,
+        address: &str,
+        request: Request,
+        state: Option<ByteStream>,
+    ) -> BoxFuture<'static, Reply> {
         let (sender, reply) = oneshot::channel();
-        let queued =
-            self.queue_request(address, QueuedRequest { request, reply_sender: Some(sender) });
+        let queued = QueuedRequest { request, state, reply_sender: Some(sender) };
+        let queued = self.queue_request(address, queued);
         let address = address.to_owned();
         Box::pin(async move {
             queued?;
@@ -81,9 +87,25 @@ impl Transport for ConnectionPool {
             })?
         })
     }
+}
+
+impl Transport for ConnectionPool {
+    fn send_request(&self, address: &str, request: Request) -> BoxFuture<'static, Reply> {
+        self.queue_call(address, request, None)
+    }
+
+    fn send_snapshot(
+        &self,
+        address: &str,
+        request: Request,
+        state: ByteStream,
+    ) -> BoxFuture<'static, Reply> {
+        self.queue_call(address, request, Some(state))
+    }
 
     fn send_notification(&self, address: &str, request: Request) {
-        self.queue_request(address, QueuedRequest { request, reply_sender: None }).ok();
+        self.queue_request(address, QueuedRequest { request, state: None, reply_sender: None })
+            .ok();
     }
 }
 
@@ -148,13 +170,17 @@ async fn exchange_frames(
     let pending = Mutex::new(HashMap::<u64, oneshot::Sender<Reply>>::new());
     let last_reply_time = Mutex::new(Instant::now());
     let mut last_request_id = 0;
-    let create_frame = |QueuedRequest { request, reply_sender }| {
+    let create_frame = |QueuedRequest { request, state, reply_sender }| {
         let request_id = reply_sender.map(|reply_sender| {
             last_request_id += 1;
             pending.lock().insert(last_request_id, reply_sender);
             last_request_id
         });
-        RequestFrame { request_id, request }
+        let frame = RequestFrame { request_id, request };
+        match state {
+            Some(state) => state.embed_in_message(&frame),
+            None => encode_frame(&frame),
+        }
     };
     let requests = stream::iter([first]).chain(stream::poll_fn(|context| queue.poll_recv(context)));
     let read_replies = async {

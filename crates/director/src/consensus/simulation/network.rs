@@ -11,6 +11,7 @@ use trackmesh_protocol::codec::{decode, encode_stored};
 
 use super::SharedRng;
 use super::value_list::ValueList;
+use crate::consensus::byte_stream::ByteStream;
 use crate::consensus::rpc::{Reply, Request, Transport};
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ConsensusError};
@@ -95,6 +96,20 @@ impl Transport for SimulatedTransport {
                 Some(reply) => reply,
                 None => std::future::pending().await,
             }
+        })
+    }
+
+    fn send_snapshot(
+        &self,
+        address: &str,
+        request: Request,
+        state: ByteStream,
+    ) -> BoxFuture<'static, Reply> {
+        let (transport, address) = (self.clone(), address.to_owned());
+        Box::pin(async move {
+            let encoded = state.embed_in_message(&request).collect_bytes().await;
+            let request = decode(&encoded.map_err(ConsensusError::from_rejection)?).unwrap();
+            transport.send_request(&address, request).await
         })
     }
 

@@ -76,6 +76,16 @@ impl StoredSnapshot {
         }
         Ok(encoded_state.into())
     }
+
+    pub fn count_bytes(&self) -> anyhow::Result<usize> {
+        self.chunks.iter()?.map(|row| Ok(row?.1.value().len())).sum()
+    }
+
+    /// Returns the first chunk from `min_key` on, with the `min_key` of the next.
+    pub fn read_chunk(&self, min_key: u64) -> anyhow::Result<Option<(Bytes, u64)>> {
+        let row = self.chunks.range(min_key..)?.next().transpose()?;
+        Ok(row.map(|(key, chunk)| (Bytes::copy_from_slice(chunk.value()), key.value() + 1)))
+    }
 }
 
 /// Inserts one row for each write, with its offset in the encoded state as the key.

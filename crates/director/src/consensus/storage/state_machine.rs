@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{FutureExt, Stream, TryStreamExt};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, Stream, TryFutureExt, TryStreamExt, stream};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
@@ -16,7 +17,8 @@ use tokio::time::Instant;
 use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
 
 use super::disk::{BlockingExecutor, run_blocking};
-use super::snapshot_store::SnapshotStore;
+use super::snapshot_store::{SnapshotStore, StoredSnapshot};
+use crate::consensus::byte_stream::ByteStream;
 use crate::consensus::types::{
     Applied, EncodedCommand, Entry, LogId, ReplicatedState, Snapshot, SnapshotData, SnapshotMeta,
     TypeConfig,
@@ -131,17 +133,25 @@ impl<S: ReplicatedState> StateMachine<S> {
     }
 
     /// Encodes `state` when the result is polled, while entries continue to be applied.
-    pub fn encode_state(&self, state: S) -> SnapshotData {
-        self.defer_job(move || Ok(encode_stored(&state).into()))
-    }
-
-    fn defer_job(
-        &self,
-        job: impl FnOnce() -> anyhow::Result<Bytes> + Send + 'static,
-    ) -> SnapshotData {
+    pub fn encode_state(&self, state: S) -> BoxFuture<'static, io::Result<Bytes>> {
         let executor = self.executor.clone();
-        async move { run_blocking(&*executor, job).await }.boxed()
+        let encode = move || Ok(encode_stored(&state).into());
+        async move { run_blocking(&*executor, encode).await }.boxed()
     }
+}
+
+/// Reads each chunk when it is polled.
+async fn stream_snapshot(
+    stored: StoredSnapshot,
+    executor: Arc<dyn BlockingExecutor>,
+) -> io::Result<ByteStream> {
+    let count_bytes = move || Ok((stored.count_bytes()?, Arc::new(stored)));
+    let (length, stored) = run_blocking(&*executor, count_bytes).await?;
+    let chunks = stream::try_unfold(0, move |min_key| {
+        let (stored, executor) = (stored.clone(), executor.clone());
+        async move { run_blocking(&*executor, move || stored.read_chunk(min_key)).await }
+    });
+    Ok(ByteStream { length, chunks: Box::pin(chunks) })
 }
 
 impl<S: ReplicatedState> RaftSnapshotBuilder<TypeConfig> for StateMachine<S> {
@@ -152,7 +162,8 @@ impl<S: ReplicatedState> RaftSnapshotBuilder<TypeConfig> for StateMachine<S> {
         let AppliedState { meta, state } = applied.clone();
         let save = move || store.save_snapshot(&meta, |writer| write_stored(writer, &state));
         run_blocking(&*self.executor, save).await?;
-        Ok(Snapshot { meta: applied.meta, snapshot: self.encode_state(applied.state) })
+        let snapshot = self.encode_state(applied.state).map_ok(ByteStream::from).boxed();
+        Ok(Snapshot { meta: applied.meta, snapshot })
     }
 }
 
@@ -202,7 +213,7 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
         meta: &SnapshotMeta,
         snapshot: SnapshotData,
     ) -> io::Result<()> {
-        let (meta, encoded_state) = (meta.clone(), snapshot.await?);
+        let (meta, encoded_state) = (meta.clone(), snapshot.await?.collect_bytes().await?);
         let store = self.snapshot_store.clone();
         let installed = run_blocking(&*self.executor, move || {
             let state = decode(&encoded_state)?;
@@ -221,7 +232,7 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
         let stored = run_blocking(&*self.executor, move || store.open_snapshot()).await?;
         Ok(stored.map(|stored| Snapshot {
             meta: stored.meta.clone(),
-            snapshot: self.defer_job(move || stored.read_encoded_state()),
+            snapshot: stream_snapshot(stored, self.executor.clone()).boxed(),
         }))
     }
 }

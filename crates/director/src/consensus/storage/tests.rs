@@ -134,6 +134,8 @@ async fn a_snapshot_of_several_chunks_stays_readable_after_the_next_is_built() {
     state_machine.build_snapshot().await.unwrap();
     let second = state_machine.get_current_snapshot().await.unwrap().unwrap();
     for (stored, state) in [first, second].into_iter().zip(states) {
-        assert!(stored.snapshot.await.unwrap() == encode_stored(&state), "meta={}", stored.meta);
+        let (actual, expected) = (stored.snapshot.await.unwrap(), encode_stored(&state));
+        assert_eq!(actual.length, expected.len());
+        assert!(actual.collect_bytes().await.unwrap() == expected, "meta={}", stored.meta);
     }
 }
