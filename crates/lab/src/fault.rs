@@ -9,6 +9,7 @@ use trackmesh_protocol::units::{Bitrate, HumanDuration};
 
 pub use self::selection::{ClusterView, VictimSelector};
 pub(crate) use self::stall::StallSchedule;
+use crate::workload::Workload;
 
 /// Each variant says what starts the fault, and what ends it unless that is the plain reverse.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, derive_more::Display)]
@@ -100,6 +101,18 @@ impl FaultKind {
         )
     }
 
+    /// Returns whether a replica must run as `trackmesh lab run-node` to be the victim.
+    pub fn needs_emulated_replica(self) -> bool {
+        matches!(
+            self,
+            Self::DirectorClockStepMs(_) | Self::DirectorDiskFull | Self::DirectorPowerLoss
+        )
+    }
+
+    pub fn replaces_data_directory(self) -> bool {
+        matches!(self, Self::DirectorDiskLoss | Self::DirectorDiskRollback)
+    }
+
     pub fn affects_disk(self) -> bool {
         use FaultKind::*;
         matches!(
@@ -163,6 +176,13 @@ pub struct Fault {
     pub peer: Option<Victim>,
 }
 
+impl Fault {
+    /// Returns whether the victim is a control host, which applies and records the fault itself.
+    pub fn targets_control_host(&self, workload: &Workload) -> bool {
+        !self.kind.targets_director() && self.session as usize >= workload.count_daemon_sessions()
+    }
+}
+
 /// A fault whose victims are selected.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ActiveFault {
@@ -199,11 +219,12 @@ impl ActiveFault {
         }
     }
 
+    pub fn to_recorded_fault(&self) -> trackmesh_checker::Fault {
+        let description = self.description.clone();
+        trackmesh_checker::Fault { fault: self.index, description, scope: self.get_scope() }
+    }
+
     pub fn to_event(&self) -> Event {
-        Event::FaultStarted(Box::new(trackmesh_checker::Fault {
-            fault: self.index,
-            description: self.description.clone(),
-            scope: self.get_scope(),
-        }))
+        Event::FaultStarted(Box::new(self.to_recorded_fault()))
     }
 }

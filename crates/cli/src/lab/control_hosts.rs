@@ -38,7 +38,7 @@ impl ControlHostArguments {
         let shard = Shard::new(self.shard_index, self.shard_count)?;
         let mut roster = Roster::read_file(&self.roster_file)?;
         roster.director_urls.clone_from(&self.director);
-        let start_at_us = self.start_time.wait_for_start_time();
+        let start_at_us = self.start_time.wait_for_start_time(&self.reference);
         play_control_hosts(roster, shard, &self.reference, &self.record, start_at_us).await
     }
 }

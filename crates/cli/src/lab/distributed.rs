@@ -38,7 +38,7 @@ pub enum DistributedCommand {
         #[arg(long, value_name = "DIR")]
         invitation_directory: PathBuf,
     },
-    /// Separate machines: run one node, apply its process faults and record its resource usage
+    /// Separate machines: run one node, apply its faults and record its resource usage
     Supervise(SuperviseArguments),
     /// Separate machines: submit and record a scenario's changes and edit commands
     PlayCrew {
@@ -75,9 +75,8 @@ pub struct PlayerArguments {
 pub struct PlayArguments {
     #[command(flatten)]
     player: PlayerArguments,
-    /// Time of the first frame on the reference clock; the same on all machines
-    #[arg(long = "start-at", value_name = "UNIX_SECONDS", value_parser = parse_unix_time_us)]
-    start_at_us: i64,
+    #[command(flatten)]
+    start_time: StartTimeArguments,
 }
 
 #[derive(Args)]
@@ -93,9 +92,7 @@ pub struct DirectorArguments {
 #[derive(Args)]
 pub struct SuperviseArguments {
     #[command(flatten)]
-    player: PlayerArguments,
-    #[command(flatten)]
-    start_time: StartTimeArguments,
+    play: PlayArguments,
     #[command(flatten)]
     directors: DirectorArguments,
     /// The host of the scenario that COMMAND runs
@@ -107,6 +104,9 @@ pub struct SuperviseArguments {
     /// A file that counts the host's IP bytes, such as /sys/class/net/NAME/statistics/tx_bytes
     #[arg(long, value_name = "FILE", conflicts_with = "replica")]
     sent_bytes_file: Option<PathBuf>,
+    /// The replica's data directory, which director_disk_loss and director_disk_rollback delete
+    #[arg(long, value_name = "DIR", conflicts_with = "host")]
+    disposable_data_directory: Option<PathBuf>,
     /// The node's command line
     #[arg(last = true, required = true)]
     command: Vec<String>,
@@ -147,9 +147,21 @@ impl PlayerArguments {
     }
 }
 
+impl PlayArguments {
+    async fn wait_for_start_time(&self) -> anyhow::Result<i64> {
+        self.start_time.wait_for_start_time(&self.player.reference).await
+    }
+}
+
 impl DirectorArguments {
     fn create_client(&self) -> anyhow::Result<DirectorClient> {
         Ok(DirectorClient::new(&self.director, read_secret_file(&self.token_file)?)?)
+    }
+
+    /// Returns a client of each replica alone.
+    fn create_replica_clients(&self) -> anyhow::Result<Vec<DirectorClient>> {
+        let token = read_secret_file(&self.token_file)?;
+        self.director.iter().map(|url| Ok(DirectorClient::new([url], token.clone())?)).collect()
     }
 }
 
@@ -176,7 +188,8 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
         DistributedCommand::PlayCrew { play, directors } => {
             let workload = play.player.workload.load_workload()?;
             let player = play.player.connect_player(&workload).await?;
-            player.play_crew(&directors.create_client()?, play.start_at_us).await?;
+            let client = directors.create_client()?;
+            player.play_crew(&client, play.start_time.wait_for_explicit_time().await?).await?;
         }
         DistributedCommand::PlayHosts { play, host } => {
             let workload = play.player.workload.load_workload()?;
@@ -186,7 +199,7 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
                 hosts.push((find_host(&workload, name)?, client));
             }
             let player = play.player.connect_player(&workload).await?;
-            player.play_hosts(&hosts, play.start_at_us).await?;
+            player.play_hosts(&hosts, play.wait_for_start_time()).await?;
         }
         DistributedCommand::RecordFault(arguments) => record_fault(arguments)?,
     }
@@ -194,21 +207,24 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
 }
 
 async fn supervise_node(arguments: SuperviseArguments) -> anyhow::Result<()> {
-    let SuperviseArguments { player, mut directors, sent_bytes_file, command, .. } = arguments;
-    let workload = player.workload.load_workload()?;
+    let SuperviseArguments { play, directors, sent_bytes_file, command, .. } = arguments;
+    let workload = play.player.workload.load_workload()?;
     let (process, name) = match arguments.host {
         Some(name) => (Process::Host(find_host(&workload, &name)?), format!("daemon-{name}")),
         None => {
             let replica = arguments.replica.context("--replica is missing")?;
             validate_range("replica", replica, 0..=directors.director.len() - 1)?;
-            directors.director = vec![directors.director.swap_remove(replica)];
             (Process::Director(replica as u32), format!("replica-{replica}"))
         }
     };
-    let (node, client) = (Node::new(&name, command, &player.record), directors.create_client()?);
-    let supervised = SupervisedNode { node, process, client, sent_bytes_file };
-    let player = player.connect_player(&workload).await?;
-    player.supervise_node(supervised, arguments.start_time.wait_for_start_time()).await
+    let node = Node::new(&name, command, &play.player.record);
+    let (client, replica_clients) =
+        (directors.create_client()?, directors.create_replica_clients()?);
+    let data_directory = arguments.disposable_data_directory;
+    let supervised =
+        SupervisedNode { node, process, client, replica_clients, data_directory, sent_bytes_file };
+    let player = play.player.connect_player(&workload).await?;
+    player.supervise_node(supervised, play.wait_for_start_time()).await
 }
 
 fn record_fault(arguments: FaultArguments) -> anyhow::Result<()> {

@@ -36,7 +36,8 @@ pub enum LabCommand {
     Export(recording::PathArguments),
     /// Separate machines: run and record many hosts without media in this process
     PlayControlHosts(control_hosts::ControlHostArguments),
-    /// For `lab run`: run a node with the clock and disk faults that standard input describes
+    /// For `lab run` and `lab supervise`: run a node with the clock and disk faults that standard
+    /// input describes
     #[command(subcommand, hide = true)]
     RunNode(node::NodeCommand),
     /// For `lab run`: execute a command that ends with the parent process

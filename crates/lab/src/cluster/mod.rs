@@ -1,5 +1,6 @@
 //! Runs directors and hosts as child processes on loopback.
 
+mod data_loss;
 mod description;
 mod director;
 mod host;
@@ -69,13 +70,12 @@ impl Launcher {
     ) -> Node {
         let mut argv = vec![self.executable.clone()];
         if self.emulates_machines {
-            argv.extend(["lab", "run-node"].map(str::to_owned));
+            argv.extend(node::EMULATION_COMMAND.map(str::to_owned));
         }
         argv.extend(command.iter().map(ToString::to_string));
         argv.extend(options.iter().flat_map(|(name, value)| [format!("--{name}"), value.clone()]));
         let mut node = Node::new(name, argv, &self.directory);
         node.uses_exec_command = cfg!(target_os = "linux");
-        node.machine = self.emulates_machines.then(Default::default);
         node
     }
 }

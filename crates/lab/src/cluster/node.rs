@@ -14,6 +14,7 @@ use crate::fault::{FaultKind, Phase};
 use crate::machine::MachineCondition;
 use crate::recorder::Recorder;
 
+pub(super) const EMULATION_COMMAND: [&str; 2] = ["lab", "run-node"];
 const LOG_TAIL_LINE_COUNT: usize = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,7 +26,7 @@ pub struct Node {
     pub argv: Vec<String>,
     pub log_path: PathBuf,
     /// `None` unless `argv` runs `trackmesh lab run-node`.
-    pub(super) machine: Option<MachineCondition>,
+    machine: Option<MachineCondition>,
     /// Whether `argv[0]` is `trackmesh`, whose `lab exec` then binds the process to its parent.
     /// That avoids a fork, which stalls the network emulator while the page tables are copied.
     pub(super) uses_exec_command: bool,
@@ -35,11 +36,12 @@ pub struct Node {
 impl Node {
     pub fn new(name: &str, argv: Vec<String>, log_directory: &Path) -> Self {
         let log_path = log_directory.join(format!("{name}.log"));
+        let is_emulated = argv.windows(2).any(|words| words == EMULATION_COMMAND);
         Self {
             name: name.to_owned(),
             argv,
             log_path,
-            machine: None,
+            machine: is_emulated.then(Default::default),
             uses_exec_command: false,
             child: None,
         }
@@ -69,6 +71,10 @@ impl Node {
         let child = operating_system::isolate_process_group(&mut command).spawn();
         self.child = Some(child.with_context(|| format!("cannot start argv={:?}", self.argv))?);
         self.send_machine_condition()
+    }
+
+    pub(crate) fn has_emulated_machine(&self) -> bool {
+        self.machine.is_some()
     }
 
     /// Changes the clock or disk of the running process and of its successors.

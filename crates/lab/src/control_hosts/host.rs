@@ -41,23 +41,23 @@ async fn run_incarnations(
     if let Some(start_us) = session.start_us {
         environment.sleep_until(start_us).await;
     }
-    for outage in host.outages.iter().map(Some).chain([None]) {
-        let mut driver = Box::new(Driver::start(environment, session, host)?);
+    let start_driver = || Driver::start(environment, session, host).map(Box::new);
+    for outage in &host.outages {
+        let mut driver = start_driver()?;
         tokio::select! {
             result = driver.run_event_loop() => return result,
-            () = sleep_until_optional(environment, outage.map(|outage| outage.start_us)) => {}
+            () = environment.sleep_until(outage.start_us) => {}
         }
-        let _hung_driver = outage.filter(|outage| outage.keeps_connection_open).map(|_| driver);
-        sleep_until_optional(environment, outage.and_then(|outage| outage.end_us)).await;
+        environment.recorder.record_event(Event::FaultStarted(Box::new(outage.fault.clone())));
+        let _hung_driver = outage.keeps_connection_open.then_some(driver);
+        match outage.end_us {
+            Some(end_us) => environment.sleep_until(end_us).await,
+            None => std::future::pending().await,
+        }
+        environment.recorder.record_event(Event::FaultEnded { fault: outage.fault.fault });
     }
-    Ok(())
-}
-
-async fn sleep_until_optional(environment: &Environment, workload_time_us: Option<i64>) {
-    match workload_time_us {
-        Some(time_us) => environment.sleep_until(time_us).await,
-        None => std::future::pending().await,
-    }
+    let mut driver = start_driver()?;
+    driver.run_event_loop().await
 }
 
 /// The core's monotonic clock is the harness clock.

@@ -5,17 +5,17 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use trackmesh_checker::HostIndex;
+use trackmesh_checker::{Fault, HostIndex};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::validation::validate_range;
 
-use crate::fault::{FaultKind, Victim};
+use crate::fault::{ClusterView, FaultKind, Victim, VictimSelector};
 use crate::workload::{Action, DRAIN_US, Workload};
 
 pub const ROSTER_FILE_NAME: &str = "control-hosts.roster";
 /// Ends with the format version.
-const MAGIC: &[u8] = b"trackmesh-roster 1\n";
+const MAGIC: &[u8] = b"trackmesh-roster 2\n";
 
 /// Times are workload times.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,8 +47,9 @@ pub(super) struct RosterHost {
     pub outages: Vec<Outage>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Outage {
+    pub fault: Fault,
     pub start_us: i64,
     /// When the host restarts, if it does.
     pub end_us: Option<i64>,
@@ -123,10 +124,9 @@ impl Roster {
 
 fn collect_outages(workload: &Workload) -> Result<BTreeMap<HostIndex, Vec<Outage>>> {
     let mut outages = BTreeMap::<_, Vec<_>>::new();
-    let daemon_session_count = workload.count_daemon_sessions();
     for timed_action in &workload.timeline {
         let Action::StartFault(fault) = &timed_action.action else { continue };
-        if fault.kind.targets_director() || (fault.session as usize) < daemon_session_count {
+        if !fault.targets_control_host(workload) {
             continue;
         }
         let session = &workload.sessions[fault.session as usize];
@@ -141,7 +141,10 @@ fn collect_outages(workload: &Workload) -> Result<BTreeMap<HostIndex, Vec<Outage
             );
         };
         let end = workload.timeline.iter().find(|end| end.action == Action::EndFault(fault.index));
+        let active_fault =
+            VictimSelector::default().resolve_fault(workload, fault, &ClusterView::default())?;
         outages.entry(session.hosts[name]).or_default().push(Outage {
+            fault: active_fault.to_recorded_fault(),
             start_us: timed_action.time_us,
             end_us: end.map(|end| end.time_us),
             keeps_connection_open: fault.kind == FaultKind::Hang,

@@ -53,6 +53,14 @@ impl MachineRecorder {
         Ok(records.iter().try_for_each(|record| writer.write_record(record))?)
     }
 
+    /// Announces a start `delay_us` from now, and returns its time on the reference clock.
+    pub async fn announce_start(&self, delay_us: i64) -> anyhow::Result<i64> {
+        let start_at_us =
+            self.record_clock_offset().await? + self.recorder.clock.now_us() + delay_us;
+        self.reference.lock().await.announce_start_time(start_at_us).await?;
+        Ok(start_at_us)
+    }
+
     /// Returns the reference time minus the local harness time.
     pub async fn record_clock_offset(&self) -> anyhow::Result<i64> {
         let sample = self.reference.lock().await.measure_offset().await?;

@@ -1,6 +1,7 @@
 //! Plays and records one machine's part of a workload, against nodes that were started by hand.
 //!
-//! Every machine expands the same scenario and seed, so the machines exchange only clock readings.
+//! Every machine expands the same scenario and seed, so the machines exchange only clock readings
+//! and the start time.
 
 mod machine_recorder;
 mod node_supervisor;
@@ -8,6 +9,7 @@ mod reference_clock;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::task::JoinSet;
@@ -16,10 +18,14 @@ use trackmesh_client::{DirectorClient, HostClient};
 
 use self::machine_recorder::MachineRecorder;
 pub use self::node_supervisor::{SupervisedNode, list_manual_conditions};
-pub use self::reference_clock::serve_reference_clock;
+pub use self::reference_clock::{serve_reference_clock, wait_for_announced_start};
 use crate::control_hosts::{ControlHosts, ROSTER_FILE_NAME, Roster, Shard};
-use crate::playback::{self, Playback, ProgressCallback};
+use crate::playback::{self, Playback, Progress, ProgressCallback};
 use crate::workload::{DRAIN_US, Workload};
+
+/// Lets every part learn the announced start time and measure its clock offset.
+const START_DELAY_US: i64 = 6_000_000;
+const JOIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Finds a host by `HOST`, or by `SESSION.HOST` if `workload` has several sessions.
 pub fn find_host(workload: &Workload, name: &str) -> anyhow::Result<HostIndex> {
@@ -80,20 +86,32 @@ impl<'a> Player<'a> {
         Ok(self.machine.recorder.take_recording().write(self.output_directory, "setup")?)
     }
 
-    /// `start_at_us` is the time of the first frame on the reference clock.
-    pub async fn play_crew(self, client: &DirectorClient, start_at_us: i64) -> anyhow::Result<()> {
+    /// `start_at_us` is the time of the first frame on the reference clock. If it is `None`, this
+    /// announces a time once all hosts have joined.
+    pub async fn play_crew(
+        self,
+        client: &DirectorClient,
+        start_at_us: Option<i64>,
+    ) -> anyhow::Result<()> {
         client.get_manifest(&self.workload.sessions[0].name).await?;
+        let start_at_us = match start_at_us {
+            Some(start_at_us) => start_at_us,
+            None => {
+                self.wait_until_hosts_joined(client).await;
+                self.machine.announce_start(START_DELAY_US).await?
+            }
+        };
         self.play_clients("crew", start_at_us, |tasks, playback| {
             playback::spawn_crew_clients(tasks, playback, client)
         })
         .await
     }
 
-    /// `start_at_us` is the time of the first frame on the reference clock.
+    /// `start_at_us` yields the time of the first frame on the reference clock.
     pub async fn play_hosts(
         self,
         hosts: &[(HostIndex, HostClient)],
-        start_at_us: i64,
+        start_at_us: impl Future<Output = anyhow::Result<i64>>,
     ) -> anyhow::Result<()> {
         let (first_host, _) = hosts.first().context("hosts is empty")?;
         for (host, client) in hosts {
@@ -102,7 +120,7 @@ impl<'a> Player<'a> {
                 .with_context(|| format!("cannot use the API of host={name:?}"))?;
         }
         let file_stem = format!("hosts-{first_host}");
-        self.play_clients(&file_stem, start_at_us, |tasks, playback| {
+        self.play_clients(&file_stem, start_at_us.await?, |tasks, playback| {
             for (host, client) in hosts {
                 playback::spawn_host_clients(tasks, playback, *host, client);
             }
@@ -129,17 +147,28 @@ impl<'a> Player<'a> {
         self.machine.write_records_during(writer, run_node).await
     }
 
+    /// Has no timeout, because an operator may still be starting the hosts.
+    async fn wait_until_hosts_joined(&self, client: &DirectorClient) {
+        for session in self.workload.sessions.iter().filter(|session| session.start_us.is_none()) {
+            while let Err(error) = playback::check_hosts_joined(client, session).await {
+                let message = format!("waiting for the hosts to join: {error:#}");
+                (self.on_progress)(Progress { time_us: None, verbose: false, message });
+                tokio::time::sleep(JOIN_POLL_INTERVAL).await;
+            }
+        }
+    }
+
     async fn create_playback(&self, start_at_us: i64) -> anyhow::Result<Arc<Playback>> {
         let start_us = start_at_us - self.machine.record_clock_offset().await?;
         let playback =
             Playback::new(self.workload, self.machine.recorder.clone(), start_us, self.on_progress);
         let elapsed_s = playback.get_workload_time_us() as f64 / 1e6;
+        let start_at = start_at_us as f64 / 1e6;
         ensure!(
             elapsed_s < 0.0,
-            "start_at={} was {elapsed_s:.1} s ago on the reference clock",
-            start_at_us as f64 / 1e6
+            "start_at={start_at} was {elapsed_s:.1} s ago on the reference clock"
         );
-        playback.report_progress("waiting for the start time".to_owned());
+        playback.report_progress(format!("waiting until start_at={start_at}"));
         Ok(playback)
     }
 

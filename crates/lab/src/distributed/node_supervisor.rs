@@ -1,7 +1,7 @@
-//! Runs one node, applies the process faults whose victim it is, and records its resource usage.
+//! Runs one node, applies the faults whose victim it is, and records its resource usage.
 //!
 //! The supervisors of a session do not communicate. Each selects a fault's victim from the plan
-//! that it reads at the same time as the others.
+//! or the leader that it reads at the same time as the others.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,19 +14,25 @@ use crate::cluster::Node;
 use crate::fault::{
     ActiveFault, ClusterView, Fault, FaultKind, FaultTarget, Phase, Victim, VictimSelector,
 };
-use crate::playback::{Playback, describe_plan, list_backups, read_leader_term};
+use crate::playback::{Playback, describe_plan, list_backups, observe_leader};
 use crate::workload::{Action, Clock, DRAIN_US, Workload};
 
-/// How long before a fault the plan or the leader is read; also the timeout of that request.
+/// How long before a fault the plan or the leader is read.
 const OBSERVATION_LEAD_US: i64 = 1_500_000;
+const PLAN_TIMEOUT: Duration = Duration::from_micros(OBSERVATION_LEAD_US as u64);
+/// Expires whenever a replica is down, so it must leave time before the fault.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 const USAGE_INTERVAL_US: i64 = 1_000_000;
 const TRAFFIC_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct SupervisedNode {
     pub node: Node,
     pub process: Process,
-    /// For a replica, a client of that replica alone.
     pub client: DirectorClient,
+    /// A client of each replica alone.
+    pub replica_clients: Vec<DirectorClient>,
+    /// A replica's data directory, if faults may delete it.
+    pub data_directory: Option<PathBuf>,
     /// A file that holds the number of IP bytes that a host has sent.
     pub sent_bytes_file: Option<PathBuf>,
 }
@@ -35,7 +41,9 @@ struct NodeSupervisor<'a> {
     playback: &'a Playback,
     node: Node,
     process: Process,
+    data_directory: Option<PathBuf>,
     client: DirectorClient,
+    replica_clients: Vec<DirectorClient>,
     selector: VictimSelector,
     next_sample_us: i64,
 }
@@ -43,12 +51,22 @@ struct NodeSupervisor<'a> {
 /// Returns when the workload ends, after killing the node.
 pub(super) async fn supervise_node(
     playback: &Playback,
-    SupervisedNode { node, process, client, sent_bytes_file }: SupervisedNode,
+    supervised: SupervisedNode,
 ) -> anyhow::Result<()> {
-    let client = client.with_timeout(Duration::from_micros(OBSERVATION_LEAD_US as u64));
-    let selector = VictimSelector::default();
-    let supervisor =
-        NodeSupervisor { playback, node, process, client, selector, next_sample_us: 0 };
+    let SupervisedNode { node, process, client, replica_clients, data_directory, sent_bytes_file } =
+        supervised;
+    let replica_clients =
+        replica_clients.into_iter().map(|client| client.with_timeout(LEADER_TIMEOUT));
+    let supervisor = NodeSupervisor {
+        playback,
+        node,
+        process,
+        data_directory,
+        client: client.with_timeout(PLAN_TIMEOUT),
+        replica_clients: replica_clients.collect(),
+        selector: VictimSelector::default(),
+        next_sample_us: 0,
+    };
     let (Process::Host(host), Some(path)) = (process, sent_bytes_file) else {
         return supervisor.run_timeline().await;
     };
@@ -85,11 +103,17 @@ fn is_process_fault(kind: FaultKind) -> bool {
     matches!(kind, Crash | Hang | Pause | Leave | DirectorCrash | DirectorPause)
 }
 
-/// Describes the faults of `workload` that no supervisor applies.
+/// Describes the conditions of `workload` that a supervisor applies never, or not by default.
 pub fn list_manual_conditions(workload: &Workload) -> Vec<String> {
     let faults = workload.list_faults().filter(|fault| !is_process_fault(fault.kind));
-    let faults =
-        faults.map(|fault| format!("the fault with index={} kind={}", fault.index, fault.kind));
+    let faults = faults.map(|Fault { index, kind, .. }| {
+        let exception = match kind {
+            kind if kind.replaces_data_directory() => " without --disposable-data-directory",
+            kind if kind.needs_emulated_replica() => " unless it runs `lab run-node director`",
+            _ => "",
+        };
+        format!("the fault with index={index} kind={kind}{exception}")
+    });
     let has_skew = workload.hosts.iter().any(|host| host.clock != Clock::default());
     faults.chain(has_skew.then(|| "clock offset and drift".to_owned())).collect()
 }
@@ -97,6 +121,12 @@ pub fn list_manual_conditions(workload: &Workload) -> Vec<String> {
 impl NodeSupervisor<'_> {
     async fn run_timeline(mut self) -> anyhow::Result<()> {
         self.sample_until(0).await;
+        let mut fault_kinds = self.playback.workload.list_fault_kinds();
+        if let Some(data_directory) = &self.data_directory
+            && fault_kinds.any(|kind| kind == FaultKind::DirectorDiskRollback)
+        {
+            self.node.back_up_data(data_directory)?;
+        }
         self.observe_leader().await;
         for timed_action in &self.playback.workload.timeline {
             match &timed_action.action {
@@ -125,7 +155,7 @@ impl NodeSupervisor<'_> {
 
     async fn start_fault(&mut self, fault: &Fault, time_us: i64) -> anyhow::Result<()> {
         let Playback { workload, recorder, plans, .. } = self.playback;
-        let is_candidate = is_process_fault(fault.kind)
+        let is_candidate = self.can_apply_fault(fault.kind)
             && match self.process {
                 Process::Host(host) => {
                     !fault.kind.targets_director()
@@ -150,7 +180,7 @@ impl NodeSupervisor<'_> {
             view.backups = list_backups(&workload.sessions[fault.session as usize], plan);
             Event::PlanObserved(Box::new(observation))
         });
-        // The selection of the leader fails on each follower.
+        // If no node has the victim's role, the report shows that the fault is missing.
         if let Ok(fault) = self.selector.resolve_fault(workload, fault, &view)
             && self.is_victim(&fault)
         {
@@ -169,10 +199,19 @@ impl NodeSupervisor<'_> {
         {
             self.sample_until(time_us).await;
             self.node.apply_fault(fault.kind, Phase::End)?;
+            if let Some(data_directory) = &self.data_directory {
+                self.node.end_data_loss(fault.kind, data_directory)?;
+            }
             self.playback.recorder.record_event(Event::FaultEnded { fault: index });
             self.playback.report_progress(format!("fault ended: {}", fault.description));
         }
         Ok(())
+    }
+
+    fn can_apply_fault(&self, kind: FaultKind) -> bool {
+        is_process_fault(kind)
+            || kind.replaces_data_directory() && self.data_directory.is_some()
+            || kind.needs_emulated_replica() && self.node.has_emulated_machine()
     }
 
     fn is_victim(&self, fault: &ActiveFault) -> bool {
@@ -196,11 +235,9 @@ impl NodeSupervisor<'_> {
         }
     }
 
-    /// Returns the index of the supervised replica if it is the leader.
+    /// Returns `None` on a host.
     async fn observe_leader(&self) -> Option<usize> {
-        let Process::Director(replica) = self.process else { return None };
-        let term = read_leader_term(&self.client).await?;
-        self.playback.recorder.record_event(Event::LeaderObserved { replica, term });
-        Some(replica as usize)
+        let Process::Director(_) = self.process else { return None };
+        observe_leader(&self.playback.recorder, &self.replica_clients).await
     }
 }

@@ -1,7 +1,7 @@
-//! The reference clock of a run on several machines.
+//! The reference clock of a run on several machines, which also stores the run's start time.
 //!
-//! A request is [`MAGIC`], the client's time and 8 unused bytes. The reply has the reference time
-//! in those 8 bytes, so it is never larger than the request.
+//! A request is its type, the client's time and a value. The reply has another value, so it is never
+//! larger than the request.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -12,8 +12,12 @@ use tokio::net::UdpSocket;
 use crate::playback::ClockSample;
 use crate::recorder::HarnessClock;
 
-/// Ends with the format version.
-const MAGIC: [u8; 8] = *b"tmclock1";
+/// The reply has the reference time. Each request type ends with its format version.
+const READ_CLOCK: [u8; 8] = *b"tmclock1";
+/// The reply has the start time that was set last, or 0.
+const GET_START_TIME: [u8; 8] = *b"tmgetst1";
+const SET_START_TIME: [u8; 8] = *b"tmsetst1";
+const START_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const EXCHANGE_COUNT: usize = 8;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -24,13 +28,18 @@ pub async fn serve_reference_clock(socket: UdpSocket) -> std::io::Result<()> {
     let clock = HarnessClock::start();
     let unix_offset_us = clock.measure_unix_offset_us();
     let mut message = Message::default();
+    let mut start_time = 0_i64.to_be_bytes();
     loop {
         let (length, client) = socket.recv_from(message.as_flattened_mut()).await?;
-        if length == size_of::<Message>() && message[0] == MAGIC {
-            message[2] = (clock.now_us() + unix_offset_us).to_be_bytes();
-            if let Err(error) = socket.send_to(message.as_flattened(), client).await {
-                tracing::debug!(%client, %error, "cannot send the reference time");
-            }
+        match message[0] {
+            _ if length != size_of::<Message>() => continue,
+            READ_CLOCK => message[2] = (clock.now_us() + unix_offset_us).to_be_bytes(),
+            GET_START_TIME => message[2] = start_time,
+            SET_START_TIME => start_time = message[2],
+            _ => continue,
+        }
+        if let Err(error) = socket.send_to(message.as_flattened(), client).await {
+            tracing::debug!(%client, %error, "cannot reply to a client of the reference clock");
         }
     }
 }
@@ -59,25 +68,60 @@ impl ReferenceClient {
     pub async fn measure_offset(&self) -> anyhow::Result<ClockSample> {
         let mut samples = Vec::new();
         for _ in 0..EXCHANGE_COUNT {
-            if let Ok(Ok(sample)) = tokio::time::timeout(REPLY_TIMEOUT, self.exchange_times()).await
-            {
-                samples.push(sample);
+            let sent_at_us = self.clock.now_us();
+            if let Some(reference_us) = self.send_request(READ_CLOCK, 0).await {
+                samples.push(ClockSample::new(sent_at_us, reference_us, self.clock.now_us()));
             }
         }
-        samples.into_iter().min_by_key(|sample| sample.error_us).with_context(|| {
-            format!("reference={} does not reply; run `trackmesh lab clock` there", self.address)
-        })
+        let sample = samples.into_iter().min_by_key(|sample| sample.error_us);
+        sample.with_context(|| self.describe_timeout())
     }
 
-    async fn exchange_times(&self) -> std::io::Result<ClockSample> {
-        let sent_at_us = self.clock.now_us();
-        let request: Message = [MAGIC, sent_at_us.to_be_bytes(), [0; 8]];
-        self.socket.send(request.as_flattened()).await?;
-        let mut reply = Message::default();
-        // Skips the replies to requests that timed out.
-        while reply[..2] != request[..2] {
-            self.socket.recv(reply.as_flattened_mut()).await?;
+    pub async fn announce_start_time(&self, start_at_us: i64) -> anyhow::Result<()> {
+        for _ in 0..EXCHANGE_COUNT {
+            if self.send_request(SET_START_TIME, start_at_us).await.is_some() {
+                return Ok(());
+            }
         }
-        Ok(ClockSample::new(sent_at_us, i64::from_be_bytes(reply[2]), self.clock.now_us()))
+        anyhow::bail!(self.describe_timeout())
+    }
+
+    /// Ignores a start time that precedes this call, because it belongs to an earlier run.
+    pub async fn wait_for_start_time(&self) -> anyhow::Result<i64> {
+        let called_at_us = self.clock.now_us() + self.measure_offset().await?.offset_us;
+        loop {
+            match self.send_request(GET_START_TIME, 0).await {
+                Some(start_at_us) if start_at_us > called_at_us => return Ok(start_at_us),
+                _ => tokio::time::sleep(START_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    fn describe_timeout(&self) -> String {
+        format!("reference={} does not reply; run `trackmesh lab clock` there", self.address)
+    }
+
+    /// Returns the value of the reply, or `None` if there is none within [`REPLY_TIMEOUT`].
+    async fn send_request(&self, request_type: [u8; 8], value: i64) -> Option<i64> {
+        let request = [request_type, self.clock.now_us().to_be_bytes(), value.to_be_bytes()];
+        let exchange = async {
+            self.socket.send(request.as_flattened()).await.ok()?;
+            let mut reply = Message::default();
+            // Skips the replies to requests that timed out.
+            while reply[..2] != request[..2] {
+                self.socket.recv(reply.as_flattened_mut()).await.ok()?;
+            }
+            Some(i64::from_be_bytes(reply[2]))
+        };
+        tokio::time::timeout(REPLY_TIMEOUT, exchange).await.ok()?
     }
 }
+
+/// Returns the next start time that [`Player::play_crew`](super::Player::play_crew) announces to
+/// the clock at `reference`.
+pub async fn wait_for_announced_start(reference: &str) -> anyhow::Result<i64> {
+    ReferenceClient::connect(reference, HarnessClock::start()).await?.wait_for_start_time().await
+}
+
+#[cfg(test)]
+mod tests;

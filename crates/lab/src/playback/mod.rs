@@ -21,7 +21,9 @@ use trackmesh_protocol::api::PlanView;
 pub(crate) use changes::create_sessions;
 pub(crate) use clock_filter::ClockSample;
 pub use host::spawn_host_clients;
-pub(crate) use observation::{describe_plan, list_backups, observe_plan, read_leader_term};
+pub(crate) use observation::{
+    check_hosts_joined, describe_plan, list_backups, observe_leader, observe_plan,
+};
 
 use crate::recorder::Recorder;
 use crate::workload::Workload;

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use anyhow::ensure;
+use futures_util::future::join_all;
 use serde::Deserialize;
 use trackmesh_checker::{
     Event, HostIndex, ManifestRead, ObservedRoute, PlanObservation, RouteEdge, SessionIndex,
@@ -12,6 +14,7 @@ use trackmesh_protocol::api::{DegradedSubscription, PlanView, RouteView};
 
 use super::Playback;
 use super::poll_schedule::PollSchedule;
+use crate::recorder::Recorder;
 use crate::workload::{Session, Workload};
 
 pub(super) async fn poll_manifest(
@@ -69,6 +72,21 @@ pub(crate) async fn observe_plan(
     }
 }
 
+/// Fails unless the plan of `session` has the publisher and subscriber of every subscription.
+pub(crate) async fn check_hosts_joined(
+    client: &DirectorClient,
+    session: &Session,
+) -> anyhow::Result<()> {
+    let plan = client.get_plan(&session.name).await?;
+    let inactive_count = plan.degradations.inactive.len();
+    ensure!(
+        plan.version > 0 && inactive_count == 0,
+        "session={:?} has {inactive_count} inactive subscriptions",
+        session.name
+    );
+    Ok(())
+}
+
 pub(crate) fn describe_plan(
     workload: &Workload,
     index: SessionIndex,
@@ -123,8 +141,17 @@ struct LeaderStatus {
     term: u64,
 }
 
-/// Returns the term of the one replica that `client` addresses, if it replies as the leader.
-pub(crate) async fn read_leader_term(client: &DirectorClient) -> Option<u64> {
-    let status: LeaderStatus = client.get_replica_status().await.ok()?;
-    (status.role == "leader").then_some(status.term)
+/// Records the leader of the latest term and returns its index, if it replies. Each of `replicas`
+/// addresses one replica.
+pub(crate) async fn observe_leader(
+    recorder: &Recorder,
+    replicas: &[DirectorClient],
+) -> Option<usize> {
+    let requests = replicas.iter().enumerate().map(async |(index, client)| {
+        let status: LeaderStatus = client.get_replica_status().await.ok()?;
+        (status.role == "leader").then_some((status.term, index))
+    });
+    let (term, index) = join_all(requests).await.into_iter().flatten().max()?;
+    recorder.record_event(Event::LeaderObserved { replica: index as u32, term });
+    Some(index)
 }

@@ -13,6 +13,7 @@ use trackmesh_protocol::keys::Secret;
 use crate::cluster::{Launcher, Node};
 use crate::control_hosts::{ROSTER_FILE_NAME, Roster};
 use crate::distributed::serve_reference_clock;
+use crate::playback::check_hosts_joined;
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
@@ -71,18 +72,8 @@ impl ControlShards {
     ) -> anyhow::Result<()> {
         let sessions = workload.sessions[workload.count_daemon_sessions()..].iter();
         for session in sessions.filter(|session| session.start_us.is_none()) {
-            let probe = async || {
-                let plan = client.get_plan(&session.name).await?;
-                let inactive_count = plan.degradations.inactive.len();
-                ensure!(
-                    plan.version > 0 && inactive_count == 0,
-                    "session={:?} has {inactive_count} inactive subscriptions",
-                    session.name
-                );
-                Ok(())
-            };
             if let Some(node) = self.nodes.first_mut() {
-                node.wait_until_ready(probe).await?;
+                node.wait_until_ready(async || check_hosts_joined(client, session).await).await?;
             }
         }
         Ok(())

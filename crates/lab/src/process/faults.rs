@@ -1,14 +1,10 @@
 //! Applies the workload's faults to real processes and to the proxies.
 
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 
 use super::deployment::Deployment;
-use crate::cluster::DirectorNode;
-use crate::cluster::operating_system::Signal;
 use crate::fault::{ActiveFault, FaultKind, FaultTarget, Phase, Victim};
 use crate::playback::Playback;
 use crate::workload::{Clock, Host, Workload};
@@ -17,9 +13,7 @@ const PROVOKED_WRITE_PERIOD: Duration = Duration::from_secs(1);
 const PROVOKED_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) fn needs_emulated_replicas(workload: &Workload) -> bool {
-    use FaultKind::*;
-    (workload.list_fault_kinds())
-        .any(|kind| matches!(kind, DirectorClockStepMs(_) | DirectorDiskFull | DirectorPowerLoss))
+    workload.list_fault_kinds().any(FaultKind::needs_emulated_replica)
 }
 
 /// A scenario whose clocks all have at most the default error runs the production command.
@@ -85,9 +79,7 @@ impl Deployment {
     pub(super) fn prepare_faults(&self, workload: &Workload) -> anyhow::Result<()> {
         if workload.list_fault_kinds().any(|kind| kind == FaultKind::DirectorDiskRollback) {
             for replica in &self.directors.replicas {
-                replica.node.send_signal(Signal::Stop)?;
-                copy_directory(&replica.data_directory, &get_backup_path(replica))?;
-                replica.node.send_signal(Signal::Continue)?;
+                replica.node.back_up_data(&replica.data_directory)?;
             }
         }
         Ok(())
@@ -99,11 +91,6 @@ impl Deployment {
         fault: &ActiveFault,
         phase: Phase,
     ) -> anyhow::Result<()> {
-        // A control host applies its own faults, from the roster.
-        if matches!(fault.target, FaultTarget::Host { host, .. } if host as usize >= self.hosts.len())
-        {
-            return Ok(());
-        }
         match phase {
             Phase::Start => self.media_network.start_fault(fault),
             Phase::End => self.media_network.end_fault(fault.index),
@@ -162,33 +149,13 @@ impl Deployment {
         let replica = &mut self.directors.replicas[index];
         replica.node.apply_fault(kind, phase)?;
         match (kind, phase) {
-            (DirectorDiskLoss | DirectorDiskRollback, Phase::End) => {
-                replica.node.kill_process();
-                fs::remove_dir_all(&replica.data_directory)?;
-                if kind == DirectorDiskRollback {
-                    copy_directory(&get_backup_path(replica), &replica.data_directory)?;
-                }
-                replica.node.start_process()?;
-            }
             (DirectorPartition, Phase::Start) => {
                 self.replica_network.isolate_replica(index, replica.node.pid())
             }
             (DirectorPartition, Phase::End) => self.replica_network.reconnect_replica(index),
+            (_, Phase::End) => replica.node.end_data_loss(kind, &replica.data_directory)?,
             _ => {}
         }
         Ok(())
     }
-}
-
-fn get_backup_path(replica: &DirectorNode) -> PathBuf {
-    replica.data_directory.with_extension("backup")
-}
-
-/// A data directory contains only regular files.
-fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
-    fs::create_dir_all(destination)?;
-    fs::read_dir(source)?.try_for_each(|entry| {
-        let entry = entry?;
-        fs::copy(entry.path(), destination.join(entry.file_name())).map(drop)
-    })
 }

@@ -3,13 +3,12 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use trackmesh_checker::{Event, Process};
 use trackmesh_client::DirectorClient;
 
 use super::deployment::Deployment;
 use crate::fault::{ClusterView, Fault, FaultKind, Phase, VictimSelector};
-use crate::playback::{Playback, describe_plan, list_backups, observe_plan, read_leader_term};
+use crate::playback::{Playback, describe_plan, list_backups, observe_leader, observe_plan};
 use crate::workload::{Action, DRAIN_US};
 
 const SAMPLE_INTERVAL_US: i64 = 1_000_000;
@@ -33,9 +32,10 @@ impl<'a> Supervisor<'a> {
 
     pub async fn run_timeline(mut self) -> anyhow::Result<()> {
         self.observe_leader().await;
-        for timed_action in &self.playback.workload.timeline {
+        let workload = &self.playback.workload;
+        for timed_action in &workload.timeline {
             match &timed_action.action {
-                Action::StartFault(fault) => {
+                Action::StartFault(fault) if !fault.targets_control_host(workload) => {
                     self.sample_until(timed_action.time_us).await;
                     self.start_fault(fault).await?;
                 }
@@ -84,8 +84,6 @@ impl<'a> Supervisor<'a> {
         let view = if fault.kind.targets_director() {
             self.observe_leader().await;
             ClusterView { leader: self.last_known_leader, ..ClusterView::default() }
-        } else if fault.session as usize >= self.playback.workload.count_daemon_sessions() {
-            ClusterView::default()
         } else {
             self.observe_routes(fault).await
         };
@@ -105,11 +103,10 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
-    /// Has no effect on a host without its own process.
     fn apply_stall(&mut self, index: u32, phase: Phase) -> anyhow::Result<()> {
         let host =
             self.selector.find_victim(index).filter(|host| !self.selector.is_host_stopped(*host));
-        let host = host.and_then(|host| self.deployment.hosts.get_mut(host as usize));
+        let host = host.map(|host| &mut self.deployment.hosts[host as usize]);
         host.map_or(Ok(()), |host| host.node.apply_fault(FaultKind::Pause, phase))
     }
 
@@ -131,14 +128,11 @@ impl<'a> Supervisor<'a> {
 
     async fn observe_leader(&mut self) {
         let directors = &self.deployment.directors;
-        let requests = directors.replicas.iter().enumerate().map(async |(index, replica)| {
+        let clients = directors.replicas.iter().filter_map(|replica| {
             let client = DirectorClient::new([&replica.api_url], directors.token.clone()).ok()?;
-            Some((read_leader_term(&client.with_timeout(OBSERVATION_TIMEOUT)).await?, index))
+            Some(client.with_timeout(OBSERVATION_TIMEOUT))
         });
-        if let Some((term, index)) = join_all(requests).await.into_iter().flatten().max() {
-            self.last_known_leader = Some(index);
-            let event = Event::LeaderObserved { replica: index as u32, term };
-            self.playback.recorder.record_event(event);
-        }
+        let leader = observe_leader(&self.playback.recorder, &Vec::from_iter(clients)).await;
+        self.last_known_leader = leader.or(self.last_known_leader);
     }
 }
