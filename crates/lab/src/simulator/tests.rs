@@ -2,12 +2,32 @@ mod downlink;
 
 use std::time::Duration;
 
+use trackmesh_checker::Report;
+
 use super::*;
 use crate::scenario::{Overrides, Scenario};
 
+pub(super) fn expand_text(text: &str, seed: u64) -> Workload {
+    Scenario::parse_toml("test", text).unwrap().expand(seed, &Overrides::default()).unwrap()
+}
+
+pub(super) fn expand_built_in(
+    name: &str,
+    host_count: usize,
+    duration: Option<Duration>,
+    seed: u64,
+) -> Workload {
+    let overrides = Overrides { host_count: Some(host_count), duration };
+    Scenario::load(name).unwrap().expand(seed, &overrides).unwrap()
+}
+
+/// Simulates `workload`, and checks the recording against its criteria.
+pub(super) fn check_workload(workload: &Workload) -> Report {
+    trackmesh_checker::check(&simulate(workload, None).unwrap(), &workload.criteria)
+}
+
 fn create_workload(seed: u64) -> Workload {
-    let overrides = Overrides { host_count: Some(6), duration: Some(Duration::from_secs(5)) };
-    Scenario::load("relay-failure").unwrap().expand(seed, &overrides).unwrap()
+    expand_built_in("relay-failure", 6, Some(Duration::from_secs(5)), seed)
 }
 
 #[test]
@@ -24,9 +44,7 @@ fn one_seed_gives_one_recording_and_trace() {
 
 #[test]
 fn edit_offsets_count_in_real_time_after_clock_steps() {
-    let overrides = Overrides { host_count: Some(4), duration: None };
-    let workload = Scenario::load("clock-steps").unwrap().expand(1, &overrides).unwrap();
-    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    let report = check_workload(&expand_built_in("clock-steps", 4, None, 1));
     assert!(report.passed, "{report}");
 }
 
@@ -39,17 +57,14 @@ fn a_refused_clear_is_repeated_until_its_publisher_is_back() {
         generator = { host_count = 3, edit_interval = "0s" }
         edits = [{ at = "0s", track = "host-00/video-0", operation.type = "blank", clear_after = "3s" }]
     "#;
-    let scenario = Scenario::parse_toml("clear", text).unwrap();
-    let workload = scenario.expand(1, &Overrides::default()).unwrap();
-    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    let report = check_workload(&expand_text(text, 1));
     assert!(report.passed && report.metrics.refused_edits >= 2, "{report}");
     assert_eq!(report.metrics.accepted_edits, 2, "{report}");
 }
 
 #[test]
 fn promises_hold_when_a_host_hangs() {
-    let workload = create_workload(3);
-    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    let report = check_workload(&create_workload(3));
     assert!(report.passed, "{report}");
     assert_eq!(report.faults.len(), 1);
     assert!(report.metrics.expected_frames > 10_000, "{report}");
@@ -65,11 +80,8 @@ fn weak_publisher_repairs_with_the_copy_of_its_failed_child() {
     let congested = example.replace(uplink, &format!(r#"{uplink}, uplink_limit = "25 Mbps""#));
     for base in [example.to_owned(), format!("warm_up = \"10s\"\n{congested}")] {
         for text in [base.replace(fault, r#"kind = "drop_media""#), base] {
-            let scenario = Scenario::parse_toml("weak-publisher-failure", &text).unwrap();
             for seed in 1..=4 {
-                let workload = scenario.expand(seed, &Overrides::default()).unwrap();
-                let recording = simulate(&workload, None).unwrap();
-                let report = trackmesh_checker::check(&recording, &workload.criteria);
+                let report = check_workload(&expand_text(&text, seed));
                 assert!(report.passed, "seed={seed}\n{text}\n{report}");
                 assert_eq!(
                     report.metrics.victim_dependent_subscriptions,
@@ -89,9 +101,7 @@ fn repair_does_not_overload_downlinks_with_little_headroom() {
         host_defaults = { downlink = "17.5Mbps", queue = "300ms" }
         sessions = [{ generator = { host_count = 12 } }]
     "#;
-    let overrides = Overrides { host_count: None, duration: None };
-    let workload = Scenario::parse_toml("downlink", text).unwrap().expand(3, &overrides).unwrap();
-    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    let report = check_workload(&expand_text(text, 3));
     assert!(report.passed, "{report}");
     assert!(report.metrics.missed_frames * 1000 < report.metrics.expected_frames, "{report}");
 }
@@ -103,19 +113,15 @@ fn repair_does_not_overload_stalling_uplinks() {
         faults = [{ at = "1s", duration = "10s", kind.uplink_stalls = 0.1, host_share = 1.0 }]
         sessions = [{ generator = { host_count = 16 } }]
     "#;
-    let scenario = Scenario::parse_toml("stalls", text).unwrap();
-    let workload = scenario.expand(2, &Overrides::default()).unwrap();
-    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    let report = check_workload(&expand_text(text, 2));
     assert!(report.passed, "{report}");
 }
 
 #[test]
 fn backlog_of_shed_copies_does_not_freeze_the_tracks_of_a_slowed_uplink() {
-    let overrides = Overrides { host_count: Some(16), duration: Some(Duration::from_secs(4)) };
     let missed_counts = [3, 4, 5].map(|seed| {
-        let workload = Scenario::load("lossy").unwrap().expand(seed, &overrides).unwrap();
-        let recording = simulate(&workload, None).unwrap();
-        trackmesh_checker::check(&recording, &workload.criteria).metrics.missed_frames
+        let workload = expand_built_in("lossy", 16, Some(Duration::from_secs(4)), seed);
+        check_workload(&workload).metrics.missed_frames
     });
     assert!(missed_counts.iter().sum::<u64>() < 100, "missed_counts={missed_counts:?}");
 }
@@ -127,8 +133,7 @@ fn wire_bytes_include_the_director_connection() {
         faults = [{ at = "0s", kind = "pause", victim.host = "host-00" }]
         sessions = [{ generator = { host_count = 3, change_interval = "200ms" } }]
     "#;
-    let scenario = Scenario::parse_toml("pause", text).unwrap();
-    let workload = scenario.expand(1, &Overrides::default()).unwrap();
+    let workload = expand_text(text, 1);
     // A paused host sends no datagram, but its kernel acknowledges the manifest changes.
     let is_acknowledgement = |record: &trackmesh_checker::Record| {
         record.time_us > workload.warm_up_us + 2 * SAMPLE_INTERVAL_US

@@ -3,8 +3,8 @@ use trackmesh_director_core::{CrewToken, Role};
 use trackmesh_protocol::keys::Secret;
 
 use super::*;
-use crate::scenario::{Overrides, Scenario};
-use crate::simulator::{Simulation, simulate};
+use crate::simulator::Simulation;
+use crate::simulator::tests::{check_workload, expand_built_in, expand_text};
 use crate::workload::{DRAIN_US, Workload};
 
 /// Replica 2 misses the changes from 1 s to 3 s, and replica 1 then loses them. Only replica 0
@@ -27,7 +27,7 @@ fn create_workload(faults: &str, seed: u64) -> Workload {
         generator = {{ host_count = 4, change_interval = "200ms", edit_interval = "0s" }}
         "#
     );
-    Scenario::parse_toml("disks", &text).unwrap().expand(seed, &Overrides::default()).unwrap()
+    expand_text(&text, seed)
 }
 
 fn check_faults(faults: &str, skips_floor: bool) -> Report {
@@ -55,9 +55,7 @@ fn list_leaders<const N: usize>(faults: &str, seed: u64, times_ms: [i64; N]) -> 
 
 #[test]
 fn promises_hold_under_disk_faults() {
-    let overrides = Overrides { host_count: Some(6), duration: None };
-    let workload = Scenario::load("disk-faults").unwrap().expand(1, &overrides).unwrap();
-    let report = trackmesh_checker::check(&simulate(&workload, None).unwrap(), &workload.criteria);
+    let report = check_workload(&expand_built_in("disk-faults", 6, None, 1));
     assert!(report.passed, "{report}");
     assert_eq!(report.faults.len(), 5);
 }

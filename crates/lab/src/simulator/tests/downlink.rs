@@ -139,8 +139,7 @@ fn measure_outcome(recording: &Recording) -> Outcome {
 
 /// Returns the outcome, and how often any host lowered its downlink estimate.
 fn run_scenario(text: &str, seed: u64) -> (Outcome, u64) {
-    let scenario = Scenario::parse_toml("downlink", text).unwrap();
-    let workload = scenario.expand(seed, &Overrides::default()).unwrap();
+    let workload = expand_text(text, seed);
     let mut simulation = Simulation::new(&workload, None).unwrap();
     let recording = simulation.run_until(workload.end_us).unwrap();
     let statuses = simulation.hosts.iter().filter_map(|host| host.get_status(&simulation.world));
