@@ -415,3 +415,20 @@ fn an_orphan_without_a_backup_gets_the_copy_of_its_failed_parent() {
         );
     }
 }
+
+/// The publisher has room for two copies, and a frame of 120 kB occupies its uplink for 250 ms.
+#[test]
+fn a_publisher_declines_a_lag_repair_only_while_its_queue_is_long() {
+    for (frame_bytes, expects_decline) in [(5000, false), (120_000, true)] {
+        let mut network = Network::with_uplink(4, 4_000_000);
+        network.set_route(&[(1, 0, None), (2, 1, None), (3, 2, Some(0))]);
+        network.publish_frames(30);
+        network.drop_rule = Box::new(|_, destination, length| destination == 2 && length > 200);
+        network.publish_frames(6);
+        network.publish_frame(None, true, &vec![0; frame_bytes]).unwrap();
+        network.publish_frames(4);
+        assert!(network.get_counters(3).repair_requests > 0, "frame_bytes={frame_bytes}");
+        let has_declined = network.get_counters(0).declined_outputs > 0;
+        assert_eq!(has_declined, expects_decline, "frame_bytes={frame_bytes}");
+    }
+}
