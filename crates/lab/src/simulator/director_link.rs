@@ -142,11 +142,7 @@ impl DirectorLink {
         world: &mut World,
         input: Box<LinkInput>,
     ) -> Option<Box<LinkInput>> {
-        if let LinkInput::Connection(_, ConnectionInput::Message(message)) = &*input {
-            self.unrecorded_ip_bytes +=
-                tcp::compute_acknowledgement_bytes(encode_wire(message).len());
-        }
-        match *input {
+        let received = match *input {
             LinkInput::Connection(_, ConnectionInput::ConnectTimeout) => Some(input),
             LinkInput::Connection(..) => {
                 self.delayed_inputs.push_back((world.now_us, input));
@@ -157,7 +153,12 @@ impl DirectorLink {
                 .pop_front_if(|(arrival_us, _)| *arrival_us + self.delay_us <= world.now_us)
                 .map(|(_, input)| input),
             LinkInput::RetryTimeout => Some(input),
+        }?;
+        if let LinkInput::Connection(_, ConnectionInput::Message(message)) = &*received {
+            self.unrecorded_ip_bytes +=
+                tcp::compute_acknowledgement_bytes(encode_wire(message).len());
         }
+        Some(received)
     }
 
     /// The new delay also applies to queued inputs, so a fault has no effect after its end.
