@@ -146,24 +146,31 @@ fn find_planned_peers(plan: &Plan, host: HostId) -> BTreeSet<HostId> {
 }
 
 /// Returns how long after an adoption by `publisher` its last frames on previous routes, and the
-/// announcement that ends them, take to reach every host.
+/// announcement that ends them, take to reach every host that is up. An orphan gets them from its backup.
 pub(super) fn estimate_drain_time(
     plan: &Plan,
     hosts: &HostTrackers,
     publisher: HostId,
 ) -> Duration {
+    let find_up_host = |id: HostId| hosts.get(&id).filter(|host| host.is_up);
     let get_hop_delay = |parent: HostId, child: HostId| {
-        let link = hosts.get(&parent)?.measurement.as_ref()?.links.get(&child)?;
+        let link = find_up_host(parent)?.measurement.as_ref()?.links.get(&child)?;
         link.reachable.then(|| Duration::from_micros(link.round_trip_us.into()) / 2)
     };
     let routes = plan.iter_previous_routes().filter(|route| route.publisher() == publisher);
     let path_delays = routes.flat_map(|route| {
         let mut delays = Vec::with_capacity(route.nodes.len());
         for node in &route.nodes {
-            delays.push(node.parent.map_or(DRAIN_MARGIN, |parent| {
-                let hop_delay = get_hop_delay(route.get_node(parent).host, node.host);
-                delays[usize::from(parent)] + hop_delay.unwrap_or(DELIVERY_DEADLINE)
-            }));
+            let path_delay = node.parent.into_iter().chain(node.backup).find_map(|supplier| {
+                let hop_delay = get_hop_delay(route.get_node(supplier).host, node.host)?;
+                Some(delays[usize::from(supplier)] + hop_delay)
+            });
+            let is_receiver = node.parent.is_some() && find_up_host(node.host).is_some();
+            delays.push(if is_receiver {
+                path_delay.unwrap_or(DELIVERY_DEADLINE)
+            } else {
+                DRAIN_MARGIN
+            });
         }
         delays
     });

@@ -64,6 +64,25 @@ fn route_retires_soon_after_its_publisher_adopts_the_successor() {
 }
 
 #[test]
+fn a_down_host_does_not_delay_the_retirement_of_its_routes() {
+    for index in 1..8 {
+        let mut cluster = Cluster::new(8);
+        cluster.crash_host(index);
+        let transition_steps = (0..300).filter(|_| {
+            cluster.advance_ms(STEP_MS);
+            cluster
+                .replica
+                .get_session()
+                .plan
+                .iter_previous_routes()
+                .any(|route| route.nodes.len() == 8)
+        });
+        let transition_ms = transition_steps.count() as u64 * STEP_MS;
+        assert!((1..400).contains(&transition_ms), "index={index}: transition_ms={transition_ms}");
+    }
+}
+
+#[test]
 fn lost_proposals_are_repeated() {
     let mut cluster = Cluster::new(4);
     cluster.drops_proposals = true;
