@@ -66,7 +66,8 @@ pub struct Reservation {
     /// The relay nodes that enter the route with the subscriber, in route order.
     #[serde(default)]
     pub relays: [Option<ReservedNode>; 2],
-    /// The version of the plan from which the subscription was first staged with edges.
+    /// The version of the plan from which the subscription was first staged with edges, or 0 if it
+    /// was running until then.
     #[serde(default)]
     pub since_version: u64,
 }

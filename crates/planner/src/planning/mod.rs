@@ -55,6 +55,7 @@ impl Draft<'_> {
         self.relieve_overloaded_hosts();
         // Staged audio may wait for the reserve that it took from video.
         self.restore_reservations(Some(TrackKind::Audio));
+        self.resume_interrupted_subscriptions();
         let [urgent, postponed] = self.partition_nodes_without_backup();
         let mut unprotectable_count = self.restore_protection(&urgent);
         self.restore_reservations(None);

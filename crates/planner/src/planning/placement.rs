@@ -184,6 +184,12 @@ impl Draft<'_> {
     ) -> Vec<(f32, HostIndex)> {
         let committed_parent = stream.find_committed_node(node.host).and_then(|old| old.parent);
         let latencies_ms = self.compute_latencies_ms(stream);
+        // In overload, a new node below an unprotected one would stay unprotected, and compete with
+        // it for the spare capacity after a failure. A node without a direct link may have no other path.
+        let needs_protected_parent = self.is_overloaded
+            && committed_parent.is_none()
+            && constraints.guarantee == Guarantee::Protected
+            && self.network.get_link(node.host, stream.tree.nodes()[0].host).is_usable;
         let mut parents = Vec::with_capacity(candidate_count);
         for (index, candidate) in stream.tree.nodes()[..candidate_count].iter().enumerate() {
             let (host, path) = (candidate.host, stream.tree.paths()[index]);
@@ -191,6 +197,7 @@ impl Draft<'_> {
             if constraints.required_parent.is_some_and(|required| required != host)
                 || constraints.excluded_parent == Some(host)
                 || !self.can_supply(stream, candidate, node)
+                || (needs_protected_parent && path.unprotected_count > 0)
                 || path.worst_delay_ms + link.delay_ms > DELAY_BUDGET_MS
                 || !self.has_parent_capacity(stream, host, node, constraints.guarantee)
                 || self.displaces_repair(stream, host, constraints)

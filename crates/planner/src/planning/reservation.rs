@@ -9,8 +9,11 @@ use trackmesh_protocol::plan::{Degradation, Reservation, ReservedNode};
 
 use super::draft::{Draft, Stream, StreamIndex};
 use super::network::HostIndex;
-use super::placement::Constraints;
+use super::placement::{Constraints, Guarantee};
 use super::tree::Node;
+
+/// The `since_version` of a subscription that was running until it was staged. It precedes all others.
+const INTERRUPTED_VERSION: u64 = 0;
 
 impl Draft<'_> {
     /// Returns `None` unless `node` is staged.
@@ -25,6 +28,9 @@ impl Draft<'_> {
     }
 
     fn find_reservation_version(&self, stream: &Stream, host: HostIndex) -> u64 {
+        if stream.find_committed_node(host).is_some() {
+            return INTERRUPTED_VERSION;
+        }
         let plan = self.input.plan;
         let entry = crate::find_degradation(plan, stream.id.track, self.network.hosts[host].id);
         let reservation = entry.and_then(|entry| entry.reservation);
@@ -57,6 +63,35 @@ impl Draft<'_> {
         }
     }
 
+    /// Places each interrupted subscription like an orphan, ahead of the staged ones that are new.
+    pub fn resume_interrupted_subscriptions(&mut self) {
+        let is_interrupted = |entry: &&Degradation| {
+            entry.reservation.is_some_and(|reserved| reserved.since_version == INTERRUPTED_VERSION)
+        };
+        for entry in self.input.plan.degradations.iter().filter(is_interrupted) {
+            if let Some((stream, _)) = self.find_reserved_nodes(entry)
+                && !self.streams[stream].tree.nodes().is_empty()
+                && let Some(host) = self.find_unplaced_host(entry)
+            {
+                let node = Node::new_detached(host, true, false);
+                _ = [Guarantee::Protected, Guarantee::Unprotected]
+                    .iter()
+                    .any(|guarantee| self.insert_leaf(stream, node, *guarantee));
+            }
+        }
+    }
+
+    /// Returns the host of `entry` if it is up and in no tree of the track, which must exist.
+    fn find_unplaced_host(&self, entry: &Degradation) -> Option<HostIndex> {
+        let host = self.network.find_host(entry.host)?;
+        let renditions =
+            self.find_renditions(entry.track, &self.input.manifest.tracks[&entry.track]);
+        self.streams[renditions]
+            .iter()
+            .all(|state| state.tree.find_index(host).is_none())
+            .then_some(host)
+    }
+
     /// Returns the relay nodes and then the subscriber, if the subscription still exists.
     fn find_reserved_nodes(
         &self,
@@ -75,10 +110,7 @@ impl Draft<'_> {
 
     fn restore_reservation(&mut self, entry: &Degradation) -> bool {
         let Some((stream, mut nodes)) = self.find_reserved_nodes(entry) else { return false };
-        let Some(host) = self.network.find_host(entry.host) else { return false };
-        let renditions =
-            self.find_renditions(entry.track, &self.input.manifest.tracks[&entry.track]);
-        self.streams[renditions].iter().all(|state| state.tree.find_index(host).is_none())
+        self.find_unplaced_host(entry).is_some()
             && self.run_transaction(|draft| {
                 let is_restored =
                     nodes.all(|node| draft.restore_node(stream, node, node.host == entry.host));

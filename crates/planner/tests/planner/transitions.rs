@@ -2,11 +2,11 @@
 
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::plan::DegradationState::{Inactive, Staged};
+use trackmesh_protocol::plan::DegradationState::{Inactive, Staged, Unprotected};
 use trackmesh_protocol::plan::MAX_PREVIOUS_ROUTES;
 
 use crate::create_settled_session;
-use crate::model::{HEAVY, Parameters, REFERENCE, Session, UPLINK_BPS};
+use crate::model::{HEAVY, OVERLOAD, Parameters, REFERENCE, Session, UPLINK_BPS};
 
 const IDLE: Parameters = Parameters { video_count: 0, audio_count: 0, ..REFERENCE };
 const TRACK: TrackId = TrackId(0);
@@ -159,4 +159,54 @@ fn staged_subscription_does_not_wait_for_a_slow_publisher_if_another_parent_has_
     session.retirable = adopted.map(|route| route.id).collect();
     session.run_planner();
     assert_eq!(session.plan.degradations, []);
+}
+
+/// The publisher has room for four copies, and only hosts 1 and 2 can relay. They leave `TRACK`
+/// together, so its three orphans have two edges.
+#[test]
+fn a_retirement_resumes_an_interrupted_subscription_before_an_older_staged_one() {
+    let mut session = Session::new(Parameters { performer_count: 8, ..IDLE }, 0);
+    (0..4).for_each(|track| session.get_track_mut(TrackId(track)).bitrate_bps = 5_000_000);
+    (3..8).for_each(|host| session.get_measurement_mut(HostId(host)).uplink_estimate_bps = 500_000);
+    (2..4).for_each(|track| session.add_subscription(HostId(6), TrackId(track), 0));
+    (1..6).for_each(|host| session.add_subscription(HostId(host), TRACK, 0));
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+    session.get_track_mut(TrackId(2)).subscriptions.clear();
+    session.add_subscription(HostId(7), TrackId(1), 0);
+    session.run_planner();
+    let first_routes = session.plan.iter_previous_routes().map(|route| route.id).collect();
+    session.get_track_mut(TrackId(3)).subscriptions.clear();
+    session.get_track_mut(TRACK).subscriptions.retain(|host, _| *host > HostId(2));
+    session.run_planner();
+    assert_eq!(session.count_degradations(Staged), 2);
+    session.retirable = first_routes;
+    session.run_planner();
+    let staged_hosts = session.plan.degradations.iter().map(|entry| entry.host);
+    assert_eq!(Vec::from_iter(staged_hosts), [HostId(7)]);
+}
+
+#[test]
+fn overload_starts_no_subscription_below_an_unprotected_one() {
+    let mut unprotected_count = 0;
+    for seed in 0..8 {
+        let mut session = Session::new(Parameters { performer_count: 12, ..OVERLOAD }, seed);
+        session.settle_plan();
+        for run in 0..20 {
+            let parents = session.collect_parents();
+            if run % 4 == 0 {
+                session.change_scene(1);
+            }
+            session.run_planner();
+            session.adopt_routes();
+            for entry in session.plan.degradations.iter().filter(|entry| entry.state == Unprotected)
+            {
+                let was_running =
+                    parents.contains_key(&(StreamId::primary(entry.track), entry.host));
+                assert!(was_running, "seed={seed} run={run}: {entry:?}");
+                unprotected_count += 1;
+            }
+        }
+    }
+    assert!(unprotected_count > 0);
 }
