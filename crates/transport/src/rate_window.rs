@@ -16,6 +16,8 @@ const WINDOW: Duration = Duration::from_secs(1);
 const RESOLUTION: Duration = Duration::from_millis(1);
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
 const LIMIT_FACTOR: f64 = 0.997;
+/// The margin also holds 8 TCP acknowledgements, which the kernel sends before they can be charged.
+const MIN_MARGIN_BYTES: f64 = 8.0 * 72.0;
 /// No timer's period is this long, so a longer interval is idleness, a stall or a jump.
 const MIN_LONG_INTERVAL: Duration = Duration::from_millis(30);
 /// Without this bound, the window of a machine that stalls constantly would never advance.
@@ -37,7 +39,8 @@ pub struct RateWindow {
 
 impl RateWindow {
     pub fn new(now: MonotonicTime, limit_bps: u64) -> Self {
-        let limit_bytes = (limit_bps as f64 / 8.0 * LIMIT_FACTOR) as usize;
+        let rate_bytes = limit_bps as f64 / 8.0;
+        let limit_bytes = (rate_bytes * LIMIT_FACTOR).min(rate_bytes - MIN_MARGIN_BYTES) as usize;
         Self {
             limit_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES),
             used_bytes: 0,

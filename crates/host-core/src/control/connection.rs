@@ -4,18 +4,27 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trackmesh_protocol::codec::encode_wire;
-use trackmesh_protocol::control::{Hello, HostMessage, HostReport};
+use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport};
 use trackmesh_protocol::time::MonotonicTime;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(12);
 /// The director connection's IPv6 and TCP headers, with the timestamp option.
-pub const TCP_HEADER_BYTES: usize = 72;
+const TCP_HEADER_BYTES: usize = 72;
 /// At the least MTU of IPv6.
 const TCP_SEGMENT_BYTES: usize = 1280 - TCP_HEADER_BYTES;
 /// A masked WebSocket frame header and a TLS 1.3 record.
 const MESSAGE_FRAMING_BYTES: usize = 8 + 22;
+
+/// Returns the IP bytes that TCP sends on receiving `message`, if it acknowledges every segment.
+pub fn compute_acknowledgement_bytes(message: &DirectorMessage) -> usize {
+    compute_header_bytes(encode_wire(message).len() + MESSAGE_FRAMING_BYTES)
+}
+
+fn compute_header_bytes(stream_bytes: usize) -> usize {
+    stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -114,8 +123,7 @@ impl DirectorConnection {
 
     fn enqueue_message(&mut self, message: HostMessage) {
         let stream_bytes = encode_wire(&message).len() + MESSAGE_FRAMING_BYTES;
-        let header_bytes = stream_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_HEADER_BYTES;
-        self.outgoing.push_back((message, stream_bytes + header_bytes));
+        self.outgoing.push_back((message, stream_bytes + compute_header_bytes(stream_bytes)));
     }
 
     /// Returns the size of the message that `poll_message` would return, or 0.

@@ -7,7 +7,7 @@ mod reconnect_policy;
 mod reporter;
 mod session_clock;
 
-pub(crate) use connection::{DirectorConnection, TCP_HEADER_BYTES};
+pub(crate) use connection::{DirectorConnection, compute_acknowledgement_bytes};
 pub(crate) use lag_detector::LagDetector;
 pub(crate) use observed_addresses::ObservedAddresses;
 pub use reconnect_policy::ReconnectPolicy;

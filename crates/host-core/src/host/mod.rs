@@ -17,7 +17,7 @@ use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
 pub use self::traversal::{Neighbor, Topology};
-use crate::control::{DirectorConnection, TCP_HEADER_BYTES};
+use crate::control::{DirectorConnection, compute_acknowledgement_bytes};
 use crate::event::{DeliveredFrame, EventSink, HostEvent};
 use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
@@ -91,8 +91,7 @@ impl HostCore {
 
     pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
         self.outputs.director.record_message(now);
-        // TCP acknowledges the message.
-        self.charge_director_bytes(TCP_HEADER_BYTES);
+        self.charge_director_bytes(compute_acknowledgement_bytes(&message));
         match message {
             DirectorMessage::Welcome { host, incarnation, timestamp } => {
                 self.outputs.director.handle_welcome(now);

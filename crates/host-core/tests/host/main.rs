@@ -10,3 +10,4 @@ mod repair;
 mod replica_lag;
 mod scheduling;
 mod session;
+mod uplink_limit;
