@@ -226,7 +226,8 @@ impl HostCore {
             .ok_or(PublishError::NotJoined)?;
         let session_time =
             member.clock.get_verified_timestamp(now).ok_or(PublishError::NotJoined)?;
-        let frame = SubmittedFrame { track, rendition, metadata, payload, session_time };
+        let is_held = member.restart_survey.as_ref().is_some_and(|survey| survey.holds_frames(now));
+        let frame = SubmittedFrame { track, rendition, metadata, payload, session_time, is_held };
         member.publish_frame(&mut self.outputs, now, &frame)
     }
 

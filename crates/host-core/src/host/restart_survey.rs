@@ -1,5 +1,6 @@
-//! Holds back a restarted publisher's edit decisions until its peers have said which timestamps
-//! its earlier incarnations sent. Their clock or encoder may have run ahead of the session clock.
+//! Holds back a restarted publisher's frames and edit decisions until its peers have said which
+//! timestamps its earlier incarnations sent. Their clock or encoder may have run ahead of the
+//! session clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,10 +11,12 @@ use trackmesh_protocol::time::MonotonicTime;
 
 /// A peer that has not answered by then is taken to be down.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers the handshake with a peer that is up, and limits the frames that a down peer costs.
+const MAX_FRAME_HOLD: Duration = Duration::from_millis(400);
 
 pub(super) struct RestartSurvey {
     incarnation: Incarnation,
-    expires_at: MonotonicTime,
+    started_at: MonotonicTime,
     pub responders: BTreeSet<HostId>,
     pub deferred_edits: BTreeMap<EditId, Edit>,
 }
@@ -23,7 +26,7 @@ impl RestartSurvey {
     pub fn new(incarnation: Incarnation, now: MonotonicTime) -> Option<Self> {
         (incarnation.0 > 1).then(|| Self {
             incarnation,
-            expires_at: now + SURVEY_TIMEOUT,
+            started_at: now,
             responders: BTreeSet::new(),
             deferred_edits: BTreeMap::new(),
         })
@@ -41,11 +44,15 @@ impl RestartSurvey {
         needs_decision
     }
 
+    pub fn holds_frames(&self, now: MonotonicTime) -> bool {
+        now - self.started_at < MAX_FRAME_HOLD
+    }
+
     pub fn is_complete<'a>(
         &self,
         now: MonotonicTime,
         mut peers: impl Iterator<Item = &'a HostId>,
     ) -> bool {
-        now >= self.expires_at || peers.all(|peer| self.responders.contains(peer))
+        now - self.started_at >= SURVEY_TIMEOUT || peers.all(|peer| self.responders.contains(peer))
     }
 }

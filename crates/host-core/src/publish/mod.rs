@@ -52,6 +52,8 @@ pub(crate) struct SubmittedFrame<'a> {
     pub metadata: PublishMetadata,
     pub payload: &'a [u8],
     pub session_time: SessionTimestamp,
+    /// Whether peers may still report earlier timestamps that exceed this frame's. It is then not sent.
+    pub is_held: bool,
 }
 
 pub(crate) struct Publisher {
@@ -125,7 +127,7 @@ impl Publisher {
             edits_in_force,
             payload,
         };
-        if Some(timestamp) > self.held_through {
+        if !frame.is_held && Some(timestamp) > self.held_through {
             stream.send_frame(links, relay, &outgoing);
         }
         // The new subscriber's own request would arrive a round trip later.

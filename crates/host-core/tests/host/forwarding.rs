@@ -262,19 +262,24 @@ fn replacing_a_rendition_flags_a_gap() {
 
 #[test]
 fn timestamps_increase_when_the_publisher_and_the_subscriber_both_restart() {
-    let mut network = Network::new(3);
-    network.set_route(&[(1, 0, None), (2, 0, None)]);
-    let old_timestamp = SessionTimestamp(network.get_timestamp().0 + 2_000_000);
-    let metadata = PublishMetadata { keyframe: true, timestamp_us: Some(old_timestamp) };
-    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[0]).unwrap();
-    network.advance_time(100);
-    for index in [0, 1] {
-        network.hosts[index] = network.start_host(index, 2, Vec::new());
+    for (idle_ms, frame_count) in [(1000, 45), (0, 75)] {
+        let mut network = Network::new(3);
+        network.set_route(&[(1, 0, None), (2, 0, None)]);
+        let old_timestamp = SessionTimestamp(network.get_timestamp().0 + 2_000_000);
+        let metadata = PublishMetadata { keyframe: true, timestamp_us: Some(old_timestamp) };
+        network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[0]).unwrap();
+        network.advance_time(100);
+        for index in [0, 1] {
+            network.hosts[index] = network.start_host(index, 2, Vec::new());
+        }
+        network.advance_time(idle_ms);
+        network.set_route(&[(1, 0, None), (2, 0, None)]);
+        network.publish_frames(frame_count);
+        assert!(
+            network.hosts[1].frames[0].metadata.timestamp_us > old_timestamp,
+            "idle_ms={idle_ms}"
+        );
     }
-    network.advance_time(1000);
-    network.set_route(&[(1, 0, None), (2, 0, None)]);
-    network.publish_frames(45);
-    assert!(network.hosts[1].frames[0].metadata.timestamp_us > old_timestamp);
 }
 
 #[test]
