@@ -63,13 +63,14 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         Signal::RepairRelease { route: route.id },
         Signal::Decline { route: route.id },
         Signal::KeyframeRequest,
+        Signal::OffloadRequest { route: route.id },
         Signal::EditQuery(EditQuery { id: EditId(1), incarnation, target: Some(base_timestamp) }),
         Signal::EditObserved {
             edit: EditId(1),
             verdict: Verdict::Accepted { target: base_timestamp },
         },
     ];
-    let requests = [RepairCause::Hole, RepairCause::Silence].map(|cause| {
+    let requests = [RepairCause::Hole, RepairCause::Silence, RepairCause::Offload].map(|cause| {
         let holdings = vec![Holding::Partial(vec![1])];
         Signal::RepairRequest(RepairRequest {
             incarnation,

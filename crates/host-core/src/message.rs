@@ -82,7 +82,7 @@ pub enum Signal {
         segment: u32,
     },
     RepairRequest(RepairRequest),
-    /// Ends the sender's lease.
+    /// Ends the sender's lease. From a child, it answers `OffloadRequest`: another supplier delivers.
     RepairRelease {
         route: RouteId,
     },
@@ -98,6 +98,11 @@ pub enum Signal {
     EditObserved {
         edit: EditId,
         verdict: Verdict,
+    },
+    /// The sender needs its uplink for a starved host, and asks the receiver to find another
+    /// supplier. It sends its copy until `RepairRelease`, and repeats the request while that is suspended.
+    OffloadRequest {
+        route: RouteId,
     },
 }
 
@@ -153,6 +158,9 @@ pub enum RepairCause {
     Declined,
     /// The parent is suspected of failure.
     Silence,
+    /// The sender's supplier sent `Signal::OffloadRequest`. The discriminant sets the precedence,
+    /// and the variant's position sets the wire value.
+    Offload = -1,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,9 @@ use trackmesh_protocol::route::RouteNode;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Streams;
+use super::offload::Offloader;
 use super::position::{Output, RoutePosition};
+use super::upstream::Upstream;
 use crate::event::TraceEvent;
 use crate::links::Links;
 use crate::message::{RepairCause, Signal};
@@ -39,6 +41,18 @@ enum Restriction {
     Shed,
     /// The copy is shed in favor of an orphan of its receiver.
     Bypassed,
+    /// The receiver has released the copy, so it is not declined.
+    Suspended,
+}
+
+/// Orders copies before their track kind does.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Planned,
+    /// Such a lease displaces no planned copy, whose receiver may have no other supplier.
+    Unplanned,
+    /// A child that has found another supplier on request.
+    Released,
 }
 
 /// Why a copy is sent, in the order of admission.
@@ -69,8 +83,7 @@ enum Precedence {
 /// A copy that competes for the uplink. The field order is the order of admission.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
-    /// Such a lease displaces no planned copy, whose receiver may have no other supplier.
-    is_unplanned: bool,
+    tier: Tier,
     kind: TrackKind,
     precedence: Precedence,
     granted_at: Option<MonotonicTime>,
@@ -78,6 +91,7 @@ struct Candidate {
     stream: StreamId,
     host: HostId,
     bitrate_bps: u64,
+    is_starved: bool,
 }
 
 /// Decides which outputs send, and declines the others. Returns the hosts that need fast heartbeats.
@@ -86,22 +100,29 @@ struct Candidate {
 pub(super) fn admit_outputs(
     links: &mut Links,
     streams: &mut Streams,
+    offloader: &mut Offloader,
     leaving: bool,
 ) -> BTreeSet<HostId> {
-    let restrictions = find_copies_over_budget(links, streams);
+    let restrictions = find_copies_over_budget(links, streams, offloader);
     let mut monitoring_hosts = BTreeSet::new();
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
         let is_active = stream.is_active(links.now);
         for (&route, position) in stream.positions.iter_mut() {
             let is_relayed = position.upstream.is_some();
+            let lacks_supplier = position.upstream.as_ref().is_some_and(Upstream::lacks_supplier);
             position.outputs.retain_mut(|output| {
                 let restriction = restrictions.get(&(stream.id, output.host)).copied();
                 let restriction = restriction.filter(|_| Some(route) == current_route);
                 let is_shed =
                     matches!(restriction, Some(Restriction::Shed | Restriction::Bypassed));
                 output.is_deferred = restriction == Some(Restriction::Deferred);
-                let declined = is_shed || output.is_deferred || (leaving && is_relayed);
+                // A child without a backup gets no advertisement, so it would not notice the outage.
+                let is_unaware = lacks_supplier
+                    && (position.route.nodes.iter())
+                        .any(|node| node.host == output.host && node.backup.is_none());
+                let declined =
+                    is_shed || output.is_deferred || is_unaware || (leaving && is_relayed);
                 let is_bypass = restriction == Some(Restriction::Bypassed);
                 if is_bypass && links.now - stream.bypass_started_at >= BYPASS_PERIOD {
                     stream.bypass_started_at = links.now;
@@ -114,7 +135,9 @@ pub(super) fn admit_outputs(
                     links.defer_stream(output.host, stream.id);
                 }
                 output.declined = declined;
-                output.sending = !is_shed && !links.is_absent(output.host);
+                output.sending = !is_shed
+                    && restriction != Some(Restriction::Suspended)
+                    && !links.is_absent(output.host);
                 output.one_way_delay = links.get_round_trip(output.host) / 2;
                 if output.sending && is_active {
                     monitoring_hosts.insert(output.host);
@@ -139,6 +162,7 @@ pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, ro
 fn find_copies_over_budget(
     links: &Links,
     streams: &Streams,
+    offloader: &mut Offloader,
 ) -> BTreeMap<(StreamId, HostId), Restriction> {
     let estimate_bps = links.endpoint.uplink_estimate_bps();
     let has_decreased = estimate_bps < links.endpoint.confirmed_uplink_estimate_bps();
@@ -156,10 +180,11 @@ fn find_copies_over_budget(
                 rank_output(links, position, output_index, output)
             };
             Candidate {
-                is_unplanned: matches!(
-                    precedence,
-                    Precedence::OtherLease { .. } | Precedence::UnrequestedLease
-                ),
+                tier: match precedence {
+                    _ if links.now < output.released_until => Tier::Released,
+                    Precedence::OtherLease { .. } | Precedence::UnrequestedLease => Tier::Unplanned,
+                    _ => Tier::Planned,
+                },
                 kind: position.route.kind,
                 precedence,
                 granted_at: output.lease.map(|lease| lease.granted_at),
@@ -167,6 +192,7 @@ fn find_copies_over_budget(
                 stream: stream.id,
                 host: output.host,
                 bitrate_bps: position.route.wire_bitrate_bps(),
+                is_starved: output.is_starved(),
             }
         }));
     }
@@ -181,15 +207,20 @@ fn find_copies_over_budget(
         let needs_headroom = candidate.kind == TrackKind::Video
             && matches!(
                 candidate.precedence,
-                Precedence::OtherLease { is_starved: Reverse(false), .. }
+                Precedence::OtherLease { is_starved: Reverse(false), cause } if cause.0 != RepairCause::Offload
             );
         let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
         let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
             remaining_bps -= candidate.bitrate_bps;
             select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
+        } else if candidate.tier == Tier::Released {
+            Some(Restriction::Suspended)
         } else if candidate.precedence == Precedence::BypassedChild {
             Some(Restriction::Bypassed)
         } else {
+            if candidate.is_starved && !has_decreased {
+                offloader.record_shortfall(links.now, candidate.bitrate_bps - remaining_bps);
+            }
             Some(Restriction::Shed)
         };
         restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
@@ -216,7 +247,7 @@ fn select_reserve_restriction(candidate: &Candidate) -> Option<Restriction> {
 /// reserve.
 fn is_bypassed(position: &RoutePosition, output: &Output) -> bool {
     let is_orphan = |other: &Output| {
-        other.lease.is_some_and(|lease| lease.is_starved)
+        other.is_starved()
             && position.find_node(other.host).is_some_and(|node| {
                 node.backup == Some(position.index)
                     && node.parent == position.route.find_index(output.host)

@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 mod forwarder;
 mod frame_window;
+mod offload;
 mod parity;
 mod position;
 mod repair;
@@ -22,6 +23,7 @@ use trackmesh_transport::InboundMessage;
 
 use self::backlog::BacklogMonitor;
 pub(crate) use self::frame_window::CachedFrame;
+use self::offload::Offloader;
 use self::repair::RequestOutcome;
 use self::stream::Stream;
 use crate::delivery::Delivery;
@@ -44,6 +46,7 @@ pub(crate) struct Relay {
     monitoring_hosts: BTreeSet<HostId>,
     leaving: bool,
     backlog: BacklogMonitor,
+    offloader: Offloader,
     next_maintenance_at: MonotonicTime,
     next_admission_at: MonotonicTime,
     next_advertisement_at: MonotonicTime,
@@ -57,6 +60,7 @@ impl Relay {
             monitoring_hosts: BTreeSet::new(),
             leaving: false,
             backlog: BacklogMonitor::default(),
+            offloader: Offloader::new(now),
             next_maintenance_at: now,
             next_admission_at: now,
             next_advertisement_at: now,
@@ -154,8 +158,13 @@ impl Relay {
                 self.handle_repair_request(links, stream_id, peer, &request)
             }
             Signal::RepairRelease { route } => {
-                if let Some(position) = stream.and_then(|stream| stream.positions.get_mut(&route)) {
-                    position.outputs.retain(|output| output.host != peer || output.lease.is_none());
+                if let Some(stream) = stream {
+                    stream.handle_release(links, peer, route);
+                }
+            }
+            Signal::OffloadRequest { route } => {
+                if let Some(stream) = stream {
+                    stream.handle_offload_request(links, peer, route);
                 }
             }
             Signal::Decline { route } => {
@@ -274,7 +283,9 @@ impl Relay {
 
     fn admit_outputs(&mut self, links: &mut Links) {
         self.next_admission_at = links.now + ADMISSION_INTERVAL;
-        let monitoring_hosts = admission::admit_outputs(links, &mut self.streams, self.leaving);
+        let monitoring_hosts =
+            admission::admit_outputs(links, &mut self.streams, &mut self.offloader, self.leaving);
+        self.offloader.send_due_requests(links, &self.streams);
         for host in monitoring_hosts.union(&self.monitoring_hosts) {
             links.endpoint.set_fast_heartbeats(links.now, *host, monitoring_hosts.contains(host));
         }

@@ -40,6 +40,8 @@ pub(crate) struct Output {
     pub declined: bool,
     /// Whether the copy is sent only after all others.
     pub is_deferred: bool,
+    /// Until this time, the child has another supplier and does not need the copy.
+    pub released_until: MonotonicTime,
     /// Of the link to `host`, as of the last admission.
     pub one_way_delay: Duration,
     pub subtree: Subtree,
@@ -55,10 +57,16 @@ impl Output {
             sending: true,
             declined: false,
             is_deferred: false,
+            released_until: MonotonicTime::MIN,
             one_way_delay,
             subtree: Subtree::default(),
             previous_frame: SentFrame::default(),
         }
+    }
+
+    /// Returns whether the receiver holds a lease because its parent fails to deliver.
+    pub fn is_starved(&self) -> bool {
+        self.lease.is_some_and(|lease| lease.is_starved && lease.cause != RepairCause::Offload)
     }
 
     pub fn is_unrequested(&self) -> bool {

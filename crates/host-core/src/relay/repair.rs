@@ -21,8 +21,9 @@ const LEASE_DURATION: Duration = Duration::from_secs(1);
 const HOLE_FRAME_COUNT: u64 = 2;
 /// Holes and unrequested repairs use spare capacity only, so that they cannot feed a collapse.
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
-/// A publisher with a longer queue is itself the likely cause of a descendant's lag.
-const MAX_LAG_REPAIR_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// A host with a longer queue accepts no offload. If it is the publisher, it is also the likely
+/// cause of a descendant's lag.
+const MAX_OPTIONAL_LEASE_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The frames that a failed parent has typically not forwarded by the time that it is suspected.
 const PUSH_WINDOW: Duration = Duration::from_millis(140);
 /// A backup upstream of the failed parent is ahead of it by their round trip plus this time.
@@ -65,7 +66,13 @@ impl Stream {
         for (route_id, position) in self.positions.range_mut(first_route..) {
             let missing = missing.take();
             let Some(upstream) = &mut position.upstream else { continue };
-            while let Some(action) = upstream.poll_action(links, missing, newest_capture_time) {
+            let may_form_cycle = |supplier| {
+                position.route.find_index(supplier) > Some(position.index)
+                    && position.outputs.iter().any(|output| output.lease.is_some())
+            };
+            while let Some(action) =
+                upstream.poll_action(links, missing, newest_capture_time, may_form_cycle)
+            {
                 let is_release = matches!(action, RepairAction::Release { .. });
                 actions.push((*route_id, action));
                 if !is_release {
@@ -133,7 +140,9 @@ impl Stream {
             incarnation: self.incarnation,
             route,
             cause,
-            is_starved: upstream.is_some_and(|upstream| upstream.is_starved),
+            is_starved: upstream.is_some_and(|upstream| {
+                upstream.is_starved || upstream.is_parent_released(links.now)
+            }),
             first_frame,
             holdings,
         };
@@ -168,12 +177,14 @@ impl Stream {
             }
             return RequestOutcome::Done;
         }
+        let has_long_queue =
+            links.endpoint.estimate_video_delay() >= MAX_OPTIONAL_LEASE_QUEUE_DELAY;
         // A publisher's queue delays its whole tree, so a further copy would increase the lag.
         if request.cause == RepairCause::Lag
             && !request.is_starved
             && position.upstream.is_none()
             && position.route.kind == TrackKind::Video
-            && links.endpoint.estimate_video_delay() >= MAX_LAG_REPAIR_QUEUE_DELAY
+            && has_long_queue
         {
             return RequestOutcome::Refused;
         }
@@ -185,6 +196,7 @@ impl Stream {
             is_starved: request.is_starved,
         };
         if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
+            output.released_until = now;
             let old_lease = output.lease;
             output.lease = old_lease.map(|old| Lease { granted_at: old.granted_at, ..lease });
             if let Some(end_frame) = old_lease.and_then(|old| old.first_pushed_frame) {
@@ -200,7 +212,13 @@ impl Stream {
         let is_independent = request.cause == RepairCause::Declined
             && position.route.get_node(position.index).parent == node.parent
             && position.upstream.as_ref().is_some_and(|upstream| upstream.is_supplied_by_parent());
-        if node.backup != Some(position.index) && !is_ahead && !is_independent {
+        let can_supply = if request.cause == RepairCause::Offload {
+            position.upstream.as_ref().is_none_or(|upstream| upstream.is_independent_of(peer))
+                && !has_long_queue
+        } else {
+            node.backup == Some(position.index) || is_ahead || is_independent
+        };
+        if !can_supply {
             return RequestOutcome::Refused;
         }
         if let Some(parent) = node.parent.filter(|_| request.cause == RepairCause::Silence) {

@@ -1,7 +1,9 @@
 //! The receiving side of repair: decides when and from whom a host requests one route's frames.
 //!
-//! The parent is never told to stop. Its copy is already planned, and its fragments are the
+//! A repair never tells the parent to stop. Its copy is already planned, and its fragments are the
 //! evidence on which the host switches back.
+
+mod supplier_search;
 
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::supplier_search::SupplierSearch;
 use crate::links::Links;
 use crate::message::RepairCause;
 
@@ -31,6 +34,8 @@ const SWITCH_BACK_DELAY: Duration = Duration::from_millis(150);
 const MAX_SWITCH_BACK_DOUBLINGS: u32 = 4;
 /// How long a host that declined or stalled is avoided.
 const EXCLUSION_TIME: Duration = Duration::from_millis(700);
+/// A starved host without another supplier asks again this soon, because a decline starts an offload.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
 /// A host is starved once its parent has sent no fragment for this long after a repair was due.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// The search for a supplier ends when no frame is known to have been published for this long.
@@ -113,6 +118,8 @@ pub(crate) struct Upstream {
     lease: Option<HeldLease>,
     /// A second request, to the backup, while a starved host tries other suppliers.
     standby_lease: Option<HeldLease>,
+    search: Option<SupplierSearch>,
+    parent_released_until: MonotonicTime,
     lease_count: u32,
     next_fetch_at: MonotonicTime,
 }
@@ -128,11 +135,8 @@ impl Upstream {
                 || other.parent.is_some_and(|parent| in_subtree[usize::from(parent)]);
         }
         let order = (1..usize::from(index)).chain([0]).chain(usize::from(index)..route.nodes.len());
-        // If only the link to the parent has failed, a child may get the stream from its backup.
-        let children = route.nodes.iter().filter(|other| {
-            other.parent == Some(index)
-                && other.backup.is_some_and(|backup| !in_subtree[usize::from(backup)])
-        });
+        // If only the link to the parent has failed, a child may get the stream elsewhere.
+        let children = route.nodes.iter().filter(|other| other.parent == Some(index));
         let outside_subtree = order.filter(|other| !in_subtree[*other]);
         let alternatives = outside_subtree
             .map(|other| &route.nodes[other])
@@ -152,6 +156,8 @@ impl Upstream {
             exclusions: Vec::new(),
             lease: None,
             standby_lease: None,
+            search: None,
+            parent_released_until: MonotonicTime::MIN,
             lease_count: 0,
             next_fetch_at: MonotonicTime::MIN,
         })
@@ -159,7 +165,10 @@ impl Upstream {
 
     /// Requests a lease at once if the same parent is being repaired on the `previous` route.
     pub fn inherit_repair(&mut self, now: MonotonicTime, previous: &Self) {
-        if self.parent != previous.parent || previous.parent_activity.is_current(now) {
+        if self.parent != previous.parent
+            || previous.parent_activity.is_current(now)
+            || previous.has_offload_lease()
+        {
             return;
         }
         (self.outage_since, self.is_starved) = (previous.outage_since, previous.is_starved);
@@ -194,6 +203,7 @@ impl Upstream {
             .lease
             .iter_mut()
             .chain(&mut self.standby_lease)
+            .chain(self.search.iter_mut().flat_map(|search| &mut search.trial_lease))
             .find(|lease| lease.supplier == from)
         {
             lease.activity.record_fragment(now, frame);
@@ -204,20 +214,32 @@ impl Upstream {
         self.lease.is_none() && !self.parent_declined
     }
 
+    /// Returns whether this host is starved, and no lease has delivered a fragment.
+    pub fn lacks_supplier(&self) -> bool {
+        self.is_starved
+            && self.lease.as_ref().is_none_or(|lease| lease.activity.latest_frame.is_none())
+    }
+
     pub fn handle_decline(&mut self, now: MonotonicTime, from: HostId) {
         self.parent_declined |= from == self.parent;
-        self.lease.take_if(|lease| lease.supplier == from);
-        self.exclude_host(now, from);
+        let is_declined = |lease: &mut HeldLease| lease.supplier == from;
+        let trial = self.search.as_mut().and_then(|search| search.trial_lease.take_if(is_declined));
+        // A host that declines an offload may still admit a repair.
+        if self.lease.take_if(is_declined).is_some() || trial.is_none() {
+            self.exclude_host(now, from);
+        }
     }
 
     /// Returns the next action, if any. Call it again after a `Release`.
     ///
-    /// `newest_capture_time` belongs to the newest frame that is known to have been published.
+    /// `newest_capture_time` belongs to the newest frame that is known to have been published. See
+    /// `review_supplier_search` for `may_form_cycle`.
     pub fn poll_action(
         &mut self,
         links: &Links,
         missing: Option<MissingFrame>,
         newest_capture_time: MonotonicTime,
+        may_form_cycle: impl Fn(HostId) -> bool,
     ) -> Option<RepairAction> {
         let now = links.now;
         self.exclusions.retain(|(_, until)| *until > now);
@@ -240,14 +262,18 @@ impl Upstream {
             self.end_outage();
         }
         self.is_starved = self.outage_since.is_some_and(|since| now - since >= STARVATION_TIMEOUT);
-        if let Some(action) = self.review_standby_lease(links, cause) {
+        let action = self.review_standby_lease(links, cause);
+        if let Some(action) = action.or_else(|| self.review_supplier_search(links, may_form_cycle))
+        {
             return Some(action);
         }
         let action = match cause {
             _ if self.lease.is_some() => {
                 self.review_lease(links, cause, is_overdue, stream_idle_time)
             }
-            Some(cause) => self.request_lease(links, cause),
+            Some(cause) => {
+                self.request_lease(links, cause).or_else(|| self.retry_lease(links, cause))
+            }
             None => None,
         };
         let needs_hole = is_overdue
@@ -330,6 +356,18 @@ impl Upstream {
         Some(RepairAction::Request { supplier, cause })
     }
 
+    /// Repeats the request to the host that has been excluded for the longest time.
+    fn retry_lease(&mut self, links: &Links, cause: RepairCause) -> Option<RepairAction> {
+        let &(supplier, _) = self.exclusions.iter().find(|&&(host, until)| {
+            self.is_starved
+                && links.now - (until - EXCLUSION_TIME) >= MIN_RETRY_INTERVAL
+                && ![Some(self.parent), self.backup].contains(&Some(host))
+                && links.is_reachable(host)
+        })?;
+        self.lease = Some(HeldLease::new(links.now, supplier, cause));
+        Some(RepairAction::Renew { supplier, cause })
+    }
+
     fn review_lease(
         &mut self,
         links: &Links,
@@ -338,6 +376,11 @@ impl Upstream {
         stream_idle_time: Duration,
     ) -> Option<RepairAction> {
         let now = links.now;
+        let is_parent_released = self.is_parent_released(now);
+        let cause = match cause {
+            None | Some(RepairCause::Lag) if is_parent_released => Some(RepairCause::Offload),
+            cause => cause,
+        };
         let lease = self.lease.as_mut()?;
         let supplier = lease.supplier;
         // The publisher has every frame, and what it had queued expires within one deadline.

@@ -4,6 +4,7 @@ mod edits;
 mod forwarding;
 mod messages;
 mod network;
+mod offload;
 mod parity;
 mod reconnect_policy;
 mod repair;

@@ -14,7 +14,7 @@ fn first_seeds_pass_and_exercise_repair_and_shedding() {
     let count_labels =
         |prefix| report.coverage.keys().filter(|label| label.starts_with(prefix)).count();
     let counts = ["fault:", "repair:", "plan:", "edit:", "change:"].map(count_labels);
-    assert_eq!(counts, [24, 4, 4, 4, 1], "{report}");
+    assert_eq!(counts, [24, 5, 4, 4, 1], "{report}");
 }
 
 #[test]
