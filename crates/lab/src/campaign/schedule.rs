@@ -27,6 +27,8 @@ const UPLINK_QUEUE_MS: u64 = 100;
 const FAULT_PERIOD_MS: u64 = 8000;
 /// This long after the last director fault, there is a leader and every replica has caught up.
 const CATCH_UP_MS: u64 = 1000;
+/// The multiples of this number draw a rolled-back majority.
+pub(super) const MAJORITY_ROLLBACK_PERIOD: u64 = 70;
 const RECOVERY_MS: u64 = 5000;
 /// How long the recovered session is checked.
 const OBSERVATION_MS: u64 = 2500;
@@ -49,6 +51,7 @@ fn loses_synced_data(kind: &Value) -> bool {
 struct ScheduleGenerator {
     random: Random,
     replica_count: u64,
+    rolls_back_majority: bool,
     faults: Vec<Value>,
     last_fault_end_ms: u64,
     /// When every replica has recovered from the director faults that were drawn so far.
@@ -64,6 +67,7 @@ impl ScheduleGenerator {
         Self {
             random,
             replica_count,
+            rolls_back_majority: seed.is_multiple_of(MAJORITY_ROLLBACK_PERIOD),
             faults: Vec::new(),
             last_fault_end_ms: 0,
             catch_up_end_ms: 0,
@@ -81,11 +85,14 @@ impl ScheduleGenerator {
     }
 
     fn draw_scenario(mut self) -> Value {
-        let has_single_failure = self.random.random_bool(0.3);
+        let has_single_failure = self.random.random_bool(0.3) && !self.rolls_back_majority;
         if has_single_failure {
             self.draw_single_failure();
         } else {
             self.draw_overlapping_faults();
+        }
+        if self.rolls_back_majority {
+            self.draw_majority_rollback();
         }
         let demand_ratio = self.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
         let session = self.draw_session(demand_ratio);
@@ -217,6 +224,7 @@ impl ScheduleGenerator {
                 }
                 0..5 => self.draw_link_failure(),
                 5..8 => self.draw_degradation(),
+                _ if self.rolls_back_majority => self.draw_degradation(),
                 _ => Value::Null,
             };
             let targets_director = fault.is_null();
@@ -238,7 +246,7 @@ impl ScheduleGenerator {
     }
 
     /// Replaces `kind` with a crash if a majority could otherwise lack data at one time. P7 then
-    /// holds only if another replica has each saved change, which a schedule cannot ensure.
+    /// holds only if another replica has each saved change, which independent faults do not ensure.
     /// Must be called for each director fault, in order of `start_ms`.
     fn limit_data_loss(&mut self, kind: &mut Value, start_ms: u64, duration_ms: u64) {
         if start_ms >= self.catch_up_end_ms {
@@ -252,6 +260,27 @@ impl ScheduleGenerator {
             self.lost_disk_count += 1;
         } else {
             *kind = json!("director_crash");
+        }
+    }
+
+    /// Rolls back a majority at one time. No director fault precedes that, so each other replica
+    /// holds every saved change. Those may be unavailable for longer than the majority.
+    fn draw_majority_rollback(&mut self) {
+        let start_ms = self.random.random_range(500..4000);
+        let rollback_count =
+            self.random.random_range(self.replica_count / 2 + 1..self.replica_count);
+        let first_replica = self.random.random_range(0..self.replica_count);
+        let outages =
+            ["director_crash", "director_pause", "director_partition", "director_power_loss"];
+        for offset in 0..self.replica_count {
+            let kind = if offset < rollback_count {
+                "director_disk_rollback"
+            } else {
+                self.choose_value(&outages)
+            };
+            let victim = json!({ "replica": (first_replica + offset) % self.replica_count });
+            let duration_ms = self.draw_log_uniform(50..FAULT_PERIOD_MS - start_ms);
+            self.add_fault(json!({ "kind": kind, "victim": victim }), start_ms, duration_ms);
         }
     }
 

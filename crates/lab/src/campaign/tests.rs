@@ -24,6 +24,18 @@ fn seeds_that_once_failed_pass() {
     assert!(assert_seeds_pass(seeds).schedule_count > 0);
 }
 
+#[test]
+fn schedules_with_a_rolled_back_majority_pass() {
+    let seeds = (1..=8).map(|index| index * schedule::MAJORITY_ROLLBACK_PERIOD);
+    for seed in seeds.clone() {
+        let schedule = generate_schedule(seed);
+        let replica_count = if schedule.contains("replica_count = 3") { 3 } else { 5 };
+        let rollback_count = schedule.matches("director_disk_rollback").count();
+        assert!(2 * rollback_count > replica_count, "{schedule}");
+    }
+    assert_seeds_pass(seeds);
+}
+
 /// Each schedule has one `drop_media` fault next to a publisher whose repairs fill its uplink.
 #[test]
 fn a_repair_on_a_full_uplink_passes_at_any_fault_time() {
