@@ -95,6 +95,7 @@ pub struct Endpoint {
     pacer: Pacer,
     /// The links that carry the padding of the current capacity probe, in turn.
     padding_links: VecDeque<usize>,
+    audio_rate_bps: u64,
     next_sequence: u64,
     now: MonotonicTime,
 }
@@ -123,6 +124,7 @@ impl Endpoint {
             link_indexes: SmallMap::default(),
             scheduler: Scheduler::default(),
             padding_links: VecDeque::new(),
+            audio_rate_bps: 0,
             next_sequence: 0,
             now,
         }
@@ -279,15 +281,20 @@ impl Endpoint {
         compute_send_time(control + audio + video, self.get_send_rate_bps())
     }
 
-    /// Returns how long a new `Video` message waits. It passes the deferred messages, and signaling
-    /// passes it.
+    /// Sets the wire bitrate of the `Audio` messages that `estimate_video_delay` expects.
+    pub fn set_audio_rate(&mut self, audio_rate_bps: u64) {
+        self.audio_rate_bps = audio_rate_bps;
+    }
+
+    /// Returns how long a new `Video` message waits. It passes the deferred messages, and later
+    /// signaling and audio pass it.
     pub fn estimate_video_delay(&self) -> Duration {
         let [control, audio, video, deferred] = self.scheduler.queued_bytes;
         let rate_bps = self.get_send_rate_bps();
-        compute_send_time(
-            control + audio + video - deferred,
-            rate_bps - estimate_signaling_bps(rate_bps),
-        )
+        let media_rate_bps = rate_bps - estimate_signaling_bps(rate_bps);
+        // `audio_rate_bps` is declared, and can exceed what the encoders send.
+        let video_rate_bps = media_rate_bps.saturating_sub(self.audio_rate_bps).max(rate_bps / 4);
+        compute_send_time(control + audio + video - deferred, video_rate_bps)
     }
 
     fn get_send_rate_bps(&self) -> u64 {

@@ -104,7 +104,7 @@ pub(super) fn admit_outputs(
     leaving: bool,
 ) -> BTreeSet<HostId> {
     let restrictions = find_copies_over_budget(links, streams, offloader);
-    let mut monitoring_hosts = BTreeSet::new();
+    let (mut monitoring_hosts, mut audio_rate_bps) = (BTreeSet::new(), 0);
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
         let is_active = stream.is_active(links.now);
@@ -141,6 +141,9 @@ pub(super) fn admit_outputs(
                 output.one_way_delay = links.get_round_trip(output.host) / 2;
                 if output.sending && is_active {
                     monitoring_hosts.insert(output.host);
+                    if position.route.kind == TrackKind::Audio && Some(route) == current_route {
+                        audio_rate_bps += position.route.wire_bitrate_bps();
+                    }
                 }
                 output.lease.is_none_or(|lease| output.sending && lease.expires_at > links.now)
             });
@@ -149,6 +152,7 @@ pub(super) fn admit_outputs(
             }
         }
     }
+    links.endpoint.set_audio_rate(audio_rate_bps);
     monitoring_hosts
 }
 

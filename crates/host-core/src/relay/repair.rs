@@ -171,14 +171,16 @@ impl Stream {
             return RequestOutcome::Refused;
         };
         let peer_end_frame = request.first_frame + request.holdings.len() as u64;
+        let video_delay = links.endpoint.estimate_video_delay();
         if request.cause == RepairCause::Hole {
-            if links.endpoint.queue_delay() < MAX_SPARE_QUEUE_DELAY {
+            let is_video_queued =
+                position.route.kind == TrackKind::Video && video_delay >= MAX_SPARE_QUEUE_DELAY;
+            if links.endpoint.queue_delay() < MAX_SPARE_QUEUE_DELAY && !is_video_queued {
                 self.send_backfill(links, peer, request, peer_end_frame);
             }
             return RequestOutcome::Done;
         }
-        let has_long_queue =
-            links.endpoint.estimate_video_delay() >= MAX_OPTIONAL_LEASE_QUEUE_DELAY;
+        let has_long_queue = video_delay >= MAX_OPTIONAL_LEASE_QUEUE_DELAY;
         // A publisher's queue delays its whole tree, so a further copy would increase the lag.
         if request.cause == RepairCause::Lag
             && !request.is_starved
