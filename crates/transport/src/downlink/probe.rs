@@ -15,6 +15,8 @@ const PADDING_TIMEOUT: Duration = Duration::from_millis(450);
 /// queue is idle between bursts.
 const MAX_SATURATED_RATE_FACTOR: f64 = 1.25;
 const MAX_BURSTY_RATE_FACTOR: f64 = 1.7;
+/// A downlink delivers no less when it is offered more, so a lower rate shows that the senders slowed.
+const MIN_BURSTY_RATE_FACTOR: f64 = 0.75;
 /// At a bottleneck, padding lowers the delivery ratio and the other traffic to at most this share.
 const MAX_DELIVERY_FACTOR: f64 = 0.75;
 /// Jitter behind a bottleneck can raise the measured rate, so only this share of it counts.
@@ -89,7 +91,7 @@ impl Probe {
             && delivery_factor <= MAX_DELIVERY_FACTOR
             && period.compute_unpadded_rate_bps()
                 <= self.baseline.compute_rate_bps() * MAX_DELIVERY_FACTOR
-            && rate_factor <= MAX_BURSTY_RATE_FACTOR;
+            && (MIN_BURSTY_RATE_FACTOR..=MAX_BURSTY_RATE_FACTOR).contains(&rate_factor);
         (is_saturated || is_dropping).then_some(period)
     }
 
