@@ -27,6 +27,7 @@ pub struct TestHost {
     pub frames: Vec<DeliveredFrame>,
     pub events: Vec<HostEvent>,
     pub reports: Vec<HostReport>,
+    pub ping_count: usize,
 }
 
 pub struct Network {
@@ -132,7 +133,13 @@ impl Network {
         core.handle_director_connected(self.now, Duration::ZERO);
         core.handle_director_message(self.now, welcome);
         core.handle_director_message(self.now, DirectorMessage::Snapshot(Box::new(snapshot)));
-        TestHost { core, frames: Vec::new(), events: Vec::new(), reports: Vec::new() }
+        TestHost {
+            core,
+            frames: Vec::new(),
+            events: Vec::new(),
+            reports: Vec::new(),
+            ping_count: 0,
+        }
     }
 
     pub fn get_timestamp(&self) -> SessionTimestamp {
@@ -259,6 +266,7 @@ impl Network {
             }
         }
         while let Some(message) = host.core.poll_director_message() {
+            host.ping_count += usize::from(matches!(message, HostMessage::Ping { .. }));
             if let HostMessage::Ping { sent_at } = message
                 && self.answers_pings
             {
