@@ -66,7 +66,7 @@ The unchanged campaign, on new seeds each time:
 
 An overloaded plan can leave a running subscription `unprotected` without any failure. If its parent then fails during a director outage, and no
 uplink has room, it freezes until the outage ends. P3 excludes such subscriptions, but the checker does not, so the seed fails. That happened in 3 of
-2,477 narrowed seeds with one failure of 2.7 s.
+2,477 narrowed seeds with one failure of 2.7 s. [offload.md](offload.md) has the remedy.
 
 At a demand of 0.67, new load on a full host can shed a running video subscription until a route retires, about 600 ms later. Seed 462648
 did that on commit `e5ea6a0`. It passes on later commits without a change aimed at it, so the cause probably remains.

@@ -25,3 +25,10 @@ intervals of 30 ms or more. Real stalls could pay for that, but `stalls` (simula
 
 Seed 454664 reached 100.3% with jumps of 28 and 157 ms, so the longest shorter interval is now omitted in addition.
 No rule covers any number of jumps, because a host has no other clock with which to compare.
+
+## TCP acknowledgements
+
+Seed 918769 reached 100.1% on a host under `director_delay`. The simulator counted each acknowledgement when its message entered the delay,
+2.4 s before the host could know of it, and now counts it on delivery. The search also found two real gaps: the margin of 0.3% held only four
+acknowledgements at 0.8 Mbps, and a message of many segments was charged one. The margin now holds at least eight, which costs 0.3% of that uplink
+and nothing above 1.6 Mbps. Sixteen in addition to the margin would cost it 1.1%.
