@@ -139,7 +139,7 @@ pub struct RepairRequest {
     pub incarnation: Incarnation,
     pub route: RouteId,
     pub cause: RepairCause,
-    /// Whether the parent has stopped delivering even late frames.
+    /// Whether the parent has stopped delivering even late frames or, for `Offload`, may have.
     pub is_starved: bool,
     pub first_frame: u64,
     /// What the sender has of `first_frame` and the frames after it.

@@ -51,6 +51,8 @@ enum Tier {
     Planned,
     /// Such a lease displaces no planned copy, whose receiver may have no other supplier.
     Unplanned,
+    /// An offload whose receiver still has its previous supplier.
+    Trial,
     /// A child that has found another supplier on request.
     Released,
 }
@@ -186,6 +188,10 @@ fn find_copies_over_budget(
             Candidate {
                 tier: match precedence {
                     _ if links.now < output.released_until => Tier::Released,
+                    Precedence::OtherLease {
+                        is_starved: Reverse(false),
+                        cause: Reverse(RepairCause::Offload),
+                    } => Tier::Trial,
                     Precedence::OtherLease { .. } | Precedence::UnrequestedLease => Tier::Unplanned,
                     _ => Tier::Planned,
                 },
@@ -209,24 +215,30 @@ fn find_copies_over_budget(
     let mut restrictions = BTreeMap::new();
     for candidate in candidates {
         let needs_headroom = candidate.kind == TrackKind::Video
+            && candidate.tier != Tier::Trial
             && matches!(
                 candidate.precedence,
-                Precedence::OtherLease { is_starved: Reverse(false), cause } if cause.0 != RepairCause::Offload
+                Precedence::OtherLease { is_starved: Reverse(false), .. }
             );
         let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
-        let restriction = if candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
-            remaining_bps -= candidate.bitrate_bps;
-            select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
-        } else if candidate.tier == Tier::Released {
-            Some(Restriction::Suspended)
-        } else if candidate.precedence == Precedence::BypassedChild {
-            Some(Restriction::Bypassed)
-        } else {
-            if candidate.is_starved && !has_decreased {
-                offloader.record_shortfall(links.now, candidate.bitrate_bps - remaining_bps);
-            }
-            Some(Restriction::Shed)
-        };
+        // The trial would take the capacity that this host has freed for a starved one.
+        let is_refused = candidate.tier == Tier::Trial
+            && candidate.kind == TrackKind::Video
+            && offloader.has_shortfall();
+        let restriction =
+            if !is_refused && candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
+                remaining_bps -= candidate.bitrate_bps;
+                select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
+            } else if candidate.tier == Tier::Released {
+                Some(Restriction::Suspended)
+            } else if candidate.precedence == Precedence::BypassedChild {
+                Some(Restriction::Bypassed)
+            } else {
+                if candidate.is_starved && !has_decreased {
+                    offloader.record_shortfall(links.now, candidate.bitrate_bps - remaining_bps);
+                }
+                Some(Restriction::Shed)
+            };
         restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
     }
     restrictions
@@ -272,7 +284,9 @@ fn rank_output(
         None if node.backup.is_none() => Precedence::ChildWithoutBackup,
         None => Precedence::Child,
         Some(_) if output.is_unrequested() => Precedence::UnrequestedLease,
-        Some(lease) if node.backup == Some(position.index) => {
+        Some(lease)
+            if node.backup == Some(position.index) && lease.cause != RepairCause::Offload =>
+        {
             let get_parent = |node: &RouteNode| Some(*position.route.get_node(node.parent?));
             let reaches_parent =
                 get_parent(node).is_some_and(|parent| links.is_reachable(parent.host));

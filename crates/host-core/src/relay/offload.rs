@@ -47,6 +47,10 @@ impl Offloader {
             Some(Shortfall { bitrate_bps, started_at, expires_at: now + SHORTFALL_DURATION });
     }
 
+    pub fn has_shortfall(&self) -> bool {
+        self.shortfall.is_some()
+    }
+
     /// Sends `Signal::OffloadRequest` for each released copy whose capacity is needed, and for
     /// further copies during a shortfall.
     pub fn send_due_requests(&mut self, links: &mut Links, streams: &Streams) {
@@ -60,7 +64,7 @@ impl Offloader {
         let active_streams = streams.values().filter(|stream| stream.is_active(now));
         for position in active_streams.filter_map(|stream| stream.get_current_position()) {
             for output in &position.outputs {
-                if output.sending && self.shortfall.is_none() {
+                if output.sending && !self.has_shortfall() {
                     continue;
                 }
                 if now < output.released_until {

@@ -141,7 +141,11 @@ impl Stream {
             route,
             cause,
             is_starved: upstream.is_some_and(|upstream| {
-                upstream.is_starved || upstream.is_parent_released(links.now)
+                if cause == RepairCause::Offload {
+                    upstream.is_parent_released(links.now)
+                } else {
+                    upstream.is_starved
+                }
             }),
             first_frame,
             holdings,
