@@ -43,12 +43,12 @@ export function* checkDownlinkShedding(record) {
     const { host, statuses } = impairment;
     const isReport = (entry) => entry.host === host && entry.cause === "downlink_capacity";
     const hasReport = ({ shed }) => shed.some(isReport);
-    if (
-      !statuses.some(hasReport) ||
-      !listStatuses(record, impairment, RECOVERY_MS, impairment).every(hasReport)
-    ) {
-      yield `no subscription of host=${host} is shed with cause=downlink_capacity`;
-    }
+    const message = `no subscription of host=${host} is shed with cause=downlink_capacity`;
+    const unreported = listStatuses(record, impairment, RECOVERY_MS, impairment).findLast(
+      (status) => !hasReport(status),
+    );
+    if (!statuses.some(hasReport)) yield `${message} in any status`;
+    else if (unreported) yield `${message} at elapsedMs=${unreported.timeMs - impairment.startMs}`;
     const startMs = impairment.startMs + RECOVERY_MS;
     const shedVideo = statuses
       .filter(({ timeMs }) => overlapsInterval({ ...impairment, startMs }, timeMs))
