@@ -205,7 +205,7 @@ impl Connection {
         context.downlink.record_packet(now, &packet, &context.stalls);
         // The peer would attribute either delay to its uplink.
         if context.stalls.explains_delay(now - queue_delay, queue_delay)
-            || (context.downlink.is_queue_occupied && queue_delay >= QUEUE_THRESHOLD)
+            || (context.downlink.is_queue_occupied() && queue_delay >= QUEUE_THRESHOLD)
         {
             self.received.discard_arrival_time();
         } else {

@@ -2,26 +2,30 @@
 //!
 //! An overloaded downlink delays or drops the packets of every link. A growing queue identifies it
 //! directly. Loss can have other causes, so it starts a probe: peers add padding, which raises the
-//! receive rate unless the downlink is the bottleneck. Smaller probes later show whether the
-//! capacity has grown, before any subscription is restored.
+//! receive rate unless the downlink is the bottleneck. Short queues start a probe at the rate of
+//! the subscriptions. Smaller probes later show whether the capacity has grown, before any
+//! subscription is restored.
 
+mod demand_probing;
 mod history;
 mod loss_probing;
 mod probe;
 mod reserve;
 mod sample;
+mod shared_queue;
 
 use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::demand_probing::{DEMAND_PROBE_DURATION, DemandProbing};
 use self::history::{BOTTLENECK_DELAY, SampleHistory};
 use self::loss_probing::LossProbing;
-pub use self::probe::PROBE_DURATION;
-use self::probe::{Probe, ProbePurpose};
+use self::probe::{PROBE_DURATION, Probe, ProbePurpose};
 use self::reserve::Reserve;
 pub use self::sample::InboundPacket;
 use self::sample::Sample;
+use self::shared_queue::SharedQueueDetector;
 use crate::stall_history::StallHistory;
 
 /// A rate within this share of the estimate does not contradict it.
@@ -31,9 +35,11 @@ const MIN_OVERLOAD_SHARE: f64 = 0.7;
 /// The padding of a probe for loss, as a multiple of what the peers already send.
 const LOSS_PADDING_FACTOR: f64 = 1.5;
 /// The total rate of a probe for an increase, as a multiple of the estimate. The first adds 30 ms
-/// to the queue of an unchanged bottleneck. The second follows a probe that met none.
+/// to the queue of an unchanged bottleneck. The second follows a probe that exceeded it.
 const FIRST_PROBE_FACTOR: f64 = 1.25;
 const REPEATED_PROBE_FACTOR: f64 = 1.5;
+/// An inconclusive probe may have just missed the bottleneck, so the next adds only this much.
+const PROBE_FACTOR_STEP: f64 = 0.1;
 /// The retransmissions of what a probe displaced can cause further loss for this long.
 const PROBE_RECOVERY_TIME: Duration = Duration::from_millis(400);
 const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
@@ -58,16 +64,22 @@ struct Estimate {
     inconclusive_probe_count: u32,
 }
 
+/// The padding that all peers of a probe send together.
+pub struct Padding {
+    pub rate_bps: u64,
+    pub duration: Duration,
+}
+
 pub struct DownlinkEstimator {
     /// The IP rate of all the host's subscriptions, whether or not they are served.
     pub demand_bps: u64,
-    /// Whether the latest packets waited at this downlink rather than at their senders' uplinks.
-    pub is_queue_occupied: bool,
     pub decrease_count: u64,
     estimate: Option<Estimate>,
     history: SampleHistory,
     probe: Option<Probe>,
-    unrequested_padding_bps: Option<u64>,
+    unrequested_padding: Option<Padding>,
+    shared_queue: SharedQueueDetector,
+    demand_probing: DemandProbing,
     loss_probing: LossProbing,
     hold_time: Duration,
     increased_at: MonotonicTime,
@@ -77,12 +89,13 @@ impl DownlinkEstimator {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
             demand_bps: 0,
-            is_queue_occupied: false,
             decrease_count: 0,
             estimate: None,
             history: SampleHistory::new(now),
             probe: None,
-            unrequested_padding_bps: None,
+            unrequested_padding: None,
+            shared_queue: SharedQueueDetector::new(now),
+            demand_probing: DemandProbing::new(),
             loss_probing: LossProbing::new(),
             hold_time: MIN_HOLD_TIME,
             increased_at: MonotonicTime::MIN,
@@ -100,9 +113,14 @@ impl DownlinkEstimator {
             .map_or(0, |estimate| (estimate.capacity_bps * estimate.reserve.get_share()) as u64)
     }
 
-    /// Returns the rate of the padding that the caller must now request for `PROBE_DURATION`.
-    pub fn take_padding_request_bps(&mut self) -> Option<u64> {
-        self.unrequested_padding_bps.take()
+    /// Returns whether the latest packets waited at this downlink, not at their senders' uplinks.
+    pub fn is_queue_occupied(&self) -> bool {
+        self.shared_queue.is_occupied()
+    }
+
+    /// Returns the padding that the caller must now request.
+    pub fn take_padding_request(&mut self) -> Option<Padding> {
+        self.unrequested_padding.take()
     }
 
     pub fn record_packet(
@@ -120,7 +138,7 @@ impl DownlinkEstimator {
         if self.history.try_finish_sample(now) {
             self.evaluate_history(now, stalls);
         }
-        self.is_queue_occupied &= packet.queue_delay >= BOTTLENECK_DELAY;
+        self.shared_queue.record_packet(now, packet);
         self.history.record_packet(now, packet);
         if let Some(probe) = &mut self.probe {
             probe.record_packet(now, packet);
@@ -128,23 +146,34 @@ impl DownlinkEstimator {
     }
 
     fn evaluate_history(&mut self, now: MonotonicTime, stalls: &StallHistory) {
-        self.is_queue_occupied = match &mut self.estimate {
-            Some(estimate) => {
-                estimate.reserve.handle_sample(now, &self.history);
-                self.history.get_queue_delay() >= BOTTLENECK_DELAY
-            }
-            None => self.history.has_new_queue(),
-        };
+        if let Some(estimate) = &mut self.estimate {
+            estimate.reserve.handle_sample(now, &self.history);
+        }
+        let demand_bps = self.demand_bps as f64;
         let is_valid = |period: &Sample| !period.is_distorted_by_stalls(now, stalls);
-        if let Some(period) = self.history.find_standing_queue().filter(is_valid) {
+        let saturated_period = (self.history.find_standing_queue())
+            .or_else(|| self.demand_probing.find_saturated_period(now, &self.history, demand_bps));
+        if let Some(period) = saturated_period.filter(is_valid) {
             self.handle_overload(now, period.compute_rate_bps());
         } else if self.probe.is_none()
             && let Some(period) = self.history.find_sustained_loss().filter(is_valid)
         {
             self.handle_loss(now, period);
         }
-        if self.probe.is_none() && !self.history.is_receiving_padding() {
+        if self.probe.is_some() || self.history.is_receiving_padding() {
+            return;
+        }
+        if self.estimate.is_some() {
             self.review_estimate(now);
+        } else if let Some(padding_bps) = self.demand_probing.try_start_probe(
+            now,
+            &self.history,
+            &self.shared_queue,
+            demand_bps,
+            stalls,
+        ) {
+            self.unrequested_padding =
+                Some(Padding { rate_bps: padding_bps as u64, duration: DEMAND_PROBE_DURATION });
         }
     }
 
@@ -182,7 +211,8 @@ impl DownlinkEstimator {
         padding_bps: f64,
     ) {
         self.probe = Some(Probe::new(now, purpose, baseline));
-        self.unrequested_padding_bps = Some(padding_bps as u64);
+        self.unrequested_padding =
+            Some(Padding { rate_bps: padding_bps as u64, duration: PROBE_DURATION });
     }
 
     fn finish_loss_probe(&mut self, now: MonotonicTime, probe: &Probe, stalls: &StallHistory) {
@@ -196,7 +226,7 @@ impl DownlinkEstimator {
     fn handle_overload(&mut self, now: MonotonicTime, capacity_bps: f64) {
         let queue_delay = self.history.get_queue_delay();
         self.history.clear();
-        self.probe = None;
+        (self.probe, self.demand_probing) = (None, DemandProbing::new());
         if let Some(estimate) = &mut self.estimate
             && capacity_bps > estimate.capacity_bps * (1.0 - RATE_TOLERANCE)
         {
@@ -253,8 +283,13 @@ impl DownlinkEstimator {
             self.increased_at = now;
         }
         let has_met_bottleneck = probe.has_met_bottleneck();
-        estimate.probe_factor =
-            if has_met_bottleneck { FIRST_PROBE_FACTOR } else { REPEATED_PROBE_FACTOR };
+        estimate.probe_factor = if has_met_bottleneck {
+            FIRST_PROBE_FACTOR
+        } else if is_exceeded {
+            REPEATED_PROBE_FACTOR
+        } else {
+            REPEATED_PROBE_FACTOR.min(estimate.probe_factor + PROBE_FACTOR_STEP)
+        };
         (estimate.next_probe_at, estimate.inconclusive_probe_count) = if is_exceeded {
             (now, 0)
         } else if has_met_bottleneck {

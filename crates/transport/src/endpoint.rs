@@ -202,8 +202,8 @@ impl Endpoint {
     ) -> Result<(), DatagramError> {
         let now = self.advance_clock(now);
         let result = self.dispatch_datagram(now, source, datagram);
-        if let Some(padding_bps) = self.context.downlink.take_padding_request_bps() {
-            self.request_padding(padding_bps);
+        if let Some(padding) = self.context.downlink.take_padding_request() {
+            self.request_padding(padding);
         }
         let counters = &mut self.context.counters;
         counters.received_datagrams += 1;

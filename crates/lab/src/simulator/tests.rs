@@ -101,9 +101,14 @@ fn repair_does_not_overload_downlinks_with_little_headroom() {
         host_defaults = { downlink = "17.5Mbps", queue = "300ms" }
         sessions = [{ generator = { host_count = 12 } }]
     "#;
-    let report = check_workload(&expand_text(text, 3));
-    assert!(report.passed, "{report}");
-    assert!(report.metrics.missed_frames * 1000 < report.metrics.expected_frames, "{report}");
+    for seed in [3, 4] {
+        let report = check_workload(&expand_text(text, seed));
+        assert!(report.passed, "seed={seed}: {report}");
+        assert!(
+            report.metrics.missed_frames * 1000 < report.metrics.expected_frames,
+            "seed={seed}: {report}"
+        );
+    }
 }
 
 #[test]

@@ -14,6 +14,8 @@ const MAX_SAMPLE_COUNT: usize = 14;
 const STANDING_QUEUE_DURATION: Duration = Duration::from_millis(640);
 /// This many samples show that a queue has formed, or that an overload has ended.
 const RECENT_SAMPLE_COUNT: usize = 4;
+/// One stall or one keyframe delays the packets of fewer consecutive samples.
+const DELAYED_SAMPLE_COUNT: usize = 3;
 /// A period in which every packet waited this long had no idle time.
 pub const BOTTLENECK_DELAY: Duration = Duration::from_millis(5);
 /// A shorter queue that drops nothing leaves frames on time.
@@ -23,7 +25,8 @@ const MIN_QUEUE_GROWTH: Duration = Duration::from_millis(15);
 /// The mean deviation of the rate up to which it is constant, by the strength of the other evidence.
 const MAX_GROWING_QUEUE_DEVIATION: f64 = 0.25;
 const MAX_STANDING_QUEUE_DEVIATION: f64 = 0.05;
-const MAX_NEW_QUEUE_DEVIATION: f64 = 0.025;
+/// In one queue, the mean delay of a sample exceeds its least delay by at most half its duration.
+const MAX_DELAY_SPREAD: Duration = Duration::from_millis(25);
 /// The loss that suggests an overload, without and with a standing queue.
 const MIN_UNQUEUED_LOSS_RATIO: f64 = 0.1;
 const MIN_QUEUED_LOSS_RATIO: f64 = 0.01;
@@ -101,11 +104,38 @@ impl SampleHistory {
         self.samples.front().is_some_and(Sample::has_padding)
     }
 
-    /// Returns whether several links have just begun to share a queue.
-    pub fn has_new_queue(&self) -> bool {
-        self.find_period(RECENT_SAMPLE_COUNT)
-            .is_some_and(|period| period.has_shared_queue() && period.is_mostly_video())
-            && self.has_constant_rate(RECENT_SAMPLE_COUNT, MAX_NEW_QUEUE_DEVIATION)
+    /// Returns the least mean delay of the newest `DELAYED_SAMPLE_COUNT` samples.
+    pub fn compute_sustained_delay(&self) -> Duration {
+        let samples = self.samples.iter().take(DELAYED_SAMPLE_COUNT);
+        samples.map(Sample::compute_mean_queue_delay).min().unwrap_or_default()
+    }
+
+    /// Returns the newest samples, unless their loss alone suggests an overload.
+    pub fn find_period_of_low_loss(&self) -> Option<Sample> {
+        (self.find_period(RECENT_SAMPLE_COUNT / 2))
+            .filter(|period| period.compute_loss_ratio() < MIN_UNQUEUED_LOSS_RATIO)
+    }
+
+    /// Returns the period of a shared queue that overflowed or grew while padding arrived.
+    pub fn find_padded_queue(&self) -> Option<Sample> {
+        let period = self.find_period(RECENT_SAMPLE_COUNT).filter(Sample::has_shared_queue)?;
+        let oldest = &self.samples[RECENT_SAMPLE_COUNT - 1];
+        let newer_half = self.merge_samples(RECENT_SAMPLE_COUNT / 2);
+        let is_overflowing = period.has_shared_loss()
+            && period.compute_loss_ratio() >= MIN_UNQUEUED_LOSS_RATIO
+            && newer_half.min_queue_delay >= QUEUE_THRESHOLD;
+        let is_growing = newer_half.min_queue_delay
+            >= DECREASE_THRESHOLD.max(oldest.min_queue_delay + MIN_QUEUE_GROWTH);
+        let total_spread: Duration = (self.samples.iter().take(RECENT_SAMPLE_COUNT))
+            .map(|sample| sample.compute_mean_queue_delay() - sample.min_queue_delay)
+            .sum();
+        let is_saturated = (is_overflowing || is_growing)
+            && oldest.has_padding()
+            && newer_half.has_padding()
+            && newer_half.has_shared_queue()
+            && total_spread <= MAX_DELAY_SPREAD * RECENT_SAMPLE_COUNT as u32
+            && self.has_constant_rate(RECENT_SAMPLE_COUNT, MAX_GROWING_QUEUE_DEVIATION);
+        is_saturated.then_some(period)
     }
 
     /// Returns the period of a shared queue that is long or overflows heavily. It needs no probe.

@@ -30,6 +30,7 @@ pub struct InboundPacket {
 pub struct Sample {
     pub duration: Duration,
     pub min_queue_delay: Duration,
+    total_queue_delay: Duration,
     ip_bytes: usize,
     video_bytes: usize,
     padding_bytes: usize,
@@ -46,6 +47,7 @@ impl Sample {
     pub const EMPTY: Self = Self {
         duration: Duration::ZERO,
         min_queue_delay: Duration::MAX,
+        total_queue_delay: Duration::ZERO,
         ip_bytes: 0,
         video_bytes: 0,
         padding_bytes: 0,
@@ -64,6 +66,7 @@ impl Sample {
         *self = self.merge_with(&Self {
             duration: interval,
             min_queue_delay: packet.queue_delay,
+            total_queue_delay: packet.queue_delay,
             ip_bytes: packet.ip_bytes,
             video_bytes: count_bytes_if(packet.ip_bytes >= MIN_VIDEO_PACKET_BYTES),
             padding_bytes: count_bytes_if(packet.is_requested_padding),
@@ -80,6 +83,7 @@ impl Sample {
         Self {
             duration: self.duration + other.duration,
             min_queue_delay: self.min_queue_delay.min(other.min_queue_delay),
+            total_queue_delay: self.total_queue_delay + other.total_queue_delay,
             ip_bytes: self.ip_bytes + other.ip_bytes,
             video_bytes: self.video_bytes + other.video_bytes,
             padding_bytes: self.padding_bytes + other.padding_bytes,
@@ -103,6 +107,10 @@ impl Sample {
     pub fn compute_loss_ratio(&self) -> f64 {
         let lost_count = self.lost_count.max(0);
         lost_count as f64 / (self.packet_count + lost_count).max(1) as f64
+    }
+
+    pub fn compute_mean_queue_delay(&self) -> Duration {
+        self.total_queue_delay / self.packet_count.max(1) as u32
     }
 
     pub fn has_padding(&self) -> bool {

@@ -70,11 +70,11 @@ impl Downlink {
     }
 
     fn send_padding(&mut self) {
-        if let Some(padding_bps) = self.estimator.take_padding_request_bps()
+        if let Some(padding) = self.estimator.take_padding_request()
             && self.sends_padding
         {
-            let duration_ms = PROBE_DURATION.as_millis() as i64;
-            let packet_count = padding_bps as i64 * duration_ms / 8000 / PACKET_BYTES as i64;
+            let duration_ms = padding.duration.as_millis() as i64;
+            let packet_count = padding.rate_bps as i64 * duration_ms / 8000 / PACKET_BYTES as i64;
             self.padding_times_ms = (0..packet_count)
                 .rev()
                 .map(|index| self.now_ms + ROUND_TRIP_MS + index * duration_ms / packet_count)
@@ -125,6 +125,18 @@ fn bottleneck_is_measured_and_held_until_it_ends() {
         downlink.capacity_bps = 100_000_000;
         downlink.advance_ms(4000);
         assert_eq!(downlink.count_served_tracks(), TRACK_COUNT, "capacity_bps={capacity_bps}");
+    }
+}
+
+#[test]
+fn capacity_between_the_traffic_and_the_demand_is_measured() {
+    for (demand_bps, is_limiting) in [(30_000_000, true), (18_000_000, false)] {
+        let mut downlink = Downlink::new(17_500_000, 100_000);
+        downlink.estimator.demand_bps = demand_bps;
+        downlink.advance_ms(1000);
+        let percent = downlink.estimator.get_capacity_bps().map(|bps| bps / 175_000);
+        let is_accurate = percent.map(|percent| (95..=100).contains(&percent));
+        assert_eq!(is_accurate, is_limiting.then_some(true), "demand_bps={demand_bps}");
     }
 }
 

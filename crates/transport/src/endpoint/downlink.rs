@@ -5,13 +5,14 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use super::Endpoint;
-use crate::downlink::PROBE_DURATION;
+use crate::downlink::Padding;
 use crate::frame::PaddingRequest;
 
 /// Several peers share a probe, so that no single uplink or path determines its result.
 const MIN_PROBE_PEER_COUNT: u64 = 3;
 const MAX_PROBE_PEER_COUNT: u64 = 8;
-const MIN_PADDING_BPS_PER_PEER: u64 = 100_000;
+/// A peer sends at least 125 packets a second, so a smaller share only raises the packet rate.
+const MIN_PADDING_BPS_PER_PEER: u64 = 400_000;
 /// Heavy loss makes working peers suspected, so only this much silence excludes one from a probe.
 const MAX_PEER_SILENCE: Duration = Duration::from_millis(700);
 
@@ -31,9 +32,9 @@ impl Endpoint {
         self.context.downlink.demand_bps = demand_bps;
     }
 
-    /// Divides `padding_bps` among random peers. Nearer ones wait, so that it all arrives together.
-    pub(crate) fn request_padding(&mut self, padding_bps: u64) {
-        let peer_count = (padding_bps / MIN_PADDING_BPS_PER_PEER)
+    /// Divides `padding` among random peers. Nearer ones wait, so that it all arrives together.
+    pub(crate) fn request_padding(&mut self, padding: Padding) {
+        let peer_count = (padding.rate_bps / MIN_PADDING_BPS_PER_PEER)
             .clamp(MIN_PROBE_PEER_COUNT, MAX_PROBE_PEER_COUNT);
         let round_trips = (self.links.iter().enumerate())
             .filter_map(|(index, link)| {
@@ -45,10 +46,10 @@ impl Endpoint {
         let max_round_trip = round_trips.iter().map(|(_, time)| *time).max().unwrap_or_default();
         self.context.counters.downlink_probes += 1;
         for &(index, round_trip) in &round_trips {
-            let rate_kbps = padding_bps / 1000 / round_trips.len() as u64;
+            let rate_kbps = padding.rate_bps / 1000 / round_trips.len() as u64;
             let request = PaddingRequest {
                 delay_ms: (max_round_trip - round_trip).as_millis().try_into().unwrap_or(u8::MAX),
-                duration_ms: PROBE_DURATION.as_millis() as u8,
+                duration_ms: padding.duration.as_millis() as u8,
                 rate_kbps: rate_kbps.try_into().unwrap_or(u16::MAX),
             };
             self.modify_connection(index, |connection| connection.padding_request = Some(request));

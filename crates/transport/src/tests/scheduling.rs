@@ -4,6 +4,7 @@ use trackmesh_protocol::ids::HostId;
 
 use super::network::{LIMIT_BPS, Network};
 use super::workload::submit_media;
+use crate::downlink::Padding;
 use crate::{MAX_DATAGRAM_BYTES, MAX_MEDIA_MESSAGE_BYTES, MessageClass, OutboundMessage};
 
 /// Returns the most IP bits that node 0 sent in any window of `window_us`.
@@ -214,7 +215,8 @@ fn new_video_overtakes_deferred_video() {
 #[test]
 fn peers_share_the_requested_padding_and_then_stop() {
     let mut network = Network::create_connected(4);
-    network.nodes[0].endpoint.request_padding(6_000_000);
+    let padding = Padding { rate_bps: 6_000_000, duration: Duration::from_millis(120) };
+    network.nodes[0].endpoint.request_padding(padding);
     network.advance_ms(1000);
     for index in 1..4 {
         // 2 Mbps for 120 ms are 30,000 bytes with the headers.

@@ -1,5 +1,7 @@
 //! Seeded sessions in which one downlink becomes slow, or another fault resembles that.
 
+mod unused_bitrate;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
