@@ -24,15 +24,16 @@ Their scripts are not committed. Each row includes the changes above it.
 | Offload; a parent without a supplier declines its children without a backup; overload starts no subscription below an unprotected one | 5,072 | 65 | 24 | 2 | 19 |
 | The video queue's delay counts the audio that will pass it | not run | | | | 7 |
 | Slow uplinks are planned 25 kbps lower | 4,000 | 56 | 19 | 0 | 2 |
+| An offload displaces no repair, and takes no capacity that its supplier has freed | 3,697 | 52 | 18 | 0 | 0 |
 
-All four schedules passed from the second row on. The last row changes the plans of 730557 and 732034, which then miss no frame after their failure.
+All four schedules passed from the second row on. The fourth row changes the plans of 730557 and 732034, which then miss no frame after their failure.
 Offload alone fixed three; 730557 needed two audio copies to move, which the first version never asked for beside a video copy.
 
-The last two rows came from stored schedules that passed only with their exact timing. On 0.1.2, 600154 failed with 6 of the 16 jitters, and 600205
+The third and fourth rows came from stored schedules that passed only with their exact timing. On 0.1.2, 600154 failed with 6 of the 16 jitters, and 600205
 with 4. In both, an uplink of 807 kbps never drained its queue, because its pacer sends only about 780 kbps.
 
-Both remaining failures are 710823, with a freeze over 2 s at an `unprotected` subscription. Its relay node fails, and the 24 video copies then need all 24 that the
-performers can send.
+Counting audio raised the estimate of a full 25 Mbps uplink over the 180 ms from which its queue was deferred, although those frames would have arrived in time.
+The threshold is now 210 ms. Seeds 601 to 618 of `overload` missed 432 frames on 0.1.2, 1,073 with the new estimate, and 25 with the new threshold too.
 
 ## Late starts in the built-in scenarios
 

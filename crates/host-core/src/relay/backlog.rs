@@ -11,7 +11,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use crate::links::Links;
 
 /// A shorter queue leaves a frame enough time for the remaining hops.
-const MIN_STANDING_DELAY: Duration = Duration::from_millis(180);
+const MIN_STANDING_DELAY: Duration = Duration::from_millis(210);
 /// An uplink with spare capacity drains a keyframe or a backfill sooner.
 const MIN_STANDING_DURATION: Duration = Duration::from_millis(300);
 const MAX_BACKFILL_QUEUE_DELAY: Duration = Duration::from_millis(120);
