@@ -199,7 +199,7 @@ to disk, which accounts for the 84 MiB less between plateau and peak. And a conn
 snapshot that it had carried. The history also holds its operations encoded now. The shares of log and history were not measured alone.
 
 At 1eaefa3, a follower's disk was deleted after 22 minutes. The transfer took the leader from 352 MiB to a peak of 545 and back to 367:
-it holds the snapshot and the frame that contains it. Sending chunks would avoid that, but changes the replica protocol.
+it held the snapshot and the frame that contained it. [Streaming](#streaming-the-snapshot) removed both.
 
 One accelerated run of 28 minutes, at low priority beside compilers, went from term 1 to 10 in a minute and **failed with a violation that
 the script did not keep**. It now prints the report. Runs of about a minute tried to reproduce it:
@@ -216,3 +216,72 @@ That is the likely explanation, not a proof.
 
 The limit of 8 worker threads rests on different scenarios, not on alternating runs: 4,000 hosts took 1.05 cores and 255 MiB with 8
 threads, against 0.97 to 1.39 cores and 326 MiB or more with 32.
+
+## Streaming the snapshot
+
+A request per chunk would have needed a new replica protocol. Avoiding only the second copy would still cost one snapshot per follower.
+The state is the last field of its frame, so the leader now writes the frame's prefix and then each stored chunk as the socket accepts it.
+
+One run each sent 118 MiB, the histories of 520 sessions, to an empty follower of the other release:
+
+| Leader | RSS before; peak, MiB | Slowest read at the leader, ms | Follower ready after, s |
+|---|---|---|---|
+| 0.1.2 | 398; 620 | 91 | 1.9 |
+| Streaming | 404; no rise | 10 | 1.6 |
+
+The slow read matches the copy into the frame, which ran on Raft's thread. The receiver still buffers the frame; it peaked at 256 MiB.
+
+## Attempts on the leader's last 15% of CPU
+
+A call-graph profile of 0.1.2 at 4,050 hosts, with about 450 log entries a second:
+
+| Work | Share of the leader's samples |
+|---|---|
+| Writing and syncing the log | 12% |
+| Threads going to sleep and waking | 12% |
+| Connections to the followers | 11% |
+| Planner and validator | 11% |
+| Reports and the leader's timers | 9% |
+| HTTP API | 9% |
+| openraft's core and replication | 6% |
+| Applying entries | 5% |
+
+Each variant ran for 16 s at the same time as an unchanged reference, on one loaded machine. The reference took 1.04 to 1.20 cores.
+Cells list one figure per run.
+
+| Variant | Leader CPU | Other effect |
+|---|---|---|
+| An applied command wakes only the event loop of its session | 0% | |
+| Two event loops instead of four | 0% | |
+| Idle blocking threads exit after 50 ms | +1% | |
+| Periodic reports wait 50 ms instead of 10 | 0% | |
+| An append that only advances the commit index waits 2 ms for the next | +1%; -2%; +1% | |
+| Commands above 2 kB are compressed | +1% | 45 MiB less RSS; changes the stored format |
+| The first and fourth rows, frames without field names, no heartbeat beside appends, and no trial decoding of a proposal | -4% | The last removes a safety check |
+| 4 worker threads instead of 8 | -2% | 28 MiB less RSS |
+| 2 worker threads | -5% | 63 MiB less RSS; too few for 25,000 hosts |
+| Writes wait 1 ms for a batch (`api_batch_linger_ms`) | -6% | Commit p50 rises by 1.3 ms |
+
+None was adopted: those without a cost gain nothing, and together they would barely reach the goal. `TOKIO_WORKER_THREADS=2` selects the
+smaller runtime. Moving the leader's hosts to the followers would save more, but would disconnect them after each election; it was not built.
+
+## Attempts on the commit tail
+
+On 4-core directors behind tunnels with MTU 1,500, TCP measured round trips of 2.4 to 3.4 ms, and a sync of five pages took 1.1 ms, or
+2.2 ms at p99. Two round trips and a sync thus take about 7 ms of a median of 10. The tunnel took most of another core on the leader's machine.
+The guess was that scene changes and their plans, of 13 kB and more, make the tail. One run of 20 s each, in this order, refuted it:
+
+| Variant | Small changes, p50; p99, ms | Scene changes, p50; p99, ms | Cores that the hypervisor took from the leader |
+|---|---|---|---|
+| Reference | 10.0; 17.4 | 12.6; 24.8 | 0.08 |
+| CUBIC instead of BBR | 12.6; 24.3 | 17.1; 30.7 | 0.23 |
+| Compressed commands | 12.1; 21.9 | 14.9; 24.6 | 0.21 |
+| Delayed commit index | 9.3; 16.5 | 12.2; 19.6 | 0.14 |
+| The crew writes to a follower | 11.4; 20.5 | 13.9; 21.0 | 0.13 |
+| 2 worker threads | 8.7; 15.2 | 10.7; 17.5 | 0.08 |
+| Reference | 10.0; 17.3 | 12.3; 19.7 | 0.20 |
+
+At 25,000 hosts on one machine, the leader's Raft thread ran for 58% to 66% of the time and waited for a CPU for the rest. Applying entries was
+40% of its work, so batches above four entries or 6 kB were moved to another thread. With 8-core directors on their own machines, that gave
+small changes a p99 of 18 and 27 ms, against 38 and 20 ms in alternating runs without it. It was not adopted. The goal is missed only where
+five replicas and 25 shards compete for the cores of one machine.

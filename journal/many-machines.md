@@ -114,3 +114,16 @@ expected in about two runs of five. Avoiding it needs a second connection or a s
 Commits 595ed9a (seed 3) and e929bab (seed 1) missed none of 8.5 and 8.4 million frames. Video p99 was 117 and 126 ms, and the longest
 delivery gap 242 and 263 ms. The simulator gave 127 and 288 ms for the second run. Commit 345e4ad (seed 5) also missed none, with
 115 and 239 ms.
+
+## Removing the manual steps
+
+Three runs were void because a start time chosen by hand had passed, and one rehearsal failed because nothing recorded the hangs of control hosts.
+
+| Problem | Options | Decision |
+|---|---|---|
+| Start time | A barrier of all parts needs their number. A file needs a way to copy it in time. | The crew sees in the plans that all hosts have joined, and stores a time in the reference clock, which every part already reaches |
+| Faults of control hosts | The crew could record them from the scenario, even if no shard applied them | Each host records its own, also in `lab run` |
+| Disk faults of replicas | A script with signals loses no unsynced write, and records no CPU time | The supervisor applies them with the code of `lab run`. It deletes only a directory that its own option names |
+
+That work exposed a bug. A supervisor knew only its own replica's role, so while replica 0 led, every follower took replica 0 for the
+victim `follower` and nobody applied the fault. Supervisors now ask all replicas.
