@@ -268,7 +268,7 @@ smaller runtime. Moving the leader's hosts to the followers would save more, but
 ## Attempts on the commit tail
 
 On 4-core directors behind tunnels with MTU 1,500, TCP measured round trips of 2.4 to 3.4 ms, and a sync of five pages took 1.1 ms, or
-2.2 ms at p99. Two round trips and a sync thus take about 7 ms of a median of 10. The tunnel took most of another core on the leader's machine.
+2.2 ms at p99. Two round trips and a sync thus take about 7 ms of a median of 10.
 The guess was that scene changes and their plans, of 13 kB and more, make the tail. One run of 20 s each, in this order, refuted it:
 
 | Variant | Small changes, p50; p99, ms | Scene changes, p50; p99, ms | Cores that the hypervisor took from the leader |

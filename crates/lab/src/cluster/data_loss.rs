@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 use super::{Node, Signal};
 use crate::fault::FaultKind;
@@ -27,13 +27,22 @@ impl Node {
             return Ok(());
         }
         self.kill_process();
-        fs::remove_dir_all(data_directory)
+        remove_data_directory(data_directory)
             .with_context(|| format!("cannot delete data_directory={data_directory:?}"))?;
         if kind == FaultKind::DirectorDiskRollback {
             copy_directory(&get_backup_path(data_directory), data_directory)?;
         }
         self.start_process()
     }
+}
+
+/// Refuses a directory with anything but databases, because the path may come from the user.
+fn remove_data_directory(data_directory: &Path) -> anyhow::Result<()> {
+    for entry in fs::read_dir(data_directory)? {
+        let path = entry?.path();
+        ensure!(path.extension() == Some("redb".as_ref()), "file={path:?} is not a database");
+    }
+    Ok(fs::remove_dir_all(data_directory)?)
 }
 
 fn get_backup_path(data_directory: &Path) -> PathBuf {
@@ -48,3 +57,6 @@ fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
         fs::copy(entry.path(), destination.join(entry.file_name())).map(drop)
     })
 }
+
+#[cfg(test)]
+mod tests;
