@@ -169,7 +169,7 @@ impl Connection {
         (self.liveness.get_heartbeat_time())
             .min(self.loss_detector.get_nack_time())
             .min(self.queue.get_advisory_deadline())
-            .min(self.black_hole.next_probe_at)
+            .min(self.black_hole.get_probe_time())
     }
 
     pub fn expand_received_number(&self, truncated_number: u32) -> i64 {
@@ -248,7 +248,7 @@ impl Connection {
                 Frame::PaddingResponse => {}
             }
         }
-        self.liveness.has_black_hole = self.has_inbound_black_hole || self.black_hole.is_blocked();
+        self.liveness.has_black_hole = self.has_inbound_black_hole || self.black_hole.is_blocked;
         // The flag may predate the end of a local stall, so only a failed probe causes suspicion.
         if is_newest && preamble.receiver_silent {
             self.start_probe(now);
@@ -290,11 +290,19 @@ impl Connection {
             return;
         }
         self.liveness.record_acknowledgement(number);
-        let interval = self.sent.acknowledge_packet(number, feedback.received_bytes);
-        if let Some(interval) = &interval {
+        let mut interval = self.sent.acknowledge_packet(number, feedback.received_bytes);
+        if let Some(interval) = &mut interval {
             let is_congested = self.clock.outbound_queue_delay >= QUEUE_THRESHOLD;
-            context.has_new_black_hole |=
-                self.black_hole.handle_report(now, interval, is_congested);
+            context.must_verify_links |= self.black_hole.handle_report(
+                now,
+                interval,
+                is_congested,
+                &mut context.full_packet_losses,
+            );
+            // A bottleneck passes some full packets, so this loss must not lower the estimate.
+            if interval.full_packet_count > 0 && context.full_packet_losses.is_suspicious() {
+                interval.lost_bytes = 0;
+            }
         }
         if let Some(interval) = interval
             && feedback.hold_ticks < u16::MAX
@@ -367,7 +375,8 @@ impl Connection {
         let preamble = Preamble {
             fast_heartbeats: self.liveness.sends_fast_heartbeats,
             feedback_requested: std::mem::take(&mut self.requests_feedback)
-                || self.liveness.needs_feedback(),
+                || self.liveness.needs_feedback()
+                || self.black_hole.needs_feedback(now),
             receiver_silent: self.liveness.silent,
             timestamp: to_ticks(now) as u32,
         };
@@ -395,7 +404,7 @@ impl Connection {
         let plaintext = &mut context.plaintext;
         has_advisory |= self.queue.write_advisory(now, plaintext);
         self.write_feedback(now, plaintext);
-        if self.black_hole.is_blocked() && get_free_bytes(plaintext) > 0 {
+        if self.black_hole.is_blocked && get_free_bytes(plaintext) > 0 {
             Frame::BlackHole.encode(plaintext);
         }
         while get_free_bytes(plaintext) >= NACK_ACK_BYTES
@@ -404,7 +413,7 @@ impl Connection {
             Frame::NackAck { first_number }.encode(plaintext);
         }
         self.cache.remove_expired(now);
-        self.liveness.record_sent(now, has_reliable);
+        self.liveness.record_sent(now, has_reliable || self.black_hole.is_probe_due(now));
         context.counters.sent_bare_datagrams += u64::from(!has_reliable && !has_advisory);
     }
 

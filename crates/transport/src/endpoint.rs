@@ -18,6 +18,7 @@ use trackmesh_protocol::route::estimate_signaling_bps;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::black_hole::LossRun;
 use crate::connection::Connection;
 use crate::downlink::DownlinkEstimator;
 use crate::estimator::{Evaluation, PROBE_PEER_COUNT, UplinkEstimator};
@@ -52,8 +53,10 @@ pub(crate) struct Context {
     /// The padding that peers have requested; at most one entry for each.
     pub padding_schedules: Vec<PaddingSchedule>,
     pub stalls: StallHistory,
-    /// Whether the datagram that is being handled has revealed a black hole on its link.
-    pub has_new_black_hole: bool,
+    /// The full packets that were lost since one last arrived on any link.
+    pub full_packet_losses: LossRun,
+    /// Whether the datagram that is being handled suggests a black hole on all links.
+    pub must_verify_links: bool,
     /// The packet under construction.
     pub plaintext: Vec<u8>,
     pub receive_block: BytesMut,
@@ -113,7 +116,8 @@ impl Endpoint {
                 downlink: DownlinkEstimator::new(now),
                 padding_schedules: Vec::new(),
                 stalls: StallHistory::default(),
-                has_new_black_hole: false,
+                full_packet_losses: LossRun::EMPTY,
+                must_verify_links: false,
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
                 handshakes: VecDeque::new(),
@@ -209,7 +213,8 @@ impl Endpoint {
         counters.received_datagrams += 1;
         counters.received_ip_bytes += compute_ip_bytes(source, datagram.len()) as u64;
         counters.rejected_datagrams += u64::from(result.is_err());
-        if std::mem::take(&mut self.context.has_new_black_hole) {
+        if std::mem::take(&mut self.context.must_verify_links) {
+            self.context.estimator.handle_black_hole(now);
             self.verify_packet_size(now);
         }
         result
@@ -355,15 +360,13 @@ impl Endpoint {
         index.and_then(|index| self.modify_link(index, handle_body)).unwrap_or(Err(unknown))
     }
 
-    /// Probes all links with full-size packets, unless one shows that the uplink passes them.
+    /// Probes the links to all reachable peers with full-size packets.
     fn verify_packet_size(&mut self, now: MonotonicTime) {
-        let mut connections = (0..self.links.len()).filter_map(|index| self.find_connection(index));
-        if connections.any(|connection| connection.black_hole.has_recent_delivery(now)) {
-            return;
-        }
         for index in 0..self.links.len() {
             self.modify_connection(index, |connection| {
-                connection.black_hole.start_verification(now)
+                if !connection.liveness.is_suspected() {
+                    connection.black_hole.start_verification(now);
+                }
             });
         }
     }

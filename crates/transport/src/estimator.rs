@@ -127,6 +127,11 @@ impl UplinkEstimator {
         }
     }
 
+    /// Discards the reports so far, because a black hole has probably caused their loss.
+    pub fn handle_black_hole(&mut self, now: MonotonicTime) {
+        self.restart_episode(now.max(self.episode_start));
+    }
+
     pub fn handle_report(
         &mut self,
         now: MonotonicTime,

@@ -136,11 +136,12 @@ impl Liveness {
         self.sends_fast_heartbeats = enabled;
     }
 
-    pub fn record_sent(&mut self, now: MonotonicTime, has_reliable_message: bool) {
+    /// Fast heartbeats follow a packet that `needs_loss_detection`.
+    pub fn record_sent(&mut self, now: MonotonicTime, needs_loss_detection: bool) {
         self.last_sent_at = now;
         self.announcement_count = self.announcement_count.saturating_sub(1);
-        self.last_sent_bare = !has_reliable_message;
-        let minimum = if has_reliable_message { TRAILING_HEARTBEAT_COUNT } else { 0 };
+        self.last_sent_bare = !needs_loss_detection;
+        let minimum = if needs_loss_detection { TRAILING_HEARTBEAT_COUNT } else { 0 };
         self.trailing_heartbeat_count =
             self.trailing_heartbeat_count.saturating_sub(1).max(minimum);
     }

@@ -17,14 +17,19 @@ const JITTER_MARGIN: Duration = Duration::from_millis(12);
 const LOSS_WINDOW_BYTES: i64 = 1 << 20;
 /// Keeps a few lost heartbeats on an idle link from reading as a high loss rate.
 const MIN_LOSS_SAMPLE_BYTES: i64 = 8 << 10;
+/// Every IPv4 path passes a UDP payload of this size.
+pub const MAX_SMALL_DATAGRAM_BYTES: i64 = 548;
 
 #[derive(Clone, Copy)]
 pub struct SentPacket {
     pub sent_at: MonotonicTime,
+    pub is_full: bool,
     /// UDP payload bytes sent on this connection, up to and including this packet.
     connection_bytes: i64,
     /// The same for the count of packets of `MAX_DATAGRAM_BYTES`.
     full_packet_count: i64,
+    /// The same for the bytes in packets over `MAX_SMALL_DATAGRAM_BYTES`.
+    large_packet_bytes: i64,
     /// IP bytes sent on all links, up to and including this packet.
     pub uplink_bytes: u64,
 }
@@ -35,6 +40,7 @@ pub struct DeliveryInterval {
     pub last_packet: SentPacket,
     pub sent_bytes: i64,
     pub full_packet_count: i64,
+    pub large_packet_bytes: i64,
     /// Negative if packets that an earlier interval counted as lost were reordered.
     pub lost_bytes: i64,
 }
@@ -46,6 +52,7 @@ pub struct SendHistory {
     packets: VecDeque<SentPacket>,
     sent_bytes: i64,
     full_packet_count: i64,
+    large_packet_bytes: i64,
     last_reported: SentPacket,
     reported_received_bytes: i64,
     window_sent_bytes: i64,
@@ -60,10 +67,13 @@ impl SendHistory {
             packets: VecDeque::new(),
             sent_bytes: 0,
             full_packet_count: 0,
+            large_packet_bytes: 0,
             last_reported: SentPacket {
                 sent_at: now,
+                is_full: false,
                 connection_bytes: 0,
                 full_packet_count: 0,
+                large_packet_bytes: 0,
                 uplink_bytes: 0,
             },
             reported_received_bytes: 0,
@@ -75,11 +85,17 @@ impl SendHistory {
     pub fn record_packet(&mut self, now: MonotonicTime, datagram_bytes: usize, uplink_bytes: u64) {
         self.next_number += 1;
         self.sent_bytes += datagram_bytes as i64;
-        self.full_packet_count += i64::from(datagram_bytes == MAX_DATAGRAM_BYTES);
+        let is_full = datagram_bytes == MAX_DATAGRAM_BYTES;
+        self.full_packet_count += i64::from(is_full);
+        if datagram_bytes as i64 > MAX_SMALL_DATAGRAM_BYTES {
+            self.large_packet_bytes += datagram_bytes as i64;
+        }
         self.packets.push_back(SentPacket {
             sent_at: now,
+            is_full,
             connection_bytes: self.sent_bytes,
             full_packet_count: self.full_packet_count,
+            large_packet_bytes: self.large_packet_bytes,
             uplink_bytes,
         });
         let retention_start = now - PACKET_RETENTION;
@@ -137,6 +153,7 @@ impl SendHistory {
             last_packet,
             sent_bytes,
             full_packet_count: last_packet.full_packet_count - previous.full_packet_count,
+            large_packet_bytes: last_packet.large_packet_bytes - previous.large_packet_bytes,
             lost_bytes,
         })
     }

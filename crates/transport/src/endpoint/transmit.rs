@@ -125,13 +125,9 @@ impl Endpoint {
             if reason == SendReason::Signaling { MessageClass::Audio } else { MessageClass::Video };
         let (start, destination) = (buffer.len(), connection.address);
         loop {
-            let is_size_probe = connection.black_hole.take_probe(now);
-            if is_size_probe {
-                connection.start_probe(now);
-            }
             connection.start_plaintext(now, &mut context.plaintext);
             let padded_length = match reason {
-                _ if is_size_probe => MAX_PLAINTEXT_BYTES,
+                _ if connection.black_hole.is_probe_due(now) => MAX_PLAINTEXT_BYTES,
                 SendReason::Padding => MAX_PLAINTEXT_BYTES,
                 SendReason::RequestedPadding { schedule_index } => {
                     Frame::PaddingResponse.encode(&mut context.plaintext);
@@ -148,12 +144,14 @@ impl Endpoint {
             let datagram_bytes = buffer.len() - offset;
             charge_datagram(&mut self.pacer, &mut context.counters, destination, datagram_bytes);
             connection.sent.record_packet(now, datagram_bytes, context.counters.sent_ip_bytes);
+            let is_full = datagram_bytes == MAX_DATAGRAM_BYTES;
+            connection.black_hole.record_packet(now, is_full);
 
             let has_equal_priority = connection.queue.peek_reliable().is_some_and(|queued| {
                 reason == SendReason::Message(queued.message.class, queued.message.send_by)
             });
             let range = start..buffer.len();
-            let is_extensible = datagram_bytes == MAX_DATAGRAM_BYTES && range.len() < MAX_RUN_BYTES;
+            let is_extensible = is_full && range.len() < MAX_RUN_BYTES;
             if !(has_equal_priority && is_extensible && self.pacer.can_send()) {
                 let segment_size = range.len().min(MAX_DATAGRAM_BYTES);
                 return Some(Transmit { destination, range, segment_size });

@@ -1,3 +1,5 @@
+use rand::{RngExt, SeedableRng};
+
 use super::network::Network;
 use super::workload::run_load;
 use crate::{MAX_MEDIA_MESSAGE_BYTES, MessageClass};
@@ -46,15 +48,79 @@ fn black_hole_on_the_only_busy_link_makes_the_host_probe_its_idle_links() {
     assert_eq!(network.nodes[3].link_events, []);
 }
 
-#[test]
-fn heavy_random_loss_is_no_black_hole() {
-    let mut network = Network::create_connected(4);
-    network.loss_probability = 0.3;
-    run_load(&mut network, 5000, |network| {
+fn assert_load_meets_no_black_hole(network: &mut Network) {
+    run_load(network, 5000, |network| {
         let now = network.get_local_time(0);
         for peer in 1..4 {
             let silence = now - network.get_status(0, peer).last_contact_at;
             assert!(silence.as_secs() < 1, "peer={peer}: silence={silence:?}");
         }
     });
+}
+
+#[test]
+fn heavy_random_loss_is_no_black_hole() {
+    let mut network = Network::create_connected(4);
+    network.loss_probability = 0.3;
+    assert_load_meets_no_black_hole(&mut network);
+}
+
+fn create_black_hole_host(seed: u64) -> Network {
+    let mut network = Network::new(8);
+    (network.rng, network.delay_us) = (SeedableRng::seed_from_u64(seed), 45_000);
+    network.advance_ms(1000 + 7 * seed as i64);
+    send_video(&mut network, &[1], 300);
+    network.black_holes.extend((1..8).map(|peer| (0, peer)));
+    network
+}
+
+fn is_suspected_by_all_peers(network: &Network) -> bool {
+    (1..8).all(|peer| get_suspicions(network, peer) == [true; 2])
+}
+
+#[test]
+fn detection_continues_after_the_media_has_left_the_link() {
+    let mut network = create_black_hole_host(0);
+    send_video(&mut network, &[1], 210);
+    network.wait_until(700, is_suspected_by_all_peers);
+}
+
+#[test]
+fn delay_spikes_and_reordering_do_not_stop_the_detection() {
+    for seed in 0..30 {
+        let mut network = create_black_hole_host(seed);
+        network.jitter_us = 2000.0;
+        for _ in 0..36 {
+            network.nodes[0].extra_delay_us = if network.rng.random_bool(0.2) { 20_000 } else { 0 };
+            send_video(&mut network, &[1], 30);
+        }
+        assert!(is_suspected_by_all_peers(&network), "seed={seed}");
+    }
+}
+
+#[test]
+fn lost_packets_below_the_full_size_start_the_detection() {
+    let mut network = create_black_hole_host(0);
+    for _ in 0..30 {
+        network.send_message(0, 2, MessageClass::Video, vec![0; 1100]);
+        network.advance_ms(33);
+    }
+    assert!(is_suspected_by_all_peers(&network));
+}
+
+#[test]
+fn standing_delay_does_not_hide_a_black_hole() {
+    let mut network = create_black_hole_host(0);
+    network.nodes[0].extra_delay_us = 40_000;
+    send_video(&mut network, &[1], 1000);
+    assert!(is_suspected_by_all_peers(&network));
+}
+
+#[test]
+fn overflowing_queue_is_no_black_hole() {
+    for capacity_bps in [1_000_000, 2_000_000, 8_000_000] {
+        let mut network = Network::create_connected(4);
+        network.nodes[0].capacity_bps = capacity_bps;
+        assert_load_meets_no_black_hole(&mut network);
+    }
 }
