@@ -14,6 +14,8 @@ use crate::{Member, MemberStatus};
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The planner does not see a shorter outage of a link, which hosts repair by themselves.
 const MIN_LINK_OUTAGE: Duration = Duration::from_millis(500);
+/// The same for a link whose two ends have lost only each other, which rules out a host failure.
+const MIN_ISOLATED_LINK_OUTAGE: Duration = Duration::from_millis(200);
 /// The same for a peer that several hosts have lost. If it has failed, it is declared down sooner.
 const MIN_PEER_OUTAGE: Duration = Duration::from_secs(1);
 
@@ -91,6 +93,13 @@ impl HostTracker {
         self.link_outages.get(&peer).copied()
     }
 
+    /// Returns whether `peer` is the only outage of a host that still reaches another peer.
+    fn has_lost_only(&self, now: MonotonicTime, peer: HostId) -> bool {
+        self.link_outages.keys().eq([&peer])
+            && (self.get_fresh_measurement(now))
+                .is_some_and(|measurement| measurement.links.values().any(|link| link.reachable))
+    }
+
     pub fn has_stalled(&self) -> bool {
         self.measurement.as_ref().is_some_and(|measurement| measurement.has_stalled)
     }
@@ -159,12 +168,31 @@ pub(super) fn list_hidden_outages(
 ) -> Vec<(HostId, HostId)> {
     let reporters = hosts.iter().filter(|(_, host)| host.is_up && host.is_reporting(now));
     let mut outages = Vec::from_iter(reporters.flat_map(|(id, host)| {
-        host.link_outages.iter().map(move |(peer, since)| (*peer, *id, now - *since))
+        host.link_outages.iter().map(move |(peer, since)| (*peer, *id, *since))
     }));
     outages.sort_unstable();
     let hidden = outages.chunk_by(|left, right| left.0 == right.0).flat_map(|same_peer| {
-        let min_duration = if same_peer.len() > 1 { MIN_PEER_OUTAGE } else { MIN_LINK_OUTAGE };
-        same_peer.iter().filter(move |(.., duration)| *duration < min_duration)
+        same_peer.iter().filter(move |&&(peer, reporter, since)| {
+            // A later report of another host does not hide an outage that the planner has seen.
+            let is_shared_within = |duration| {
+                same_peer
+                    .iter()
+                    .any(|&(_, other, start)| other != reporter && start < since + duration)
+            };
+            let has_lost_only =
+                |id, other| hosts.get(&id).is_some_and(|host| host.has_lost_only(now, other));
+            let min_duration = if has_lost_only(reporter, peer)
+                && has_lost_only(peer, reporter)
+                && !is_shared_within(MIN_ISOLATED_LINK_OUTAGE)
+            {
+                MIN_ISOLATED_LINK_OUTAGE
+            } else if is_shared_within(MIN_LINK_OUTAGE) {
+                MIN_PEER_OUTAGE
+            } else {
+                MIN_LINK_OUTAGE
+            };
+            now - since < min_duration
+        })
     });
     hidden.map(|&(peer, reporter, _)| (reporter, peer)).collect()
 }

@@ -126,6 +126,27 @@ fn planner_sees_a_link_outage_only_after_500_ms() {
     }
 }
 
+#[test]
+fn outage_between_two_otherwise_connected_hosts_is_visible_from_200_ms_on() {
+    let mut cluster = Cluster::new(6);
+    let get_measurement = |cluster: &Cluster, index| {
+        (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(index)]).clone()
+    };
+    let report_outage = |cluster: &mut Cluster, index, peer| {
+        let mut measurement = get_measurement(cluster, index);
+        measurement.links.get_mut(&HostId(peer)).unwrap().reachable = false;
+        cluster.send_report(index, HostReport::Measurement(measurement));
+    };
+    report_outage(&mut cluster, 0, 1);
+    report_outage(&mut cluster, 1, 0);
+    for (step_ms, is_reachable) in [(199, true), (1, false), (300, false)] {
+        cluster.now += Duration::from_millis(step_ms);
+        assert_eq!(get_measurement(&cluster, 1).links[&HostId(0)].reachable, is_reachable);
+    }
+    report_outage(&mut cluster, 2, 0);
+    assert!(!get_measurement(&cluster, 1).links[&HostId(0)].reachable);
+}
+
 /// A failed host's children report it first, and its other peers about 600 ms later.
 #[test]
 fn planner_sees_outages_of_several_links_to_one_host_only_after_one_second() {
