@@ -3,21 +3,26 @@
 //! Every packet passes the same first-in, first-out queue, so one packet without delay, to any
 //! peer, proves that the queue was empty when it was sent. An *episode* is the reports for the
 //! packets sent since the last such proof. During an episode the uplink is busy, so the bytes that
-//! left the queue divided by the time in which they left is its capacity.
+//! left the queue divided by the time in which they left is its capacity, unless the path paused.
 
+mod drain;
 mod episode;
 mod estimate;
 mod loss_monitor;
 mod probe;
 mod prober;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
-use self::episode::{EpisodeMeasurement, find_last_interruption, measure_episode};
+use self::drain::DrainMeter;
+use self::episode::{
+    EpisodeMeasurement, find_last_interruption, get_duration, measure_episode,
+    select_measurable_reports,
+};
 use self::estimate::Estimate;
 use self::loss_monitor::{LossMonitor, LossVerdict};
 use self::prober::Prober;
@@ -35,6 +40,8 @@ const MIN_EPISODE_REPORTS: usize = 4;
 const MAX_EPISODE_REPORTS: usize = 1024;
 /// A delay that neither grows nor causes loss for this long is attributed to the path.
 const MAX_EPISODE_DURATION: Duration = Duration::from_millis(800);
+/// A queue that empties at this multiple of the estimate was not caused by a bottleneck.
+const FAST_DRAIN_FACTOR: f64 = 1.5;
 /// An episode needs reports of this many peers, if that many are reachable.
 pub const PEER_QUORUM: usize = 3;
 const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
@@ -57,6 +64,10 @@ pub struct DelayReport {
 impl DelayReport {
     fn get_send_time(&self) -> MonotonicTime {
         self.interval.last_packet.sent_at
+    }
+
+    fn get_departure_time(&self) -> MonotonicTime {
+        self.get_send_time() + self.queue_delay
     }
 }
 
@@ -82,7 +93,7 @@ enum QueueHistory {
 pub struct UplinkEstimator {
     pub estimate: Estimate,
     /// Sorted by send time.
-    episode: VecDeque<DelayReport>,
+    episode: Vec<DelayReport>,
     /// Packets sent until this time belong to no episode.
     episode_start: MonotonicTime,
     evaluate_at: MonotonicTime,
@@ -90,6 +101,8 @@ pub struct UplinkEstimator {
     /// Delay on all links that does not respond to the sending rate.
     base_delay: Duration,
     drain_until: MonotonicTime,
+    /// Measures the queue that the last decrease or probe met, until it is empty.
+    drain_meter: Option<DrainMeter>,
     prober: Prober,
     loss_monitor: LossMonitor,
 }
@@ -98,12 +111,13 @@ impl UplinkEstimator {
     pub fn new(limit_bps: u64) -> Self {
         Self {
             estimate: Estimate::new(limit_bps),
-            episode: VecDeque::new(),
+            episode: Vec::new(),
             episode_start: MonotonicTime::MIN,
             evaluate_at: MonotonicTime::MAX,
             queue_history: QueueHistory::Abrupt,
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
+            drain_meter: None,
             prober: Prober::new(),
             loss_monitor: LossMonitor::new(),
         }
@@ -142,6 +156,9 @@ impl UplinkEstimator {
         self.base_delay = self.base_delay.min(report.queue_delay);
         report.queue_delay -= self.base_delay;
         self.loss_monitor.handle_report(now, &report);
+        if let Some(meter) = &mut self.drain_meter {
+            meter.record_loss(&report);
+        }
         if stalls.explains_delay(sent_at, report.queue_delay) {
             return;
         }
@@ -149,7 +166,11 @@ impl UplinkEstimator {
             && sent_at >= self.episode_start
         {
             self.drain_until = now + MAX_DRAIN_DURATION.min(added_delay * DRAIN_DIVISOR);
+            let meter = DrainMeter::new(&report, added_delay);
+            self.drain_meter.take_if(|other| meter.started_at < other.started_at);
+            self.drain_meter.get_or_insert(meter);
         }
+        self.evaluate_drain(now, &report);
         if sent_at <= self.episode_start {
             return;
         }
@@ -167,9 +188,9 @@ impl UplinkEstimator {
                 self.episode.drain(..=index);
             }
             if self.episode.len() > MAX_EPISODE_REPORTS {
-                self.episode.pop_front();
+                self.episode.remove(0);
             }
-            if self.get_episode_duration() >= MIN_EPISODE_DURATION {
+            if get_duration(&self.episode) >= MIN_EPISODE_DURATION {
                 self.evaluate_at = self.evaluate_at.min(now + EVALUATION_INTERVAL);
             }
         }
@@ -208,22 +229,36 @@ impl UplinkEstimator {
         {
             self.prober.postpone_probe(now);
         } else {
+            self.drain_meter = None;
             self.prober.start_probe(now, uplink_bytes, &self.estimate);
             self.restart_episode(self.prober.timeout);
         }
         Evaluation::Unchanged
     }
 
+    /// Raises the estimate if the queue emptied too fast for it before the packet of `report`.
+    fn evaluate_drain(&mut self, now: MonotonicTime, report: &DelayReport) {
+        if let Some(meter) = self.drain_meter.take_if(|meter| meter.is_drained(report))
+            && let Some(rate_bps) = meter.compute_rate_bps(report)
+            && rate_bps >= self.estimate.current_bps as f64 * FAST_DRAIN_FACTOR
+        {
+            self.estimate.increase_to(now, rate_bps);
+            self.prober = Prober::after_pause(now);
+            self.drain_until = MonotonicTime::MIN;
+        }
+    }
+
     fn evaluate_episode(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
-        let duration = self.get_episode_duration();
+        let reports = select_measurable_reports(&self.episode);
+        let duration = get_duration(reports);
         if duration < MIN_EPISODE_DURATION {
             return Evaluation::Unchanged;
         }
-        let peers: BTreeSet<HostId> = self.episode.iter().map(|report| report.peer).collect();
-        if peers.len() < PEER_QUORUM.min(peer_count) || self.episode.len() < MIN_EPISODE_REPORTS {
+        let peers: BTreeSet<HostId> = reports.iter().map(|report| report.peer).collect();
+        if peers.len() < PEER_QUORUM.min(peer_count) || reports.len() < MIN_EPISODE_REPORTS {
             return Evaluation::FeedbackNeeded;
         }
-        let Some(measurement) = measure_episode(&self.episode) else {
+        let Some(measurement) = measure_episode(reports) else {
             return Evaluation::Unchanged;
         };
         // A longer episode has less noise, so a smaller deficit is significant.
@@ -264,7 +299,7 @@ impl UplinkEstimator {
     fn evaluate_loss(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
         match self.loss_monitor.evaluate_window(now, self.estimate.current_bps, peer_count) {
             Some(LossVerdict::Bottleneck { capacity_bps }) => {
-                self.prober = Prober::after_loss(now);
+                (self.prober, self.drain_meter) = (Prober::after_loss(now), None);
                 return self.decrease_estimate(now, capacity_bps);
             }
             Some(LossVerdict::Random { previous_estimate_bps }) => {
@@ -283,6 +318,8 @@ impl UplinkEstimator {
         measurement: &EpisodeMeasurement,
     ) -> Evaluation {
         self.loss_monitor.ignore_packets_until(now);
+        self.drain_meter =
+            self.episode.last().map(|report| DrainMeter::new(report, measurement.queue_delay));
         let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
         self.prober =
             if is_long_queue { Prober::after_delay(now) } else { Prober::after_loss(now) };
@@ -302,8 +339,8 @@ impl UplinkEstimator {
 
     /// A small delay that has stood for seconds does not count, because it may last much longer.
     fn is_queue_occupied(&self) -> bool {
-        self.get_episode_duration() >= MIN_EPISODE_DURATION * 3
-            && self.episode.back().is_some_and(|report| {
+        get_duration(&self.episode) >= MIN_EPISODE_DURATION * 3
+            && self.episode.last().is_some_and(|report| {
                 report.delay_increase >= QUEUE_THRESHOLD || report.queue_delay >= DECREASE_THRESHOLD
             })
     }
@@ -311,10 +348,5 @@ impl UplinkEstimator {
     fn restart_episode(&mut self, start: MonotonicTime) {
         self.episode.clear();
         self.episode_start = start;
-    }
-
-    fn get_episode_duration(&self) -> Duration {
-        let ends = self.episode.front().zip(self.episode.back());
-        ends.map_or(Duration::ZERO, |(first, last)| last.get_send_time() - first.get_send_time())
     }
 }

@@ -9,5 +9,6 @@ mod liveness;
 mod loss_bursts;
 mod malformed;
 mod network;
+mod path_pauses;
 mod scheduling;
 mod workload;

@@ -123,6 +123,23 @@ fn repair_does_not_overload_stalling_uplinks() {
 }
 
 #[test]
+fn uplinks_that_catch_up_between_stalls_shed_nothing() {
+    let text = r#"
+        duration = "14s"
+        host_defaults = { uplink = "10Mbps", queue = "500ms" }
+        faults = [{ at = "1s", duration = "10s", kind.uplink_stalls = 0.5, host_share = 1.0 }]
+        [[sessions]]
+        [sessions.generator]
+        host_count = 12
+        subscriptions_per_host = { video = 6, audio = 10 }
+        video.bitrate = "400kbps"
+        audio.bitrate = "32kbps"
+    "#;
+    let report = check_workload(&expand_text(text, 4));
+    assert!(report.passed && report.metrics.shed_subscriptions == 0, "{report}");
+}
+
+#[test]
 fn backlog_of_shed_copies_does_not_freeze_the_tracks_of_a_slowed_uplink() {
     let missed_counts = [3, 4, 5].map(|seed| {
         let workload = expand_built_in("lossy", 16, Some(Duration::from_secs(4)), seed);

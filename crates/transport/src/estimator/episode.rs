@@ -1,10 +1,20 @@
 //! Measures the rates into and out of an occupied queue.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{DelayReport, MIN_EPISODE_DURATION};
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::{DelayReport, MAX_EPISODE_REPORTS, MIN_EPISODE_DURATION};
 use crate::stall_history::StallHistory;
+
+/// While a queue is served, each peer reports a packet about every 25 ms. An interval between
+/// departures is a pause if it is this multiple of their median, within the two bounds.
+const PAUSE_INTERVAL_FACTOR: f64 = 2.5;
+const MIN_PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
+const MAX_PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
+/// Pauses limit the capacity only if a backlog of `MIN_BACKLOG_DELAY` outlasts them for this long.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(1);
+const MIN_BACKLOG_DELAY: Duration = Duration::from_millis(100);
 
 pub struct EpisodeMeasurement {
     pub send_rate_bps: f64,
@@ -17,20 +27,61 @@ pub struct EpisodeMeasurement {
 
 /// Returns the index of the last report after which a local stall let most of the queue drain.
 /// The uplink may have been idle then, so the rate across that gap is not its capacity.
-pub fn find_last_interruption(
-    episode: &VecDeque<DelayReport>,
-    stalls: &StallHistory,
-) -> Option<usize> {
+pub fn find_last_interruption(episode: &[DelayReport], stalls: &StallHistory) -> Option<usize> {
     episode.iter().zip(episode.iter().skip(1)).rposition(|(report, next)| {
         let period = report.get_send_time()..next.get_send_time();
         stalls.measure_overlap(period) >= report.queue_delay / 2
     })
 }
 
+pub fn get_duration(reports: &[DelayReport]) -> Duration {
+    let ends = reports.first().zip(reports.last());
+    ends.map_or(Duration::ZERO, |(first, last)| last.get_send_time() - first.get_send_time())
+}
+
+/// Returns the reports since the last pause, or all if the path does not catch up between pauses.
+pub fn select_measurable_reports(episode: &[DelayReport]) -> &[DelayReport] {
+    let is_long =
+        get_duration(episode) >= MIN_BACKLOG_DURATION || episode.len() == MAX_EPISODE_REPORTS;
+    // The backlog forms in the first quarter.
+    let has_backlog = is_long
+        && episode[episode.len() / 4..]
+            .iter()
+            .all(|report| report.queue_delay >= MIN_BACKLOG_DELAY);
+    match find_last_pause(episode) {
+        Some(start) if !has_backlog => {
+            &episode[episode.partition_point(|report| report.get_send_time() < start)..]
+        }
+        _ => episode,
+    }
+}
+
+/// Returns the send time of the first reported packet that waited for the last pause of the path.
+/// A pause adds its delay at once, whereas a bottleneck adds a little with each packet.
+fn find_last_pause(episode: &[DelayReport]) -> Option<MonotonicTime> {
+    let mut reports = Vec::from_iter(episode);
+    reports.sort_by_key(|report| report.get_departure_time());
+    let get_interval =
+        |pair: &[&DelayReport]| pair[1].get_departure_time() - pair[0].get_departure_time();
+    let threshold = compute_median(reports.windows(2).map(get_interval))?
+        .mul_f64(PAUSE_INTERVAL_FACTOR)
+        .clamp(MIN_PAUSE_THRESHOLD, MAX_PAUSE_THRESHOLD);
+    let pause = reports.windows(2).rfind(|pair| {
+        get_interval(pair) >= threshold
+            && pair[1].queue_delay >= pair[0].queue_delay + threshold / 2
+    });
+    pause.map(|pair| pair[1].get_send_time())
+}
+
+fn compute_median(durations: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut durations = Vec::from_iter(durations);
+    durations.sort_unstable();
+    durations.get(durations.len() / 2).copied()
+}
+
 /// Compares the means of the older and the newer half of `episode`.
-pub fn measure_episode(episode: &VecDeque<DelayReport>) -> Option<EpisodeMeasurement> {
-    let mut delays: Vec<Duration> = episode.iter().map(|report| report.queue_delay).collect();
-    let median_delay = *delays.select_nth_unstable(episode.len() / 2).1;
+pub fn measure_episode(episode: &[DelayReport]) -> Option<EpisodeMeasurement> {
+    let median_delay = compute_median(episode.iter().map(|report| report.queue_delay))?;
     // A much larger delay includes a queue on one path, or a stall of one peer.
     let reports: Vec<&DelayReport> =
         episode.iter().filter(|report| report.queue_delay <= median_delay * 2).collect();

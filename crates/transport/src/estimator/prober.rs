@@ -54,6 +54,11 @@ impl Prober {
         Self { timeout: now + LOSS_OBSERVATION_TIME, is_loss_limited: true, ..Self::new() }
     }
 
+    /// Returns the state after a queue proved at `now` to be the backlog of a pause.
+    pub fn after_pause(now: MonotonicTime) -> Self {
+        Self { timeout: now, is_increasing: true, ..Self::new() }
+    }
+
     pub fn get_sending_rate_bps(&self) -> Option<u64> {
         self.probe.as_ref().filter(|probe| probe.sending).map(|probe| probe.rate_bps)
     }

@@ -4,7 +4,7 @@ use super::network::{LIMIT_BPS, Network};
 use super::workload::run_load;
 use crate::{Endpoint, MessageClass};
 
-fn create_loaded_network(node_count: usize, seed: u64) -> Network {
+pub fn create_loaded_network(node_count: usize, seed: u64) -> Network {
     let mut network = Network::create_connected(node_count);
     network.rng = SeedableRng::seed_from_u64(seed);
     (network.jitter_us, network.loss_probability) = (2000.0, 0.001);
@@ -12,7 +12,7 @@ fn create_loaded_network(node_count: usize, seed: u64) -> Network {
     network
 }
 
-fn get_estimate(network: &Network) -> u64 {
+pub fn get_estimate(network: &Network) -> u64 {
     network.nodes[0].endpoint.uplink_estimate_bps()
 }
 

@@ -106,6 +106,8 @@ pub struct Network {
     /// The number of further datagrams to drop from the first node to the second.
     pub loss_bursts: BTreeMap<(usize, usize), u32>,
     pub drops_handshakes: bool,
+    /// Datagrams that would arrive earlier arrive at this time.
+    pub delivery_resumes_at_us: i64,
     /// Every datagram sent, if recording is enabled.
     pub capture: Option<Vec<Datagram>>,
     pub rng: ChaCha8Rng,
@@ -126,6 +128,7 @@ impl Network {
             black_holes: BTreeSet::new(),
             loss_bursts: BTreeMap::new(),
             drops_handshakes: false,
+            delivery_resumes_at_us: 0,
             capture: None,
             rng: ChaCha8Rng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
@@ -231,9 +234,19 @@ impl Network {
         panic!("predicate is false after timeout_ms={timeout_ms}");
     }
 
+    /// Empties the router queue of node `index`, which must be the only occupied one.
+    pub fn flush_uplink(&mut self, index: usize) {
+        self.nodes[index].uplink_idle_at_us = self.now_us;
+        let arrival_us = self.now_us + self.delay_us;
+        let datagrams = self.in_flight.split_off(&arrival_us).into_values().flatten().collect();
+        self.in_flight.insert(arrival_us, datagrams);
+    }
+
     fn run_step(&mut self) {
-        while let Some(entry) =
-            self.in_flight.first_entry().filter(|entry| *entry.key() <= self.now_us)
+        while let Some(entry) = self
+            .in_flight
+            .first_entry()
+            .filter(|entry| self.delivery_resumes_at_us.max(*entry.key()) <= self.now_us)
         {
             for (receiver, datagram) in entry.remove() {
                 self.nodes[receiver].socket.push(datagram);
