@@ -242,7 +242,7 @@ impl UplinkEstimator {
             && let Some(rate_bps) = meter.compute_rate_bps(report)
             && rate_bps >= self.estimate.current_bps as f64 * FAST_DRAIN_FACTOR
         {
-            self.estimate.increase_to(now, rate_bps);
+            self.estimate.increase_to(now, rate_bps, false);
             self.prober = Prober::after_pause(now);
             self.drain_until = MonotonicTime::MIN;
         }

@@ -11,6 +11,11 @@ const PROBE_UTILIZATION: f64 = 0.95;
 /// An increase by less than one part in this many is measurement noise.
 const MIN_INCREASE_DIVISOR: u64 = 24;
 const OVERSHOT_INCREASE_DIVISOR: u64 = 8;
+/// Cross traffic yields to a probe only by queueing. Once a slight overload has followed a probe's
+/// increase, a probe that meets a queue raises nothing for this long.
+const CROSS_TRAFFIC_MEMORY: Duration = Duration::from_secs(30);
+/// An overload is slight if the capacity is at least this share of the estimate.
+const SLIGHT_OVERLOAD_SHARE: f64 = 0.85;
 /// A probe that passes this share of the limit restores the limit.
 const RECOVERY_SHARE: f64 = 0.96;
 /// A decrease is confirmed once it has lasted this long without a large increase.
@@ -37,6 +42,9 @@ pub struct Estimate {
     /// Whether the estimate had to decrease again below the limit. Probes then leave a larger
     /// margin, because they count a part of any cross traffic as capacity.
     has_overshot: bool,
+    /// Whether the last change was an increase that stayed below the limit.
+    was_increased: bool,
+    cross_traffic_until: MonotonicTime,
 }
 
 impl Estimate {
@@ -47,6 +55,8 @@ impl Estimate {
             previous_bps: limit_bps,
             confirm_at: MonotonicTime::MIN,
             has_overshot: false,
+            was_increased: false,
+            cross_traffic_until: MonotonicTime::MIN,
         }
     }
 
@@ -60,6 +70,11 @@ impl Estimate {
             self.previous_bps = self.current_bps;
             self.confirm_at = now + CONFIRMATION_DELAY;
         }
+        if std::mem::take(&mut self.was_increased)
+            && capacity_bps >= self.current_bps as f64 * SLIGHT_OVERLOAD_SHARE
+        {
+            self.cross_traffic_until = now + CROSS_TRAFFIC_MEMORY;
+        }
         let min_bps =
             (self.limit_bps / MIN_ESTIMATE_DIVISOR).clamp(MIN_UPLINK_BPS, MIN_ESTIMATE_BPS);
         let estimate_bps = min_bps.max((capacity_bps * DECREASE_UTILIZATION) as u64);
@@ -71,7 +86,15 @@ impl Estimate {
     }
 
     /// Returns `None` if the increase is too small to be worth replanning.
-    pub fn increase_to(&mut self, now: MonotonicTime, capacity_bps: f64) -> Option<Increase> {
+    pub fn increase_to(
+        &mut self,
+        now: MonotonicTime,
+        capacity_bps: f64,
+        has_met_queue: bool,
+    ) -> Option<Increase> {
+        if has_met_queue && now < self.cross_traffic_until {
+            return None;
+        }
         let old_bps = self.current_bps;
         let (utilization, divisor) = if self.has_overshot {
             (DECREASE_UTILIZATION, OVERSHOT_INCREASE_DIVISOR)
@@ -91,6 +114,7 @@ impl Estimate {
             self.confirm_at = now + CONFIRMATION_DELAY;
         }
         self.revert_decrease(estimate_bps);
+        self.was_increased = estimate_bps < self.limit_bps;
         Some(if is_large { Increase::Large } else { Increase::Small })
     }
 

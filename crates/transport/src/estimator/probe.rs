@@ -28,6 +28,8 @@ pub struct CapacityProbe {
     passed_bps: Option<f64>,
     /// The smallest queueing delay that a report has attributed to the probe.
     min_added_delay: Duration,
+    /// The same, including the delay that stood before the probe.
+    min_queue_delay: Duration,
     started_at: MonotonicTime,
     duration: Duration,
     initial_uplink_bytes: u64,
@@ -44,6 +46,7 @@ impl CapacityProbe {
             sending: true,
             passed_bps: None,
             min_added_delay: Duration::MAX,
+            min_queue_delay: Duration::MAX,
             started_at: now,
             duration: TARGET_QUEUE_DELAY.div_f64(excess_ratio).clamp(MIN_DURATION, MAX_DURATION),
             initial_uplink_bytes: uplink_bytes,
@@ -92,6 +95,7 @@ impl CapacityProbe {
         let rate_bps = passed_bytes as f64 * 8.0 / (elapsed + delay).as_secs_f64();
         self.passed_bps = Some(rate_bps.max(self.passed_bps.unwrap_or(0.0)));
         self.min_added_delay = self.min_added_delay.min(report.delay_increase);
+        self.min_queue_delay = self.min_queue_delay.min(report.queue_delay);
         Some(report.delay_increase)
     }
 
@@ -110,6 +114,10 @@ impl CapacityProbe {
         }
         let deficit_bps = MIN_BUCKET_BYTES * 8.0 * (1.0 + 1.0 / self.duration.as_secs_f64());
         deficit_bps.min(self.rate_bps as f64 * MAX_PACING_DEFICIT_SHARE)
+    }
+
+    pub fn has_met_queue(&self) -> bool {
+        self.min_queue_delay >= QUEUE_THRESHOLD / 2
     }
 
     pub fn has_excessive_loss(&self) -> bool {

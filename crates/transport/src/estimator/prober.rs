@@ -117,11 +117,11 @@ impl Prober {
     ) -> Option<Duration> {
         let probe = self.probe.as_mut()?;
         let added_delay = probe.handle_report(report)?;
-        let end_time = probe.get_end_time();
+        let (end_time, has_met_queue) = (probe.get_end_time(), probe.has_met_queue());
         if let Some(capacity_bps) =
             evaluate_probe(probe, estimate).filter(|_| !self.is_loss_limited)
         {
-            self.apply_capacity(now, capacity_bps, estimate);
+            self.record_increase(estimate.increase_to(now, capacity_bps, has_met_queue));
         }
         if added_delay < QUEUE_THRESHOLD && self.is_increasing {
             self.timeout = now.max(end_time);
@@ -135,7 +135,7 @@ impl Prober {
         if let Some(capacity_bps) =
             evaluate_probe(&probe, estimate).filter(|_| !probe.has_excessive_loss())
         {
-            self.apply_capacity(now, capacity_bps, estimate);
+            self.record_increase(estimate.increase_to(now, capacity_bps, probe.has_met_queue()));
         }
         // A probe that only pacing limited is no reason to back off.
         if !self.is_loss_limited
@@ -152,8 +152,8 @@ impl Prober {
         }
     }
 
-    fn apply_capacity(&mut self, now: MonotonicTime, capacity_bps: f64, estimate: &mut Estimate) {
-        if let Some(increase) = estimate.increase_to(now, capacity_bps) {
+    fn record_increase(&mut self, increase: Option<Increase>) {
+        if let Some(increase) = increase {
             self.is_increasing |= increase == Increase::Large;
             self.interval = MIN_INTERVAL;
         }

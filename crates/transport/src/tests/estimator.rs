@@ -83,6 +83,19 @@ fn paced_cross_traffic_meets_no_full_queue() {
 }
 
 #[test]
+fn probes_beside_cross_traffic_overload_the_uplink_only_once() {
+    for seed in 1..8 {
+        let mut network = create_loaded_network(16, seed);
+        network.nodes[0].capacity_bps = 18_000_000;
+        let (median_ms, max_ms) = measure_router_queue(&mut network, 20_000, 750);
+        assert!(
+            median_ms <= 10 && max_ms < 90,
+            "seed={seed} median_ms={median_ms} max_ms={max_ms}"
+        );
+    }
+}
+
+#[test]
 fn faults_other_than_congestion_leave_the_estimate_unchanged() {
     type Fault = fn(&mut Network);
     let faults: [(&str, Fault); 9] = [
