@@ -282,8 +282,7 @@ impl Endpoint {
 
     /// Returns the time needed to send all queued messages.
     pub fn queue_delay(&self) -> Duration {
-        let [control, audio, video, _] = self.scheduler.queued_bytes;
-        compute_send_time(control + audio + video, self.get_send_rate_bps())
+        compute_send_time(self.scheduler.queued_bytes.get_total(), self.get_send_rate_bps())
     }
 
     /// Sets the wire bitrate of the `Audio` messages that `estimate_video_delay` expects.
@@ -294,12 +293,12 @@ impl Endpoint {
     /// Returns how long a new `Video` message waits. It passes the deferred messages, and later
     /// signaling and audio pass it.
     pub fn estimate_video_delay(&self) -> Duration {
-        let [control, audio, video, deferred] = self.scheduler.queued_bytes;
+        let queued_bytes = self.scheduler.queued_bytes;
         let rate_bps = self.get_send_rate_bps();
         let media_rate_bps = rate_bps - estimate_signaling_bps(rate_bps);
         // `audio_rate_bps` is declared, and can exceed what the encoders send.
         let video_rate_bps = media_rate_bps.saturating_sub(self.audio_rate_bps).max(rate_bps / 4);
-        compute_send_time(control + audio + video - deferred, video_rate_bps)
+        compute_send_time(queued_bytes.get_total() - queued_bytes.deferred, video_rate_bps)
     }
 
     fn get_send_rate_bps(&self) -> u64 {
@@ -376,9 +375,8 @@ impl Endpoint {
         let max_bytes =
             if is_control { MAX_CONTROL_MESSAGE_BYTES } else { MAX_MEDIA_MESSAGE_BYTES };
         let capacity_bytes = MIN_QUEUE_CAPACITY_BYTES.max(self.context.config.uplink_limit_bps / 8);
-        let queued_bytes = self.scheduler.queued_bytes.get(message.class as usize);
-        message.body.len() <= max_bytes
-            && queued_bytes.is_none_or(|&bytes| (bytes as u64) < capacity_bytes)
+        let queued_bytes = self.scheduler.queued_bytes.get_class_total(message.class);
+        message.body.len() <= max_bytes && (queued_bytes as u64) < capacity_bytes
     }
 
     /// Returns the current time. If the process missed a timer, excludes the stall from timeouts

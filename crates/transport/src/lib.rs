@@ -21,6 +21,7 @@ mod pacer;
 mod packet;
 mod padding;
 mod path;
+mod queued_bytes;
 mod rate_window;
 mod reassembly;
 mod receive_history;

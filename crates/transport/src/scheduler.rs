@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::link::Link;
-use crate::send_queue::{Priority, QueuedBytes, QueuedMessage};
+use crate::queued_bytes::QueuedBytes;
+use crate::send_queue::{Priority, QueuedMessage};
 use crate::timer_table::TimerTable;
 
 /// The state under which one link is indexed.
@@ -42,10 +43,8 @@ impl Scheduler {
             queue.and_then(|queue| queue.peek_reliable()).map(QueuedMessage::get_priority);
         replace_key(&mut self.priorities, index, &mut entry.priority, priority);
         let queued_bytes = queue.map(|queue| queue.queued_bytes).unwrap_or_default();
-        for (class, total) in self.queued_bytes.iter_mut().enumerate() {
-            *total = *total + queued_bytes[class] - entry.queued_bytes[class];
-        }
-        entry.queued_bytes = queued_bytes;
+        self.queued_bytes += queued_bytes;
+        self.queued_bytes -= std::mem::replace(&mut entry.queued_bytes, queued_bytes);
 
         let signaling_time =
             connection.map_or(MonotonicTime::MAX, |connection| connection.get_signaling_time());

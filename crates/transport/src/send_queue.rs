@@ -9,6 +9,7 @@ use crate::clock::to_ticks;
 use crate::frame::{
     FRAGMENT_HEADER_BYTES, Fragment, Frame, MESSAGE_HEADER_BYTES, MessageFrame, get_free_bytes,
 };
+use crate::queued_bytes::QueuedBytes;
 use crate::{MessageClass, OutboundMessage};
 
 /// The oldest advisory message is discarded beyond this count.
@@ -18,10 +19,6 @@ const ESTIMATED_OVERHEAD_BYTES: usize = 58;
 
 /// The smallest value is sent first. The last field is the endpoint-wide submission order.
 pub type Priority = (MessageClass, MonotonicTime, u64);
-/// Estimated IP bytes of the queued `Control`, `Audio` and `Video` messages, in that order, and
-/// of those among them that are deferred.
-pub type QueuedBytes = [usize; 4];
-const DEFERRED_BYTES_INDEX: usize = 3;
 
 /// A message, or one fragment of a `Control` message, that fits one datagram.
 #[derive(Clone)]
@@ -52,11 +49,8 @@ impl QueuedMessage {
         }
     }
 
-    /// Returns the entries of `QueuedBytes` that count this message.
-    fn iter_counter_indexes(&self) -> impl Iterator<Item = usize> {
-        [self.message.class as usize]
-            .into_iter()
-            .chain(self.is_deferred().then_some(DEFERRED_BYTES_INDEX))
+    fn measure_queued_bytes(&self) -> QueuedBytes {
+        QueuedBytes::for_message(self.message.class, self.estimate_ip_bytes(), self.is_deferred())
     }
 
     /// Appends the frame to `plaintext`, or returns `false` if it does not fit.
@@ -120,9 +114,7 @@ impl SendQueue {
                 self.advisory.partition_point(|other| other.message.expires_at <= expires_at);
             self.advisory.insert(index, queued);
         } else {
-            for index in queued.iter_counter_indexes() {
-                self.queued_bytes[index] += queued.estimate_ip_bytes();
-            }
+            self.queued_bytes += queued.measure_queued_bytes();
             self.reliable.push(queued);
         }
     }
@@ -133,9 +125,7 @@ impl SendQueue {
 
     pub fn pop_reliable(&mut self) -> Option<QueuedMessage> {
         let queued = self.reliable.pop()?;
-        for index in queued.iter_counter_indexes() {
-            self.queued_bytes[index] -= queued.estimate_ip_bytes();
-        }
+        self.queued_bytes -= queued.measure_queued_bytes();
         Some(queued)
     }
 
