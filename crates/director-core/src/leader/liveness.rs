@@ -49,7 +49,7 @@ pub(super) fn find_status_changes(
 pub(super) fn find_grace_period_end(now: MonotonicTime, hosts: &HostTrackers) -> MonotonicTime {
     let outage_starts = hosts.values().flat_map(|voter| {
         (voter.iter_recent_outages(now))
-            .filter(|subject| hosts.get(subject).is_some_and(HostTracker::has_stalled))
+            .filter(|subject| hosts.get(subject).is_some_and(|host| host.has_stalled(now)))
             .filter_map(|subject| voter.get_outage_start(subject))
     });
     let end_times = outage_starts.map(|start| start + STALL_GRACE_PERIOD);
@@ -145,7 +145,9 @@ impl Evaluation<'_> {
                     votes.has_relay_link |=
                         self.relays.contains(id) && !self.relays.contains(&subject);
                 }
-                Some(_) if tracker.is_up && tracker.has_stalled() && is_new_outage(voter) => {
+                Some(_)
+                    if tracker.is_up && tracker.has_stalled(self.now) && is_new_outage(voter) =>
+                {
                     votes.outstanding += 1
                 }
                 Some(_) if measurement.links.values().any(|link| link.reachable) => {

@@ -82,3 +82,16 @@ fn host_that_has_stalled_goes_down_only_after_a_longer_silence() {
     cluster.advance_ms(100);
     assert_eq!(cluster.list_hosts(Down), [1]);
 }
+
+#[test]
+fn host_whose_network_has_paused_stays_up_through_further_pauses() {
+    let mut cluster = Cluster::new(4);
+    // The last pause follows 30 s without one.
+    for (gap_ms, expected_count) in [(2000, 1), (2000, 0), (20_000, 0), (20_000, 0), (31_000, 1)] {
+        cluster.advance_ms(gap_ms);
+        cluster.get_host(1).partition = None;
+        cluster.advance_ms(200);
+        assert_eq!(cluster.list_hosts(Down).len(), expected_count, "gap_ms={gap_ms}");
+        cluster.get_host(1).partition = Some(0);
+    }
+}
