@@ -261,10 +261,6 @@ impl Endpoint {
         self.context.estimator.estimate.current_bps
     }
 
-    pub fn is_uplink_below_limit(&self) -> bool {
-        self.uplink_estimate_bps() < self.context.config.uplink_limit_bps
-    }
-
     /// Returns the estimate without a recent decrease, which may still prove brief.
     pub fn confirmed_uplink_estimate_bps(&self) -> u64 {
         self.context.estimator.estimate.get_confirmed_bps(self.now)
