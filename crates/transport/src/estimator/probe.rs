@@ -101,8 +101,10 @@ impl CapacityProbe {
 
     /// Loss without a queue may be random, and does not count.
     pub fn compute_capacity_bps(&self) -> Option<f64> {
-        let has_queue = self.min_added_delay >= QUEUE_THRESHOLD;
-        Some(self.passed_bps? * if has_queue { 1.0 - self.compute_loss_ratio() } else { 1.0 })
+        Some(
+            self.passed_bps?
+                * if self.has_added_queue() { 1.0 - self.compute_loss_ratio() } else { 1.0 },
+        )
     }
 
     /// Returns how far below `rate_bps` the probe can measure without a bottleneck. The pacer
@@ -116,6 +118,11 @@ impl CapacityProbe {
         deficit_bps.min(self.rate_bps as f64 * MAX_PACING_DEFICIT_SHARE)
     }
 
+    pub fn has_added_queue(&self) -> bool {
+        self.min_added_delay >= QUEUE_THRESHOLD
+    }
+
+    /// Also counts a short queue, and one that stood before the probe.
     pub fn has_met_queue(&self) -> bool {
         self.min_queue_delay >= QUEUE_THRESHOLD / 2
     }

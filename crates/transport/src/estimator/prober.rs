@@ -144,6 +144,8 @@ impl Prober {
         {
             self.interval = MIN_INTERVAL;
         }
+        // Such a probe has measured the capacity, so a faster one would only queue more.
+        self.is_increasing &= !probe.has_added_queue();
         if !self.is_increasing {
             self.timeout = probe.get_end_time() + self.interval;
             if probe.compute_capacity_bps().is_some() || self.is_loss_limited {
