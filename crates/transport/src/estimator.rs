@@ -47,7 +47,8 @@ pub const PEER_QUORUM: usize = 3;
 const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
 /// After a decrease, the pacing rate is lower by one part in this many until the queue is empty.
 const DRAIN_DIVISOR: u32 = 5;
-const MAX_DRAIN_DURATION: Duration = Duration::from_millis(700);
+/// That ends after this time, unless the queue that caused the decrease needs longer.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(700);
 /// The nearest peers, which receive padding and feedback requests.
 pub const PROBE_PEER_COUNT: usize = PEER_QUORUM + 1;
 
@@ -165,7 +166,7 @@ impl UplinkEstimator {
         if let Some(added_delay) = self.prober.handle_report(now, &report, &mut self.estimate)
             && sent_at >= self.episode_start
         {
-            self.drain_until = now + MAX_DRAIN_DURATION.min(added_delay * DRAIN_DIVISOR);
+            self.drain_until = now + DRAIN_TIMEOUT.min(added_delay * DRAIN_DIVISOR);
             let meter = DrainMeter::new(&report, added_delay);
             self.drain_meter.take_if(|other| meter.started_at < other.started_at);
             self.drain_meter.get_or_insert(meter);
@@ -300,7 +301,7 @@ impl UplinkEstimator {
         match self.loss_monitor.evaluate_window(now, self.estimate.current_bps, peer_count) {
             Some(LossVerdict::Bottleneck { capacity_bps }) => {
                 (self.prober, self.drain_meter) = (Prober::after_loss(now), None);
-                return self.decrease_estimate(now, capacity_bps);
+                return self.decrease_estimate(now, capacity_bps, Duration::ZERO);
             }
             Some(LossVerdict::Random { previous_estimate_bps }) => {
                 self.estimate.revert_decrease(previous_estimate_bps);
@@ -326,12 +327,18 @@ impl UplinkEstimator {
         self.decrease_estimate(
             now,
             measurement.send_rate_bps * measurement.delivery_ratio.max(0.25),
+            measurement.queue_delay,
         )
     }
 
-    fn decrease_estimate(&mut self, now: MonotonicTime, capacity_bps: f64) -> Evaluation {
+    fn decrease_estimate(
+        &mut self,
+        now: MonotonicTime,
+        capacity_bps: f64,
+        queue_delay: Duration,
+    ) -> Evaluation {
         self.estimate.decrease_to(now, capacity_bps);
-        self.drain_until = now + MAX_DRAIN_DURATION;
+        self.drain_until = now + DRAIN_TIMEOUT.max(queue_delay * DRAIN_DIVISOR);
         self.queue_history = QueueHistory::Decreased;
         self.restart_episode(now);
         Evaluation::Decreased

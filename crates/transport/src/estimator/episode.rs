@@ -12,9 +12,17 @@ use crate::stall_history::StallHistory;
 const PAUSE_INTERVAL_FACTOR: f64 = 2.5;
 const MIN_PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
 const MAX_PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
-/// Pauses limit the capacity only if a backlog of `MIN_BACKLOG_DELAY` outlasts them for this long.
+/// Pauses limit the capacity only if a backlog of `MIN_BACKLOG_DELAY` outlasts them for this long,
+/// or for `MIN_BACKLOG_PAUSE_COUNT` times the longest.
 const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(1);
+const MIN_BACKLOG_PAUSE_COUNT: u32 = 6;
 const MIN_BACKLOG_DELAY: Duration = Duration::from_millis(100);
+
+struct Pauses {
+    /// The send time of the first reported packet that waited for the last pause.
+    resumed_send_time: MonotonicTime,
+    max_duration: Duration,
+}
 
 pub struct EpisodeMeasurement {
     pub send_rate_bps: f64,
@@ -41,24 +49,21 @@ pub fn get_duration(reports: &[DelayReport]) -> Duration {
 
 /// Returns the reports since the last pause, or all if the path does not catch up between pauses.
 pub fn select_measurable_reports(episode: &[DelayReport]) -> &[DelayReport] {
-    let is_long =
-        get_duration(episode) >= MIN_BACKLOG_DURATION || episode.len() == MAX_EPISODE_REPORTS;
+    let Some(pauses) = find_pauses(episode) else { return episode };
+    let min_duration = MIN_BACKLOG_DURATION.min(pauses.max_duration * MIN_BACKLOG_PAUSE_COUNT);
+    let duration =
+        episode[episode.len() - 1].get_departure_time() - episode[0].get_departure_time();
+    let is_long = duration >= min_duration || episode.len() == MAX_EPISODE_REPORTS;
     // The backlog forms in the first quarter.
-    let has_backlog = is_long
-        && episode[episode.len() / 4..]
-            .iter()
-            .all(|report| report.queue_delay >= MIN_BACKLOG_DELAY);
-    match find_last_pause(episode) {
-        Some(start) if !has_backlog => {
-            &episode[episode.partition_point(|report| report.get_send_time() < start)..]
-        }
-        _ => episode,
+    let later_reports = &episode[episode.len() / 4..];
+    if is_long && later_reports.iter().all(|report| report.queue_delay >= MIN_BACKLOG_DELAY) {
+        return episode;
     }
+    &episode[episode.partition_point(|report| report.get_send_time() < pauses.resumed_send_time)..]
 }
 
-/// Returns the send time of the first reported packet that waited for the last pause of the path.
 /// A pause adds its delay at once, whereas a bottleneck adds a little with each packet.
-fn find_last_pause(episode: &[DelayReport]) -> Option<MonotonicTime> {
+fn find_pauses(episode: &[DelayReport]) -> Option<Pauses> {
     let mut reports = Vec::from_iter(episode);
     reports.sort_by_key(|report| report.get_departure_time());
     let get_interval =
@@ -66,11 +71,14 @@ fn find_last_pause(episode: &[DelayReport]) -> Option<MonotonicTime> {
     let threshold = compute_median(reports.windows(2).map(get_interval))?
         .mul_f64(PAUSE_INTERVAL_FACTOR)
         .clamp(MIN_PAUSE_THRESHOLD, MAX_PAUSE_THRESHOLD);
-    let pause = reports.windows(2).rfind(|pair| {
+    let last_pause = reports.windows(2).rfind(|pair| {
         get_interval(pair) >= threshold
             && pair[1].queue_delay >= pair[0].queue_delay + threshold / 2
-    });
-    pause.map(|pair| pair[1].get_send_time())
+    })?;
+    Some(Pauses {
+        resumed_send_time: last_pause[1].get_send_time(),
+        max_duration: reports.windows(2).map(get_interval).max()?,
+    })
 }
 
 fn compute_median(durations: impl Iterator<Item = Duration>) -> Option<Duration> {

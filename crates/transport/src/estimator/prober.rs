@@ -6,7 +6,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::estimate::{Estimate, Increase};
 use super::probe::CapacityProbe;
-use super::{DelayReport, MAX_DRAIN_DURATION, QUEUE_THRESHOLD};
+use super::{DRAIN_TIMEOUT, DelayReport, QUEUE_THRESHOLD};
 
 /// The queue of a real bottleneck usually takes longer to drain after a decrease.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
@@ -45,7 +45,7 @@ impl Prober {
 
     /// Returns the state after a decrease for delay at `now`.
     pub fn after_delay(now: MonotonicTime) -> Self {
-        let timeout = now + MAX_DRAIN_DURATION + MIN_INTERVAL;
+        let timeout = now + DRAIN_TIMEOUT + MIN_INTERVAL;
         Self { timeout, draining_since: Some(now), ..Self::new() }
     }
 
