@@ -80,10 +80,6 @@ impl Probe {
         let period =
             self.find_period().filter(|period| !period.is_distorted_by_stalls(now, stalls))?;
         let rate_factor = period.compute_rate_bps() / self.baseline.compute_rate_bps();
-        let combined = period.merge_with(&self.baseline);
-        if combined.has_shared_queue() {
-            return (rate_factor <= MAX_SATURATED_RATE_FACTOR).then_some(combined);
-        }
         let delivery_factor =
             (1.0 - period.compute_loss_ratio()) / (1.0 - self.baseline.compute_loss_ratio());
         let is_saturated = period.has_shared_queue() && rate_factor <= MAX_SATURATED_RATE_FACTOR;
@@ -92,7 +88,8 @@ impl Probe {
             && period.compute_unpadded_rate_bps()
                 <= self.baseline.compute_rate_bps() * MAX_DELIVERY_FACTOR
             && (MIN_BURSTY_RATE_FACTOR..=MAX_BURSTY_RATE_FACTOR).contains(&rate_factor);
-        (is_saturated || is_dropping).then_some(period)
+        let combined = Some(period.merge_with(&self.baseline)).filter(Sample::has_shared_queue);
+        (is_saturated || is_dropping).then(|| combined.unwrap_or(period))
     }
 
     /// Returns a lower bound of the capacity.

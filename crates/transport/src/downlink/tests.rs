@@ -140,6 +140,28 @@ fn capacity_between_the_traffic_and_the_demand_is_measured() {
     }
 }
 
+/// Jitter behind the bottleneck raises the rate of this probe by a third.
+#[test]
+fn probe_that_displaces_traffic_in_a_full_queue_tolerates_a_higher_rate() {
+    let build_packet = |index: u32, lost_count, is_requested_padding| InboundPacket {
+        peer: HostId(index % 2),
+        ip_bytes: PACKET_BYTES,
+        queue_delay: Duration::from_millis(100),
+        lost_count,
+        is_requested_padding,
+    };
+    let mut baseline = Sample::EMPTY;
+    for index in 0..50 {
+        baseline.add_packet(&build_packet(index, 1, false), Duration::from_millis(4), 0);
+    }
+    let mut probe = Probe::new(MonotonicTime(0), ProbePurpose::Loss, baseline);
+    for index in 0..40 {
+        let now = MonotonicTime(i64::from(index) * 3000);
+        probe.record_packet(now, &build_packet(index, 3, index % 3 < 2));
+    }
+    assert!(probe.find_saturated_period(probe.ends_at, &StallHistory::default()).is_some());
+}
+
 #[test]
 fn random_loss_or_a_longer_path_is_no_bottleneck() {
     for (loss_probability, path_delay_us) in [(0.1, 0), (0.4, 0), (0.03, 60_000), (0.0, 200_000)] {
