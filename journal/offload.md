@@ -31,6 +31,7 @@ Offload alone fixed three; 730557 needed two audio copies to move, which the fir
 
 The third and fourth rows came from stored schedules that passed only with their exact timing. On 0.1.2, 600154 failed with 6 of the 16 jitters, and 600205
 with 4. In both, an uplink of 807 kbps never drained its queue, because its pacer sends only about 780 kbps.
+That headroom now tapers off by 1.4 Mbps: at 1.45 Mbps it cost a fourth video copy, and seed 814575 shed a subscription at a demand of 0.67.
 
 Counting audio raised the estimate of a full 25 Mbps uplink over the 180 ms from which its queue was deferred, although those frames would have arrived in time.
 The threshold is now 210 ms. Seeds 601 to 618 of `overload` missed 432 frames on 0.1.2, 1,073 with the new estimate, and 25 with the new threshold too.

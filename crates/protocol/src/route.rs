@@ -73,9 +73,10 @@ impl Route {
 }
 
 /// Returns the part of `uplink_bps` that heartbeats, feedback and routes take: 6%, within bounds.
-/// The lower bound includes the 25 kbps that the pacer leaves unused on a slow uplink.
 pub fn estimate_signaling_bps(uplink_bps: u64) -> u64 {
-    (uplink_bps.saturating_mul(6) / 100).clamp(105_000, 130_000).min(uplink_bps / 8)
+    // Below 1.4 Mbps, the 25 kbps that the pacer leaves unused would otherwise cause a standing queue.
+    let min_bps = 150_000_u64.saturating_sub(uplink_bps / 20).clamp(80_000, 105_000);
+    (uplink_bps.saturating_mul(6) / 100).clamp(min_bps, 130_000).min(uplink_bps / 8)
 }
 
 /// Returns the bytes that `bitrate_bps` transfers in `duration`.
