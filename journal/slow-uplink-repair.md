@@ -83,3 +83,6 @@ queue long. A publisher whose queue is 100 ms or more now refuses a video lease 
 | `overload`, seeds 901 to 920: median and worst freeze | 183; 267 ms | 167; 767 ms |
 
 So the case is rare, and one seed of `overload` is worse. The summary figures of `relay-failure`, `steady` and `lossy` are identical.
+
+The queue dips between keyframes, so with other timing the same seed still froze for 1.1 s. The rule now looks back 250 ms. With 16 values of `jitter`,
+the seed misses no frame instead of 159.

@@ -14,6 +14,10 @@ use crate::links::Links;
 const MIN_STANDING_DELAY: Duration = Duration::from_millis(210);
 /// An uplink with spare capacity drains a keyframe or a backfill sooner.
 const MIN_STANDING_DURATION: Duration = Duration::from_millis(300);
+/// A publisher with a longer queue is itself the likely cause of a descendant's lag.
+const MIN_LONG_DELAY: Duration = Duration::from_millis(100);
+/// A frame that waited in a long queue causes repair requests for this long.
+const LONG_QUEUE_EFFECT_TIME: Duration = Duration::from_millis(250);
 const MAX_BACKFILL_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// An uplink with room for this many copies of a stream sends its longest backfill in 55 ms.
 const MIN_COPY_COUNT_FOR_FULL_BACKFILL: u64 = 7;
@@ -29,11 +33,20 @@ pub(super) fn compute_backfill_limit_bytes(links: &Links, route: &Route) -> usiz
 #[derive(Default)]
 pub(super) struct BacklogMonitor {
     standing_since: Option<MonotonicTime>,
+    long_queue_at: Option<MonotonicTime>,
 }
 
 impl BacklogMonitor {
+    /// Returns whether `detect_standing_queue` has recently seen a delay of `MIN_LONG_DELAY`.
+    pub fn had_long_queue(&self, now: MonotonicTime) -> bool {
+        self.long_queue_at.is_some_and(|time| now - time < LONG_QUEUE_EFFECT_TIME)
+    }
+
     /// Returns true once for each `MIN_STANDING_DURATION` throughout which `queue_delay` was high.
     pub fn detect_standing_queue(&mut self, now: MonotonicTime, queue_delay: Duration) -> bool {
+        if queue_delay >= MIN_LONG_DELAY {
+            self.long_queue_at = Some(now);
+        }
         self.standing_since =
             (queue_delay >= MIN_STANDING_DELAY).then(|| self.standing_since.unwrap_or(now));
         self.standing_since.take_if(|since| now - *since >= MIN_STANDING_DURATION).is_some()

@@ -200,7 +200,12 @@ impl Relay {
     ) {
         let stream = self.streams.get_mut(&stream_id).filter(|_| !self.leaving);
         match stream.map_or(RequestOutcome::Refused, |stream| {
-            stream.handle_repair_request(links, peer, request)
+            stream.handle_repair_request(
+                links,
+                peer,
+                request,
+                self.backlog.had_long_queue(links.now),
+            )
         }) {
             RequestOutcome::Done => {}
             RequestOutcome::Refused => {

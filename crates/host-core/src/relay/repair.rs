@@ -21,9 +21,6 @@ const LEASE_DURATION: Duration = Duration::from_secs(1);
 const HOLE_FRAME_COUNT: u64 = 2;
 /// Holes and unrequested repairs use spare capacity only, so that they cannot feed a collapse.
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(60);
-/// A host with a longer queue accepts no offload. If it is the publisher, it is also the likely
-/// cause of a descendant's lag.
-const MAX_OPTIONAL_LEASE_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The frames that a failed parent has typically not forwarded by the time that it is suspected.
 const PUSH_WINDOW: Duration = Duration::from_millis(140);
 /// A backup upstream of the failed parent is ahead of it by their round trip plus this time.
@@ -161,6 +158,7 @@ impl Stream {
         links: &mut Links,
         peer: HostId,
         request: &RepairRequest,
+        had_long_queue: bool,
     ) -> RequestOutcome {
         let now = links.now;
         let Some(position) = self
@@ -175,22 +173,20 @@ impl Stream {
             return RequestOutcome::Refused;
         };
         let peer_end_frame = request.first_frame + request.holdings.len() as u64;
-        let video_delay = links.endpoint.estimate_video_delay();
         if request.cause == RepairCause::Hole {
-            let is_video_queued =
-                position.route.kind == TrackKind::Video && video_delay >= MAX_SPARE_QUEUE_DELAY;
+            let is_video_queued = position.route.kind == TrackKind::Video
+                && links.endpoint.estimate_video_delay() >= MAX_SPARE_QUEUE_DELAY;
             if links.endpoint.queue_delay() < MAX_SPARE_QUEUE_DELAY && !is_video_queued {
                 self.send_backfill(links, peer, request, peer_end_frame);
             }
             return RequestOutcome::Done;
         }
-        let has_long_queue = video_delay >= MAX_OPTIONAL_LEASE_QUEUE_DELAY;
         // A publisher's queue delays its whole tree, so a further copy would increase the lag.
         if request.cause == RepairCause::Lag
             && !request.is_starved
             && position.upstream.is_none()
             && position.route.kind == TrackKind::Video
-            && has_long_queue
+            && had_long_queue
         {
             return RequestOutcome::Refused;
         }
@@ -220,7 +216,7 @@ impl Stream {
             && position.upstream.as_ref().is_some_and(|upstream| upstream.is_supplied_by_parent());
         let can_supply = if request.cause == RepairCause::Offload {
             position.upstream.as_ref().is_none_or(|upstream| upstream.is_independent_of(peer))
-                && !has_long_queue
+                && !had_long_queue
         } else {
             node.backup == Some(position.index) || is_ahead || is_independent
         };
