@@ -44,7 +44,7 @@ export class CrewClient {
   /** Repeats a request until its outcome is known, and appends each response to `attempts`. */
   retryRequest(path, options = {}, attempts = []) {
     return pollUntil(`${path} has a definite response`, async () => {
-      const director = this.#run.chooseItem(this.#run.directors);
+      const director = options.director ?? this.#run.chooseItem(this.#run.directors);
       const response = await sendRequest(director, path, { timeoutMs: 1000, ...options });
       attempts.push(response);
       return response.status !== 0 && response.status !== 503 && response;
@@ -71,13 +71,18 @@ export class CrewClient {
     return response;
   }
 
-  async submitChange(operations, expectedVersion) {
+  /** Sends every attempt to `director`, if it is given. */
+  async submitChange(operations, expectedVersion, director) {
     const marker = 100_000 + this.#run.record.changes.length;
     const request = {
       operations: [...operations, { op: "update_track", track: MARKER_TRACK, bitrate_bps: marker }],
       expected_version: expectedVersion,
     };
-    const response = await this.#submitWrite("changes", { marker, request, attempts: [] });
+    const response = await this.#submitWrite(
+      "changes",
+      { marker, request, attempts: [] },
+      { director },
+    );
     this.#latestVersion = Math.max(this.#latestVersion, response.body.version ?? 0);
     return response;
   }

@@ -9,6 +9,11 @@ import { NodeProcess } from "./node-process.js";
 
 /** Exceeds the 2 s of P3, so that the victim's return cannot hide a missing repair. */
 export const FAULT_DURATION_MS = 2700;
+/** Exceeds the 1 s in which a removed subscription must stop. */
+const UNSUBSCRIBE_WAIT_MS = 1100;
+/** Exceeds the 3 s in which a subscription starts if every host uses the paused follower. */
+const FOLLOWER_PAUSE_MS = 3200;
+const SECOND_FAILURE_DELAY_MS = 700;
 const STALL_PERIOD_MS = 3000;
 const FLOOD_DURATION_MS = 2000;
 const FLOOD_OPERATION_COUNT = 1000;
@@ -28,10 +33,14 @@ function killNodes(...nodes) {
   return Promise.all(nodes.map((node) => node.stopProcess("SIGKILL")));
 }
 
-async function pauseNode(node) {
+async function pauseNode(node, durationMs = FAULT_DURATION_MS) {
   node.sendSignal("SIGSTOP");
-  await sleep(FAULT_DURATION_MS);
+  await sleep(durationMs);
   node.sendSignal("SIGCONT");
+}
+
+function pauseHost(run, host, durationMs) {
+  return recordFault(run, { host: host.name, isPause: true }, () => pauseNode(host, durationMs));
 }
 
 /** Stops `host` for a third of the time. It has not failed, so its frames remain expected. */
@@ -100,7 +109,7 @@ async function killRelay(run) {
 async function pauseRelay(run) {
   const host = await findBusiestRelay(run);
   await startEditBurst(run, host);
-  await recordFault(run, { host: host.name, isPause: true }, () => pauseNode(host));
+  await pauseHost(run, host);
 }
 
 /** A process can be killed before the edits in flight to its predecessor are settled. */
@@ -116,7 +125,7 @@ async function killPublisher(run) {
 async function killLeader(run) {
   const leader = await findLeader(run);
   await startChangeBurst(run);
-  await recordFault(run, {}, async () => {
+  await recordFault(run, { isLeaderFailure: true }, async () => {
     await killNodes(leader);
     await sleep(1000);
     await startNodes(leader);
@@ -127,17 +136,78 @@ async function pauseLeader(run) {
   const leader = await findLeader(run);
   run.startTask(stallHost(run, await findBusiestRelay(run)));
   await startChangeBurst(run);
-  await recordFault(run, {}, () => pauseNode(leader).then(() => leader.waitUntilReady()));
+  await recordFault(run, { isLeaderFailure: true }, () =>
+    pauseNode(leader).then(() => leader.waitUntilReady()),
+  );
+}
+
+async function listConnectedHosts(run, director) {
+  const results = await Promise.all(run.hosts.map((host) => host.hasConnection(director)));
+  return run.record.hosts.filter((_, index) => results[index]);
+}
+
+/** Subscribes to a track of every publisher while the follower with the most hosts is paused. */
+async function pauseFollower(run) {
+  const { hosts } = run.record;
+  const buildOperations = (op) =>
+    hosts.map((publisher, index) => ({
+      op,
+      host: hosts.at(index - 1),
+      track: `${publisher}/voice`,
+    }));
+  await run.crew.submitChange(buildOperations("unsubscribe"));
+  await sleep(UNSUBSCRIBE_WAIT_MS);
+  const leader = await findLeader(run);
+  const followers = run.directors.filter((node) => node !== leader);
+  const hostLists = await Promise.all(followers.map((node) => listConnectedHosts(run, node)));
+  const [connectedHosts] = hostLists.toSorted((a, b) => b.length - a.length);
+  await recordFault(run, { connectedHosts }, () =>
+    Promise.all([
+      pauseNode(followers[hostLists.indexOf(connectedHosts)], FOLLOWER_PAUSE_MS),
+      run.crew.submitChange(buildOperations("subscribe"), undefined, leader),
+    ]),
+  );
+}
+
+function runWithoutDirectors(run, injectHostFaults) {
+  return recordFault(run, {}, async (fault) => {
+    await killNodes(...run.directors);
+    await sleep(300);
+    await injectHostFaults();
+    fault.restartedMs = getTimeMs();
+    await startNodes(...run.directors);
+  });
 }
 
 async function killAllDirectors(run) {
   const host = await findBusiestRelay(run);
-  await recordFault(run, {}, async () => {
-    await killNodes(...run.directors);
-    await sleep(300);
-    await recordFault(run, { host: host.name, isPause: true }, () => pauseNode(host));
-    await startNodes(...run.directors);
+  await runWithoutDirectors(run, () => pauseHost(run, host));
+}
+
+/** Returns the parent and the backup of a subscriber, on a track that neither publishes. */
+function findRelayAndBackup(run) {
+  return pollUntil("a subscriber's parent and backup are both relaying hosts", async () => {
+    const { routes } = await run.crew.getResource("plan");
+    const pairs = routes
+      .toSorted((a, b) => b.bitrate_bps - a.bitrate_bps)
+      .flatMap(({ nodes }) =>
+        nodes
+          .map(({ parent, backup }) => [parent, backup])
+          .filter((pair) => pair.every((name) => name && name !== nodes[0].host)),
+      );
+    return pairs[0]?.map((name) => run.hosts.find((host) => host.name === name));
   });
+}
+
+/** Without directors, an orphan whose backup fails too must find a third supplier by itself. */
+async function pauseRelayAndBackup(run) {
+  const [relay, backup] = await findRelayAndBackup(run);
+  await runWithoutDirectors(run, () =>
+    Promise.all([
+      pauseHost(run, relay, SECOND_FAILURE_DELAY_MS + FAULT_DURATION_MS),
+      sleep(SECOND_FAILURE_DELAY_MS).then(() => pauseHost(run, backup)),
+    ]),
+  );
 }
 
 /**
@@ -281,6 +351,9 @@ async function readmitHost(run) {
   fault.endMs = getTimeMs();
 }
 
+/** A host leaves a lagging replica at most once in 10 s, so no director fault may precede these. */
+export const INITIAL_STEPS = [pauseFollower];
+
 /** Steps that can run in any order and any number of times. */
 export const REPEATABLE_STEPS = [
   killRelay,
@@ -292,6 +365,7 @@ export const REPEATABLE_STEPS = [
   killAllDirectors,
   eraseDisk,
   restartAllNodes,
+  pauseRelayAndBackup,
 ];
 
 export const FINAL_STEPS = [sendRefusedRequests, removeRelay, readmitHost, saturateUplink];

@@ -98,6 +98,7 @@ export class HostClient {
       socket = connection.socket.on("message", (message) => {
         const reply = { ...JSON.parse(message), track: track.name, timeMs: getTimeMs() };
         if (reply.type === "error") this.#run.record.publishErrors.push(reply);
+        if (reply.type === "keyframe_request") this.#run.record.keyframeRequests.push(reply);
       });
       return connection.closed;
     });

@@ -42,6 +42,26 @@ const dropTrackDeliveries = (kind, trackName, startOffsetMs, endOffsetMs) => (re
   return { deliveries: record.deliveries.filter(isKept), stalls: [] };
 };
 
+/** Removes the deliveries of the first `durationMs` of the pause of a follower with `hostCount` hosts. */
+const delaySubscriptionStarts = (durationMs, hostCount) => (record) => {
+  const pause = record.faults.find(({ connectedHosts }) => connectedHosts);
+  return {
+    deliveries: record.deliveries.filter(({ timeMs }) => timeMs > pause.startMs + durationMs),
+    faults: [{ ...pause, connectedHosts: record.hosts.slice(0, hostCount) }],
+    stalls: [],
+  };
+};
+
+/** Delays every response to a change by `delayMs`, and keeps only the faults that match. */
+const delayChanges = (delayMs, isMatch) => (record) => ({
+  changes: record.changes.map((change) => ({
+    ...change,
+    attempts: change.attempts.map((attempt) => ({ ...attempt, endMs: attempt.endMs + delayMs })),
+  })),
+  faults: record.faults.filter(isMatch),
+  stalls: [],
+});
+
 function setReachability({ hosts }, isReachable) {
   for (const link of hosts.flatMap(({ measurement }) => measurement?.links ?? [])) {
     link.reachable = isReachable;
@@ -136,6 +156,28 @@ export const MUTATIONS = {
   checkFreezes: {
     "3 s without frames after a host failure": dropDeliveries("killRelay", 3000),
     "3 s without frames after a director outage": dropDeliveries("killAllDirectors", 3000),
+    "3 s without frames after a second failure": dropDeliveries("pauseRelayAndBackup", 3000),
+  },
+  checkSubscriptionStarts: {
+    "a first frame after 1.2 s": delaySubscriptionStarts(1200, 1),
+    "a first frame after 3.2 s with every host on one replica": delaySubscriptionStarts(3200),
+  },
+  checkChangeResumption: {
+    "3.1 s without a saved change after a leader failure": delayChanges(
+      3100,
+      ({ isLeaderFailure }) => isLeaderFailure,
+    ),
+    "5.1 s without a saved change after a restart": delayChanges(
+      5100,
+      ({ restartedMs }) => restartedMs,
+    ),
+  },
+  checkKeyframeRequests: {
+    "gaps without a request": ({ deliveries }) => ({
+      deliveries: deliveries.filter(({ keyframe }) => !keyframe),
+      keyframeRequests: [],
+      stalls: [],
+    }),
   },
   checkLosslessSteps: {
     "50 ms without frames in a rolling restart": dropDeliveries("restartAllNodes", 50),

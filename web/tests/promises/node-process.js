@@ -1,7 +1,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, openSync } from "node:fs";
-import { readFile } from "node:fs/promises";
+import { readdir, readFile, readlink } from "node:fs/promises";
 
 import { pollUntil, sendRequest } from "./http.js";
 
@@ -52,6 +52,21 @@ export class NodeProcess {
   waitUntilReady() {
     const isReady = async () => (await sendRequest(this, "/readyz")).status === 200;
     return pollUntil(`${this.name} is ready`, isReady);
+  }
+
+  /** Returns whether this process has a TCP connection to the port of `node`. No API reports that. */
+  async hasConnection(node) {
+    const directory = `/proc/${this.#child?.pid ?? this.pid}`;
+    const readTarget = (descriptor) => readlink(`${directory}/fd/${descriptor}`).catch(() => "");
+    const targets = await Promise.all((await readdir(`${directory}/fd`)).map(readTarget));
+    const rows = (await readFile(`${directory}/net/tcp`, "utf8")).split("\n");
+    return rows.some((row) => {
+      const { 2: remoteAddress, 9: inode } = row.trim().split(/\s+/);
+      return (
+        targets.includes(`socket:[${inode}]`) &&
+        parseInt(remoteAddress.split(":")[1], 16) === Number(new URL(node.api_url).port)
+      );
+    });
   }
 
   async killChild() {

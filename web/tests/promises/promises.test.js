@@ -10,6 +10,7 @@ import * as delivery from "./checks/delivery.js";
 import * as edits from "./checks/edits.js";
 import * as impairments from "./checks/impairments.js";
 import * as manifest from "./checks/manifest.js";
+import * as recovery from "./checks/recovery.js";
 import * as traffic from "./checks/traffic.js";
 import { MUTATIONS } from "./mutations.js";
 import { recordRun } from "./run.js";
@@ -61,12 +62,19 @@ test("the record exercises every promise", (context) => {
   const countVerdicts = (name) => verdicts.filter((verdict) => verdict === name).length;
   const freezesMs = delivery.listFreezes(record).map(({ startMs, endMs }) => endMs - startMs);
   const missingEntryCounts = record.faults.flatMap((fault) => fault.missingEntryCount ?? []);
+  const subscriptionStarts = recovery.listSubscriptionStarts(record);
+  const getMaxElapsedMs = (items) => Math.round(Math.max(...items.map((item) => item.elapsedMs)));
   for (const [name, value, minimum] of [
     ["faults", record.faults.length, 20],
     ["deliveredFrames", record.deliveries.length, 30_000],
     ["expectedFrames", frames.length, 30_000],
     ["missedFrames", frames.filter(({ isMissed }) => isMissed).length, 0],
     ["maxFreezeMs", Math.round(Math.max(0, ...freezesMs)), 0],
+    ["hostsOnPausedFollower", subscriptionStarts[0]?.pause.connectedHosts.length, 0],
+    ["subscriptionsInFollowerPause", subscriptionStarts.length, record.hosts.length],
+    ["maxSubscriptionStartMs", getMaxElapsedMs(subscriptionStarts), 0],
+    ["maxChangeResumptionMs", getMaxElapsedMs(recovery.listChangeResumptions(record)), 0],
+    ["undecodableGaps", [...recovery.listUndecodableGaps(record)].length, 0],
     ["minProxiedShare", getMinProxiedShare(record), 0.98],
     ["lostDatagrams", record.traffic.lostCount, 100],
     ["retransmittedMessages", getCounterTotal(record, "retransmitted_messages"), 50],
@@ -87,7 +95,7 @@ test("the record exercises every promise", (context) => {
 });
 
 const extendedChecks = record.impairments.length > 0 ? impairments : {};
-const checks = { ...manifest, ...delivery, ...edits, ...traffic, ...extendedChecks };
+const checks = { ...manifest, ...delivery, ...edits, ...recovery, ...traffic, ...extendedChecks };
 for (const [name, check] of Object.entries(checks)) {
   if (!name.startsWith("check")) continue;
   test(name, async (context) => {

@@ -12,7 +12,7 @@ import { DEADLINE_MS } from "./checks/common.js";
 import { getTimeMs, recordStalls } from "./clock.js";
 import { CrewClient, MARKER_TRACK } from "./crew-client.js";
 import { EXTENDED_STEPS } from "./extended-faults.js";
-import { FINAL_STEPS, REPEATABLE_STEPS, STEP_CONDITIONS } from "./faults.js";
+import { FINAL_STEPS, INITIAL_STEPS, REPEATABLE_STEPS, STEP_CONDITIONS } from "./faults.js";
 import { HostClient, PAYLOAD_MARKER } from "./host-client.js";
 import { pollUntil, sendRequest } from "./http.js";
 import { NodeProcess } from "./node-process.js";
@@ -59,6 +59,7 @@ class Run {
     hostReads: [],
     hostStarts: [],
     impairments: [],
+    keyframeRequests: [],
     publishErrors: [],
     refusals: [],
     stalls: [],
@@ -171,7 +172,7 @@ class Run {
     const rounds = Array.from({ length: roundCount }, () => this.shuffleItems(steps));
     await this.routeHostsThroughProxy();
     await this.startShow();
-    for (const runStep of [...rounds.flat(), ...FINAL_STEPS]) {
+    for (const runStep of [...INITIAL_STEPS, ...rounds.flat(), ...FINAL_STEPS]) {
       const startMs = getTimeMs();
       const plan = await this.crew.getResource("plan");
       const conditions = STEP_CONDITIONS[runStep.name] ?? {};

@@ -13,7 +13,7 @@ import {
 
 /** Time in the encoder's and the player's sockets, which no host can measure. */
 const CLIENT_DELAY_MS = 100;
-const SUBSCRIPTION_START_MS = 1000;
+export const SUBSCRIPTION_START_MS = 1000;
 const MAX_MISSED_SHARE = 0.01;
 const LOSSLESS_STEPS = ["restartAllNodes", "removeRelay"];
 
