@@ -169,6 +169,15 @@ impl RoutePosition {
         })
     }
 
+    /// Returns whether this host publishes the stream, or gets it on a planned path without `peer`.
+    pub fn is_independent_of(&self, peer: HostId) -> bool {
+        let Some(upstream) = &self.upstream else { return true };
+        let iter_path = |host| std::iter::successors(Some(host), |host| self.find_parent(*host));
+        upstream.find_planned_supplier().is_some_and(|supplier| {
+            iter_path(supplier).chain(iter_path(upstream.parent)).all(|host| host != peer)
+        })
+    }
+
     pub fn find_parent(&self, host: HostId) -> Option<HostId> {
         Some(self.route.get_node(self.find_node(host)?.parent?).host)
     }

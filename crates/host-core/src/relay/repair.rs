@@ -215,8 +215,7 @@ impl Stream {
             && position.route.get_node(position.index).parent == node.parent
             && position.upstream.as_ref().is_some_and(|upstream| upstream.is_supplied_by_parent());
         let can_supply = if request.cause == RepairCause::Offload {
-            position.upstream.as_ref().is_none_or(|upstream| upstream.is_independent_of(peer))
-                && !had_long_queue
+            position.is_independent_of(peer) && !had_long_queue
         } else {
             node.backup == Some(position.index) || is_ahead || is_independent
         };

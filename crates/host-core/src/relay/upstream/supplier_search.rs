@@ -54,12 +54,10 @@ impl Upstream {
         now < self.parent_released_until
     }
 
-    /// Returns whether the parent or the backup supplies this host, and is not `peer`. Both precede
-    /// this host in the route, so a lease to `peer` forms no cycle.
-    pub fn is_independent_of(&self, peer: HostId) -> bool {
+    /// Returns the current supplier, if that is the parent or the backup.
+    pub fn find_planned_supplier(&self) -> Option<HostId> {
         let supplier = self.get_supplier();
-        ![self.parent, supplier].contains(&peer)
-            && (self.is_supplied_by_parent() || self.backup == Some(supplier))
+        (self.is_supplied_by_parent() || self.backup == Some(supplier)).then_some(supplier)
     }
 
     pub(super) fn has_offload_lease(&self) -> bool {
