@@ -129,9 +129,9 @@ impl Publisher {
         };
         if !frame.is_held && Some(timestamp) > self.held_through {
             stream.send_frame(links, relay, &outgoing);
+            stream.needs_keyframe &= !frame.metadata.keyframe;
         }
         // The new subscriber's own request would arrive a round trip later.
-        stream.needs_keyframe &= !frame.metadata.keyframe;
         if stream.needs_keyframe && stream.admit_keyframe_request(links.now) {
             links.events.push_event(HostEvent::KeyframeRequested {
                 track: frame.track.to_owned(),
