@@ -26,7 +26,7 @@ Their scripts are not committed. Each row includes the changes above it.
 | Slow uplinks are planned 25 kbps lower | 4,000 | 56 | 19 | 0 | 2 |
 | An offload displaces no repair, and takes no capacity that its supplier has freed | 3,697 | 52 | 18 | 0 | 0 |
 
-All four schedules passed from the second row on. The fourth row changes the plans of 730557 and 732034, which then miss no frame after their failure.
+All four schedules passed from the second row on. The fourth row changes the plan of 732034, which then misses no frame after its failure.
 Offload alone fixed three; 730557 needed two audio copies to move, which the first version never asked for beside a video copy.
 
 The third and fourth rows came from stored schedules that passed only with their exact timing. On 0.1.2, 600154 failed with 6 of the 16 jitters, and 600205

@@ -16,7 +16,8 @@ const WINDOW: Duration = Duration::from_secs(1);
 const RESOLUTION: Duration = Duration::from_millis(1);
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
 const LIMIT_FACTOR: f64 = 0.997;
-/// The margin also holds 8 TCP acknowledgements, which the kernel sends before they can be charged.
+/// The margin also holds 8 TCP acknowledgements of 72 bytes, which the kernel sends before they
+/// can be charged.
 const MIN_MARGIN_BYTES: f64 = 8.0 * 72.0;
 /// No timer's period is this long, so a longer interval is idleness, a stall or a jump.
 const MIN_LONG_INTERVAL: Duration = Duration::from_millis(30);

@@ -74,9 +74,9 @@ impl Draft<'_> {
                 && let Some(host) = self.find_unplaced_host(entry)
             {
                 let node = Node::new_detached(host, true, false);
-                _ = [Guarantee::Protected, Guarantee::Unprotected]
-                    .iter()
-                    .any(|guarantee| self.insert_leaf(stream, node, *guarantee));
+                if !self.insert_leaf(stream, node, Guarantee::Protected) {
+                    self.insert_leaf(stream, node, Guarantee::Unprotected);
+                }
             }
         }
     }
