@@ -17,7 +17,7 @@ const MIN_LOST_PACKET_COUNT: f64 = 10.0;
 const AMBIGUOUS_LOSS_WEIGHT: f64 = 0.5;
 /// A link whose full packets are lost for this long makes their frames miss the deadline.
 const MIN_LOSS_DURATION: Duration = Duration::from_millis(300);
-/// A run of this length justifies probes on a congested link, or on all links.
+/// A run of this length justifies probes on all links.
 const SUSPICIOUS_REPORT_COUNT: u32 = 3;
 const SUSPICIOUS_LOSS_DURATION: Duration = Duration::from_millis(80);
 /// Losses that are further apart are unrelated.
@@ -122,8 +122,8 @@ impl BlackHoleDetector {
         }
         // The link's packets may exceed its MTU without being full.
         if (1..=interval.lost_bytes).contains(&interval.large_packet_bytes)
-            && !is_congested
-            && now - self.last_delivery_at > MAX_REPORT_INTERVAL
+            && !is_overflowing
+            && !self.has_recent_delivery(now)
         {
             self.schedule_probe(now);
         }
@@ -146,15 +146,14 @@ impl BlackHoleDetector {
         if self.is_blocked {
             return false;
         }
-        let is_suspicious = self.loss_run.is_suspicious();
         if self.loss_run.report_count >= MIN_REPORT_COUNT
             && (self.loss_run.is_conclusive() || uplink_run.is_conclusive())
         {
             (self.is_blocked, self.next_probe_at) = (true, now + BLOCKED_PROBE_INTERVAL);
-        } else if is_suspicious || !is_congested {
+        } else {
             self.extend_verification(now);
         }
-        is_suspicious && uplink_run.is_suspicious()
+        self.loss_run.is_suspicious() && uplink_run.is_suspicious()
     }
 
     /// Verifies the link at once, because another has lost its full packets.
@@ -200,6 +199,15 @@ impl BlackHoleDetector {
         } else {
             MonotonicTime::MAX
         };
+    }
+
+    /// Returns whether the link has recently delivered every small packet and no full one.
+    pub fn passes_only_small_packets(&self, now: MonotonicTime) -> bool {
+        !self.has_recent_delivery(now) && !self.has_recent_small_loss(now)
+    }
+
+    fn has_recent_delivery(&self, now: MonotonicTime) -> bool {
+        now - self.last_delivery_at <= MAX_REPORT_INTERVAL
     }
 
     fn has_recent_small_loss(&self, now: MonotonicTime) -> bool {

@@ -300,7 +300,10 @@ impl Connection {
                 &mut context.full_packet_losses,
             );
             // A bottleneck passes some full packets, so this loss must not lower the estimate.
-            if interval.full_packet_count > 0 && context.full_packet_losses.is_suspicious() {
+            if interval.full_packet_count > 0
+                && (context.full_packet_losses.is_suspicious()
+                    || self.black_hole.passes_only_small_packets(now))
+            {
                 interval.lost_bytes = 0;
             }
         }

@@ -117,6 +117,16 @@ fn standing_delay_does_not_hide_a_black_hole() {
 }
 
 #[test]
+fn one_delayed_report_of_a_loss_starts_the_detection() {
+    let mut network = create_black_hole_host(0);
+    network.advance_ms(500);
+    network.nodes[0].extra_delay_us = 25_000;
+    network.advance_ms(500);
+    send_video(&mut network, &[1], 30);
+    network.wait_until(1000, is_suspected_by_all_peers);
+}
+
+#[test]
 fn overflowing_queue_is_no_black_hole() {
     for capacity_bps in [1_000_000, 2_000_000, 8_000_000] {
         let mut network = Network::create_connected(4);
