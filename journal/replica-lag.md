@@ -17,14 +17,16 @@ A partitioned follower, which still answers pings, did so on 18 of 20.
 | Peers forward the routes to the publisher | Not built. A publisher would take routes from a host instead of a director, which weakens P8. |
 | Peers announce the manifest version, and the publisher changes replica if its own does not follow | Chosen. No freeze on 40 of 40 of the seeds above. |
 
-An announcement carries no state. A wrong one costs a reconnection, at most once in 10 s. Eight peers announce to each publisher
-of a new subscription, so a scene change costs each host at most eight small messages, and the directors nothing.
+An announcement carries no state. A wrong one costs a reconnection, at most once in 10 s. Sixteen peers announce to each publisher
+of a new subscription, so a scene change costs each host at most 16 small messages, and the directors nothing.
 
 ## Details
 
 - The timeout is 200 ms plus two round trips. At a round trip of 100 ms, the announcement takes about 80 ms, the timeout 400,
   and TCP, TLS, the WebSocket upgrade and the `Hello` another 400. On a longer path, the subscription can still start after 1 s.
 - The host waited 250 ms for the closing handshake of a replica that it had found unresponsive. It now waits only when it leaves the session.
+- An announcer must use another replica. The independent review found that all hosts tried the replicas in one order, so a rolling
+  restart left every host on the first. Each host now has its own random order. In a small session, all hosts can still share a replica.
 - A replica can fail between the manifest and the routes. A publisher that has no routes after 50 ms pings, and any message
   proves that the replica is alive. Requiring the routes would move every host whenever planning is slow.
 - A congested access link delays updates too, and a new TCP connection through it would take longer than the old one.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use trackmesh_protocol::time::MonotonicTime;
@@ -14,10 +15,10 @@ const MAX_RETRY_LIMIT: Duration = Duration::from_millis(800);
 /// A connection that lasted this long resets the retry limit.
 const STABLE_DURATION: Duration = Duration::from_secs(2);
 
-/// Tries the replicas in turn, from a random one, until an attempt succeeds.
+/// Tries the replicas in turn until an attempt succeeds.
 pub struct ReconnectPolicy {
-    replica_count: usize,
-    replica_index: usize,
+    /// Random, because with one order a rolling restart would move all hosts to one replica.
+    replica_order: Vec<usize>,
     next_attempt_at: MonotonicTime,
     retry_limit: Duration,
     connected_at: Option<MonotonicTime>,
@@ -31,9 +32,10 @@ impl ReconnectPolicy {
     /// The first attempt is due at `start_time`. `replica_count` must not be 0.
     pub fn new(replica_count: usize, seed: u64, start_time: MonotonicTime) -> Self {
         let mut random = ChaCha20Rng::seed_from_u64(seed);
+        let mut replica_order = Vec::from_iter(0..replica_count);
+        replica_order.shuffle(&mut random);
         Self {
-            replica_count,
-            replica_index: random.random_range(0..replica_count),
+            replica_order,
             next_attempt_at: start_time,
             retry_limit: MIN_RETRY_LIMIT,
             connected_at: None,
@@ -49,8 +51,8 @@ impl ReconnectPolicy {
     pub fn poll_attempt(&mut self, now: MonotonicTime) -> Option<usize> {
         (now >= self.next_attempt_at).then(|| {
             self.next_attempt_at = now + ATTEMPT_INTERVAL;
-            self.replica_index = (self.replica_index + 1) % self.replica_count;
-            self.replica_index
+            self.replica_order.rotate_left(1);
+            self.replica_order[0]
         })
     }
 

@@ -11,9 +11,9 @@ use trackmesh_transport::{CONGESTED_QUEUE_DELAY, LinkStatus};
 use super::member::{Member, Outputs};
 use crate::message::Observation;
 
-/// The hosts that announce to one publisher. With three replicas, all of them share the
-/// publisher's replica with a probability of 0.015%.
-const ANNOUNCER_COUNT: usize = 8;
+/// The hosts that announce to one publisher. At least one must use another replica, and after a
+/// rolling restart of three replicas, one of them has two thirds of the hosts.
+const ANNOUNCER_COUNT: usize = 16;
 /// An update that takes longer causes a ping. Its reply shows that a replica is alive while it
 /// waits for the planner, and makes TCP retransmit a lost update.
 const PING_DELAY: Duration = Duration::from_millis(50);

@@ -166,3 +166,18 @@ fn wire_bytes_include_the_director_connection() {
     };
     assert!(simulate(&workload, None).unwrap().records.iter().any(is_acknowledgement));
 }
+
+#[test]
+fn new_subscriptions_start_in_time_while_a_follower_is_unreachable() {
+    for kind in ["director_power_loss", "director_partition"] {
+        let text = format!(
+            r#"
+            duration = "6s"
+            faults = [{{ at = "2s", duration = "4s", kind = "{kind}", victim = "follower" }}]
+            sessions = [{{ generator = {{ host_count = 12, change_interval = "250ms" }} }}]
+            "#
+        );
+        let report = check_workload(&expand_text(&text, 1));
+        assert!(report.passed && report.metrics.missed_frames == 0, "kind={kind}\n{report}");
+    }
+}
