@@ -49,7 +49,7 @@ impl Endpoint {
             let rate_kbps = padding.rate_bps / 1000 / round_trips.len() as u64;
             let request = PaddingRequest {
                 delay_ms: (max_round_trip - round_trip).as_millis().try_into().unwrap_or(u8::MAX),
-                duration_ms: padding.duration.as_millis() as u8,
+                duration_ms: padding.duration.as_millis().try_into().unwrap_or(u8::MAX),
                 rate_kbps: rate_kbps.try_into().unwrap_or(u16::MAX),
             };
             self.modify_connection(index, |connection| connection.padding_request = Some(request));
