@@ -68,3 +68,51 @@ probably published too little to reach the cap. That is an inference; the record
 | One probe confirms a bottleneck | 18 of 270 cases of the second set decreased an estimate, mostly when 40% loss or slow uplinks began on all hosts during the probe | Without a 30 ms queue, two probes must agree, and the other traffic must fall: 1 of 270. The 10th percentile of the time to shed rose from 0.47 to 0.71 s |
 | Loss during a probe counts as an overload | Behind a 20 ms queue, each probe for an increase shed more video | Samples with padding are excluded |
 | Liveness probes tolerate the downlink's queue | In 19 of the worst cases, audio frames missed after 3 s fell from 1,257 to 544, but the worst case lasted longer | Not kept, because it also delays the detection of failures |
+
+## Detection before the overflow
+
+The sections above describe 0.1.2. A loop of the check's step `limitDownlink` shed after more than 2 s in 10 of 72 steps.
+The proxy's packet log of five of them showed the same cause. On a busy machine, the check's encoders send well under their declared
+bitrates, so the traffic stayed near or below the cap. Queues of 20 to 70 ms formed and drained for seconds. Only a later burst
+overflowed the queue, and detection then took its usual 0.6 to 1 s.
+
+A short shared queue now starts a probe at the declared rate. The order of arrivals identifies a shared queue within a few packets.
+That test replaced one for a constant rate over 200 ms, during which senders attributed the delay to their uplinks.
+
+```sh
+cargo test --release --lib sheds_on_300_seeds -- --ignored --nocapture   # the check's load at 55 to 95% of its frames
+```
+
+| Median, 90th percentile and maximum, s | 0.1.2 | 0.1.3 |
+|---|---|---|
+| Real processes: time to shed | 1.22, 2.56, 5.54 | 0.67, 0.76, 0.88 |
+| Real processes: last missed audio frame | 1.10, 2.67, 7.93 | 0.57, 0.68, 0.73 |
+| The command above: time to shed | | 0.54, 0.60, 0.65 |
+| The command above: last missed audio frame | | 0.55, 0.71, 0.89 |
+
+The real loops had 72 and 52 steps with 6 and 8 hosts, every second one after another fault. They shared four cores among three
+clusters for 0.1.2 and two for 0.1.3, and read the status about every 130 ms. Three clusters of a draft gave 0.72, 0.84 and 1.18 s
+to shed in their first 35 steps, and those of the next draft 0.71, 0.93 and 1.91 s in 60.
+
+| Simulator | 0.1.2 | 0.1.3 |
+|---|---|---|
+| `slow-downlink`, seeds 601-609: median and longest freeze, s | 1.0, 1.8 | 0.8, 1.2 |
+| 17.5 Mbps and a 300 ms queue at every host, no fault: seeds of 30 that fail | 1 | 0 |
+| Other faults, up to 12 hosts: cases of 270 with a false estimate, all with every uplink at a fifth | 1 | 5 |
+
+The columns also differ by the other changes of 0.1.3. With only the new probe disabled, 29 of 127 simulated cases of the check's load
+shed later than 2 s or never. The 300 [cases above](#simulated-cases) gain little from it: the median time to shed falls from 0.77 to 0.74 s, and
+37 instead of 34 miss audio after 2 s.
+
+| Version | Result | Change |
+|---|---|---|
+| Any queue that grows during the probe confirms it; 100 kbps of padding per peer | Padding added twice the media's packet rate at a starved proxy, and 8 hosts made about 50 false estimates in 14 steps | The rate must be steady and the links' delays must agree; 400 kbps per peer. No false estimate in 42 steps |
+| Padding is sized from the last 200 ms | That period included the idle start, so the probe overloaded 17.5 Mbps. With a reordering limit of 8 ms, 28 of 30 seeds failed | The last 100 ms, and 15 ms |
+| Delay on most links starts a probe | Slow uplinks started 1,133 probes in the campaign's stored schedules | A shared queue is required: 107 |
+| Loss after the padding has ended also confirms | 9 of 270 false estimates, and 8 instead of 0 of 180 with the check's load | Not kept |
+
+**Open:** one of 44 steps of a draft took 2.0 s. It followed `overloadUplinks` and lost 60% from the start, so it depended on the probe for loss.
+Such probes measured up to 1.25 times the earlier rate, which was their limit. They now also accept displaced traffic. That this was
+the cause is an inference: 30 further steps after `overloadUplinks` took at most 0.92 s, and none needed the new condition.
+
+Starved clients of the drafts also missed audio late in several steps. In those examined, the proxy dropped nothing at that time.

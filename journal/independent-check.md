@@ -261,5 +261,6 @@ beforehand. Seeds 903 and 904 test the starvation diagnosis, and do not replace 
 
 The machine waited 71 CPU s for its hypervisor in the first three runs, and 1,077 s in the others. The checks of P1 to P8 passed in all six.
 
-**Open:** starvation does not explain seed 907. Its slow downlink was not in every status from 2 s on, and that host missed 12 audio frames after 2 s.
+Starvation does not explain seed 907. Its slow downlink was not in every status from 2 s on, and that host missed 12 audio frames after 2 s.
 No record of either failure was saved. Three attempts to capture one (907 twice, 908 once) passed, so the fault depends on timing.
+A loop of that step [reproduced late detections, and 0.1.3 removes their cause](downlink-estimator.md#detection-before-the-overflow).
