@@ -132,3 +132,34 @@ which are sent first. They now go last; their receivers get backfill from their 
 
 On seeds 601 and 602 at 12 s, `overload`, `heavy` and `stampede` miss the same number of frames, and `stalls` 49 instead of 45.
 With 12 hosts, one of eight seeds of `lossy` still misses 63 frames.
+
+## Paths that pause
+
+A host sees its own stalls, but not those of a proxy or of Wi-Fi. Two consecutive pauses looked like one growing queue, and the estimate
+fell to a quarter of the send rate. A bottleneck delivers continuously, so a gap between the reported departures now splits the episode. The rate
+at which a backlog leaves is a lower bound of the capacity, and reverts a decrease without a probe.
+
+| Case | 0.1.2 | 0.1.3 |
+|---|---|---|
+| Transport alone, 16 patterns of pauses of 10-370 ms, 10 seeds of 10 s each: decreases | 241 | 52 |
+| The same: time with an estimate below the load, worst pattern | 56% | 6% |
+| The scenario of `uplinks_that_catch_up_between_stalls_shed_nothing`, seeds 1-6: most shed; longest freeze | 38; 6.8 s | 0; 0.6 s |
+| 8 real hosts whose proxy stops for 100-370 ms, over half of the time, 5 times 10 s: decreases; most shed; longest video gap | 27; 32; 3.0 s | 1; 0; 1.9 s |
+
+The last row was measured shortly before the final code. With only the estimator changed, the simulated freeze was 1.3 s, because the director
+still declared hosts down at each pause. Its grace period for stalls now also follows a pause of the network; that row includes unrelated changes to repair.
+A real drop to a third is detected as before, in 163-205 ms on 40 seeds.
+
+Requiring 1 s of sent packets before measuring across pauses let a real bottleneck fill a router queue of 1 s, and the fixed drain time left 800 ms of
+it standing. The time now counts departures, and the drain time grows with the queue. Such a queue still takes several seconds to empty.
+
+## Probes beside cross traffic
+
+A first-in, first-out queue gives a faster sender a larger share, so each probe after a decrease restored the estimate that had just failed.
+The rows are seeds 0 to 29 of `paced_cross_traffic_meets_no_full_queue`.
+
+| After a slight overload, a probe that meets a queue | Seeds within the test's limits | Longest queue |
+|---|---:|---:|
+| Needs a gain of an eighth | 10 | 100 ms |
+| Needs a gain of a quarter | 20 | 100 ms |
+| Raises nothing for 30 s (chosen) | 26; 28 on the final code | 81 ms |

@@ -9,7 +9,7 @@ import {
 
 /** The manual states about 3 s. */
 const DOWNLINK_RESTORATION_MS = 4000;
-/** The manual states 0.5 to 1.4 s. */
+/** The manual states 0.5 to 1 s. */
 const BLACK_HOLE_REPORT_MS = 1500;
 
 function listImpairments({ impairments }, kind) {
