@@ -17,7 +17,7 @@ A partitioned follower, which still answers pings, did so on 18 of 20.
 | Peers forward the routes to the publisher | Not built. A publisher would take routes from a host instead of a director, which weakens P8. |
 | Peers announce the manifest version, and the publisher changes replica if its own does not follow | Chosen. No freeze on 40 of 40 of the seeds above. |
 
-An announcement carries no state. A wrong one costs a reconnection, at most once in 10 s. Sixteen peers announce to each publisher
+An announcement carries no state. A wrong one costs a reconnection, at most once in 2 s. Sixteen peers announce to each publisher
 of a new subscription, so a scene change costs each host at most 16 small messages, and the directors nothing.
 
 ## Details
@@ -32,3 +32,5 @@ of a new subscription, so a scene change costs each host at most 16 small messag
 - A congested access link delays updates too, and a new TCP connection through it would take longer than the old one.
   The host therefore stays while most of the links from its suppliers are congested or suspected. A host that receives
   no track cannot tell, and reconnects.
+- The first version remembered congestion for 5 s, reconnected once in 10 s, and discarded a deadline that either rule blocked.
+  In the independent check, stalls 2.5 s before a follower's pause then delayed 4 of 4 subscriptions by 2 s. Deadlines are now postponed.

@@ -8,7 +8,9 @@ use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_protocol::time::MonotonicTime;
-use trackmesh_transport::{CONGESTED_QUEUE_DELAY, Endpoint, MessageClass, OutboundMessage};
+use trackmesh_transport::{
+    CONGESTED_QUEUE_DELAY, CONGESTION_MEMORY, Endpoint, MessageClass, OutboundMessage,
+};
 
 use crate::event::EventSink;
 use crate::message::{
@@ -199,7 +201,7 @@ impl Links<'_> {
     /// Returns whether packets to `peer` met a queue in the last seconds.
     pub fn was_outbound_congested(&self, peer: HostId) -> bool {
         let status = self.endpoint.get_link_status(peer);
-        status.is_some_and(|link| self.now < link.outbound_congested_until)
+        status.is_some_and(|link| self.now < link.outbound_congested_at + CONGESTION_MEMORY)
     }
 
     /// Makes sure that a failure of `peer` is detected within about one round trip.

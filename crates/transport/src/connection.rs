@@ -34,7 +34,7 @@ use crate::{
 pub const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// For this long after a direction was congested, a late packet is more likely queued than lost, so
 /// it gets no silence report or speculative copy. It exceeds the usual keyframe interval.
-const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
+pub const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
 /// Further NACKs stay unacknowledged, so the peer repeats them.
 const MAX_PENDING_NACK_ACKS: usize = 128;
 
@@ -61,7 +61,7 @@ pub struct Connection {
     pending_nack_acks: Vec<u32>,
     next_message_id: u32,
     inbound_congested_until: MonotonicTime,
-    outbound_congested_until: MonotonicTime,
+    outbound_congested_at: MonotonicTime,
 }
 
 impl Connection {
@@ -92,7 +92,7 @@ impl Connection {
             pending_nack_acks: Vec::new(),
             next_message_id: 0,
             inbound_congested_until: MonotonicTime::MIN,
-            outbound_congested_until: MonotonicTime::MIN,
+            outbound_congested_at: MonotonicTime::MIN,
         }
     }
 
@@ -107,7 +107,7 @@ impl Connection {
             round_trip: self.clock.get_round_trip(),
             min_round_trip: self.clock.get_min_round_trip(),
             inbound_queue_delay: self.clock.get_inbound_queue_delay(),
-            outbound_congested_until: self.outbound_congested_until,
+            outbound_congested_at: self.outbound_congested_at,
             loss_permille: self.sent.get_loss_permille(),
         }
     }
@@ -323,7 +323,7 @@ impl Connection {
             self.clock.outbound_queue_delay = CONGESTED_QUEUE_DELAY;
         }
         if self.clock.outbound_queue_delay >= CONGESTED_QUEUE_DELAY {
-            self.outbound_congested_until = now + CONGESTION_MEMORY;
+            self.outbound_congested_at = now;
             return;
         }
         let silence =
@@ -346,7 +346,7 @@ impl Connection {
             queue: &mut self.queue,
             counters: &mut context.counters,
             loss_permille: self.sent.get_loss_permille(),
-            is_congested: now < self.outbound_congested_until,
+            is_congested: now < self.outbound_congested_at + CONGESTION_MEMORY,
             uplink_bps: context.estimator.estimate.current_bps,
         };
         (&mut self.cache, target)

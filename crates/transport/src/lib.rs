@@ -35,7 +35,7 @@ mod tests;
 mod timer_table;
 mod types;
 
-pub use connection::CONGESTED_QUEUE_DELAY;
+pub use connection::{CONGESTED_QUEUE_DELAY, CONGESTION_MEMORY};
 pub use endpoint::Endpoint;
 pub use frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES};
 pub use packet::{MAX_DATAGRAM_BYTES, compute_ip_bytes};

@@ -88,8 +88,8 @@ pub struct LinkStatus {
     pub min_round_trip: Duration,
     /// The queueing delay of the latest packet from the peer.
     pub inbound_queue_delay: Duration,
-    /// Until this time, a recent queue on the path to the peer rules out optional redundancy.
-    pub outbound_congested_until: MonotonicTime,
+    /// When feedback last showed a queue on the path to the peer.
+    pub outbound_congested_at: MonotonicTime,
     /// Share of the bytes recently sent to the peer that did not arrive.
     pub loss_permille: u16,
 }

@@ -11,7 +11,9 @@ use trackmesh_protocol::time::MonotonicTime;
 /// Two round trips, which one TCP retransmission needs, are added.
 const MIN_LAG_TIMEOUT: Duration = Duration::from_millis(200);
 /// Limits the reconnections of a host to which every replica seems to lag.
-const MIN_DETECTION_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_DETECTION_INTERVAL: Duration = Duration::from_secs(2);
+/// How long an access link counts as impaired after it was observed to be.
+pub(crate) const IMPAIRMENT_DURATION: Duration = Duration::from_millis(150);
 const MAX_MISSING_VERSIONS: usize = 16;
 
 pub(crate) struct LagDetector {
@@ -54,7 +56,8 @@ impl LagDetector {
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        self.missing_versions.values().copied().fold(self.message_deadline, MonotonicTime::min)
+        let deadlines = self.missing_versions.values().copied();
+        deadlines.fold(self.message_deadline, MonotonicTime::min).max(self.suspended_until)
     }
 
     /// Returns true if the host must connect to another replica.
@@ -68,12 +71,13 @@ impl LagDetector {
         if now < self.poll_timeout() {
             return false;
         }
-        self.clear_deadlines();
-        let is_lagging = now >= self.suspended_until && !is_access_link_impaired();
-        if is_lagging {
-            self.suspended_until = now + MIN_DETECTION_INTERVAL;
+        if is_access_link_impaired() {
+            self.suspended_until = now + IMPAIRMENT_DURATION;
+            return false;
         }
-        is_lagging
+        self.suspended_until = now + MIN_DETECTION_INTERVAL;
+        self.clear_deadlines();
+        true
     }
 }
 

@@ -8,7 +8,7 @@ mod reporter;
 mod session_clock;
 
 pub(crate) use connection::{DirectorConnection, compute_acknowledgement_bytes};
-pub(crate) use lag_detector::LagDetector;
+pub(crate) use lag_detector::{IMPAIRMENT_DURATION, LagDetector};
 pub(crate) use observed_addresses::ObservedAddresses;
 pub use reconnect_policy::ReconnectPolicy;
 pub(crate) use reporter::Reporter;

@@ -9,6 +9,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::{CONGESTED_QUEUE_DELAY, LinkStatus};
 
 use super::member::{Member, Outputs};
+use crate::control::IMPAIRMENT_DURATION;
 use crate::message::Observation;
 
 /// The hosts that announce to one publisher. At least one must use another replica, and after a
@@ -92,7 +93,7 @@ fn are_most_links_impaired(now: MonotonicTime, links: impl Iterator<Item = LinkS
         links.filter(|link| link.fast_heartbeats).partition(|link| {
             link.suspected
                 || link.inbound_queue_delay >= CONGESTED_QUEUE_DELAY
-                || now < link.outbound_congested_until
+                || now < link.outbound_congested_at + IMPAIRMENT_DURATION
         });
     impaired.len() > healthy.len()
 }

@@ -69,17 +69,20 @@ fn a_publisher_leaves_a_replica_that_fails_between_the_manifest_and_the_routes()
 }
 
 #[test]
-fn a_publisher_whose_own_network_is_interrupted_keeps_its_replica() {
+fn a_publisher_whose_own_network_is_interrupted_keeps_its_replica_until_that_ends() {
     let mut network = create_network();
     send_subscription(&mut network, 2, &[0, 2]);
     network.advance_time(30);
     network.isolate_hosts(&[1]);
     assert_eq!(measure_disconnection_ms(&mut network), None);
+    network.isolate_hosts(&[]);
+    let disconnection_ms = measure_disconnection_ms(&mut network).unwrap();
+    assert!(disconnection_ms < 400, "disconnection_ms={disconnection_ms}");
 }
 
 #[test]
-fn a_publisher_leaves_at_most_one_lagging_replica_in_10_s() {
-    for (interval_ms, expected_ms) in [(9000, None), (10_000, Some(221))] {
+fn a_publisher_leaves_at_most_one_lagging_replica_in_2_s() {
+    for (interval_ms, expected_ms) in [(1000, None), (1500, Some(500)), (2000, Some(221))] {
         let mut network = create_network();
         send_subscription(&mut network, 2, &[2]);
         assert!(measure_disconnection_ms(&mut network).is_some());
