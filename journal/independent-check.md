@@ -15,6 +15,10 @@ fixture that starts `trackmesh up`. [guarantees.md](../docs/guarantees.md#indepe
 | P1, P7: hosts never revert, and restart with a current manifest | `checkHostVersions`, `checkRestartedHosts` |
 | P2: intact, in order, once, gaps flagged, never late | `checkFrameContents`, `checkFrameOrder`, `checkGapFlags`, `checkLateFrames` (500 ms at the client) |
 | P3, P5: no freeze over 2 s, also without directors | `checkFreezes` |
+| P3, P5: without directors, an orphan whose backup fails too finds a supplier with spare capacity | `checkFreezes`, in the step `pauseRelayAndBackup` |
+| A new subscription starts within 1 s while a follower is paused; within 3 s if every host uses that follower | `checkSubscriptionStarts` |
+| Changes resume within 3 s of a leader's failure, and 5 s of a restart of all replicas | `checkChangeResumption`. The leader returns after 1 or 2.7 s, so this does not prove an election |
+| A gap in video causes a keyframe request at the encoder | `checkKeyframeRequests` |
 | A rolling restart or a removal costs other hosts no frame | `checkLosslessSteps` |
 | P4: exact frames, no payload under `blank` or `mute`, final verdicts, justified `too_late` | `checkEditedFrames`, `checkVerdictsAreFinal`, `checkRefusalsAreJustified` |
 | P4: `offset_us` counts on the publisher's clock | `checkEditOffsets` |
@@ -40,6 +44,10 @@ Extended runs add these. Each limit was set from the manual before its first run
 Not checked: partitions among replicas, a slow director connection, clock faults, unsynced writes, TLS, roles, private hosts, relay nodes,
 renditions, uplinks of about 1 Mbps, intercontinental delays, upgrades, backup and restore, and size limits. P6 counts only UDP, not the director connection. P8 sees delivered frames, not which
 tracks the encrypted datagrams carry.
+
+Nor does it check a stalled local reader, two processes with one key, or these promises of 0.1.3: offload from a full supplier, a subscriber
+without a backup, the order of staged subscriptions, TCP acknowledgements, a rolled-back majority, a restarted publisher whose earlier timestamps ran ahead,
+no shedding from pauses or from a downlink with little headroom, large snapshots, MPEG-TS and WHIP input, and mixed releases.
 
 **Each check can fail.** Every run also requires each check to reject mutations of its record. On real processes,
 `trust-disk` on the rolled-back replica failed four manifest checks and two edit checks, and a host started with
@@ -264,3 +272,45 @@ The machine waited 71 CPU s for its hypervisor in the first three runs, and 1,07
 Starvation does not explain seed 907. Its slow downlink was not in every status from 2 s on, and that host missed 12 audio frames after 2 s.
 No record of either failure was saved. Three attempts to capture one (907 twice, 908 once) passed, so the fault depends on timing.
 A loop of that step [reproduced late detections, and 0.1.3 removes their cause](downlink-estimator.md#detection-before-the-overflow).
+
+## Review of changed fault tests for 0.1.3
+
+It covers the commits after 2302f1c, up to 233cf6e. No built-in scenario or checker rule changed, and no seed left `failed-seeds.txt`.
+
+| Change | Verdict |
+|---|---|
+| 5fcdb4b requires immediate publication only of ffmpeg's pictures, and the timing tests send its SDT | **Less strict** on the delay of other muxers, as the product changed; a test bounds it at one picture. Stricter on truncation and on ffmpeg's first keyframe |
+| 1637d7c counts a TCP acknowledgement when its delayed message arrives | As strict, although it followed the failure of seed 918769: a kernel cannot acknowledge earlier. A paused host's acknowledgements still count |
+| 6530085 draws a rolled-back majority for multiples of 70 | Stricter for P7, and no listed seed is such a multiple. Those seeds lose their other director faults and the single failure, so 1.4% fewer schedules have the freeze limit |
+| 9c6e616 expects five repair causes; the four open schedules are now run | Stricter |
+| 8cbe403 accepts any order of replicas | As strict: each replica once per cycle, at the same times. A new test requires the hosts to spread |
+| 233cf6e permits leaving a replica once in 2 s, instead of 10 s | **Less strict** than e382a5e's new test on the reconnection rate, as the product changed. Stricter in that a postponed deadline must expire later |
+| cc2a711: control hosts record their own faults | As strict: the same faults, recorded when they are applied |
+| 835e7e4 splits a message of `checkDownlinkShedding`; 1681f2a and 470ebf6 extract test functions | As strict: the same conditions, seeds and workloads |
+| 0e7928a adds seed 4; f8ebbc5 adds a restart without idle time; c2f9603 asserts a snapshot's length | Stricter |
+| db97bf9 halves the uplink of a new test, and counts its pings | Stricter |
+| The tests of WHIP, NAT, padding requests and the replicas' network; the seeds of `peer_message` | As strict: they follow changed signatures, or add cases |
+
+| Finding of the code review | State |
+|---|---|
+| A rolling restart moved every host to one replica, so no peer could announce a subscription. In that replica's pause, six started after 1.9 to 2.1 s | 8cbe403 gives each host its own order. All hosts of a small session can still share a replica |
+| One delay of 30 ms on most links suspended the detection of a lagging replica for 5 s. After one delay of 70 ms, 1 of 8 publishers started after 2.1 s, and after longer stalls 4 of 4. Otherwise, 37 of 37 started within 370 ms | 233cf6e counts only current congestion, and postpones the deadline |
+| An offload could form a cycle through an orphan's backup | Fixed by 38a37de |
+| A keyframe that a restarted publisher held back ended the request for one | Fixed by e51e651 |
+
+## Results for 0.1.3
+
+On 0.1.2, `checkSubscriptionStarts` fails as it must: the paused follower's three publishers started after 2.3 s.
+These rehearsals used a less optimized build, with a load average of 70 to 110.
+
+| Build | Seed | Hosts, replicas | Stalls | Expected frames | Missed | Slowest subscription start | Result |
+|---|---:|---|---:|---:|---:|---:|---|
+| 0e3635e | 1 | 6, 3 | 0 | 167,531 | 0 | 366 ms | passed in 107 s |
+| 0e3635e, extended | 812 | 8, 5 | 41 | 567,699 | 7,714 | 341 ms | **failed** `checkFreezes` and `checkLossRecovery` |
+| 6813723, extended | 824 | 6, 3 | 3 | 303,771 | 9 | 356 ms | passed |
+| 6813723 | 825 | 7, 5 | 1 | 256,042 | 0 | 306 ms | passed |
+| 6813723, 2 cores | 1 | 6, 3 | 1 | 161,103 | 0 | 307 ms | passed in 109 s |
+
+**Open:** in seed 812, stalls of 100 to 280 ms ended just as `eraseDisk` removed the quorum. The tracks of one live host, and several to two hosts,
+then froze for up to 5.8 s, until the directors returned. The suspected cause, which was not traced, is a plan that omitted that host or its links,
+and that no leader could replace. The run was not repeated. 68ae08f adds this case to the limits of P5; 107827c only makes a false down status rarer.

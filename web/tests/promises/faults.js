@@ -351,7 +351,7 @@ async function readmitHost(run) {
   fault.endMs = getTimeMs();
 }
 
-/** A host leaves a lagging replica at most once in 10 s, so no director fault may precede these. */
+/** These need hosts on several replicas, and a director fault can move them all to one. */
 export const INITIAL_STEPS = [pauseFollower];
 
 /** Steps that can run in any order and any number of times. */
