@@ -294,7 +294,7 @@ It covers the commits after 2302f1c, up to 233cf6e. No built-in scenario or chec
 | Finding of the code review | State |
 |---|---|
 | A rolling restart moved every host to one replica, so no peer could announce a subscription. In that replica's pause, six started after 1.9 to 2.1 s | 8cbe403 gives each host its own order. All hosts of a small session can still share a replica |
-| One delay of 30 ms on most links suspended the detection of a lagging replica for 5 s. After one delay of 70 ms, 1 of 8 publishers started after 2.1 s, and after longer stalls 4 of 4. Otherwise, 37 of 37 started within 370 ms | 233cf6e counts only current congestion, and postpones the deadline |
+| One delay of 30 ms on most links suspended the detection of a lagging replica for 5 s. After one delay of 70 ms, 1 of 8 publishers started after 2.1 s, and after longer stalls 4 of 4. Otherwise, 37 of 37 started within 370 ms | Fixed by 233cf6e. After the same delay of 70 ms, 18 of 18 started within 370 ms |
 | An offload could form a cycle through an orphan's backup | Fixed by 38a37de |
 | A keyframe that a restarted publisher held back ended the request for one | Fixed by e51e651 |
 
