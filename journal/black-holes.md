@@ -48,7 +48,7 @@ The machine's other load varied between the real runs, and was lowest in the las
 | Intermediate version | Result |
 |---|---|
 | Own probes, but delayed reports are ignored | One link of 32 took 2.3 s |
-| A delayed link is probed only after three reports | Of 204 faults, one took 1.6 s and one 2.8 s. In the latter, the proxy was 20 to 100 ms late throughout |
+| A delayed link is probed only after three reports | Of 204 faults, three took 1.6, 2.0 and 2.8 s. The first was not traced. The second link carried no large packet for 1.3 s, which still delays detection. In the third, the proxy was up to 100 ms late |
 | The first probe follows a loss at once | `lossy` with 20 hosts missed 48 frames on 12 seeds, and 9 with a delay of 40 ms |
 | Full weight while small packets are lost too | False detections at 50% random loss |
 | The estimator counts the lost probes | On a delayed path the estimate fell to its minimum, which slowed the probes |

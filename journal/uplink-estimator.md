@@ -144,10 +144,10 @@ at which a backlog leaves is a lower bound of the capacity, and reverts a decrea
 | Transport alone, 16 patterns of pauses of 10-370 ms, 10 seeds of 10 s each: decreases | 241 | 52 |
 | The same: time with an estimate below the load, worst pattern | 56% | 6% |
 | The scenario of `uplinks_that_catch_up_between_stalls_shed_nothing`, seeds 1-6: most shed; longest freeze | 38; 6.8 s | 0; 0.6 s |
-| 8 real hosts whose proxy stops for 100-370 ms, over half of the time, 5 times 10 s: decreases; most shed; longest video gap | 27; 32; 3.0 s | 1; 0; 1.9 s |
+| 8 real hosts whose proxy stops for 100-370 ms, over half of the time, 5 times 10 s: decreases; most shed; longest video gap | 27; 32; 3.0 s | 6; 0; 1.7 s |
 
-The last row was measured shortly before the final code. With only the estimator changed, the simulated freeze was 1.3 s, because the director
-still declared hosts down at each pause. Its grace period for stalls now also follows a pause of the network; that row includes unrelated changes to repair.
+With only the estimator changed, the simulated freeze was 1.3 s, and the director
+still declared real hosts down during pauses. Its grace period for stalls now also follows a pause of the network; the simulated row also includes unrelated changes to repair.
 A real drop to a third is detected as before, in 163-205 ms on 40 seeds.
 
 Requiring 1 s of sent packets before measuring across pauses let a real bottleneck fill a router queue of 1 s, and the fixed drain time left 800 ms of
