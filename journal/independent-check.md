@@ -49,6 +49,9 @@ Nor does it check a stalled local reader, two processes with one key, or these p
 without a backup, the order of staged subscriptions, TCP acknowledgements, a rolled-back majority, a restarted publisher whose earlier timestamps ran ahead,
 no shedding from pauses or from a downlink with little headroom, large snapshots, MPEG-TS and WHIP input, and mixed releases.
 
+Its cameras have at most 900 kbps, so it does not reach the reference load. It sees P7 only in answers and manifest versions, not in votes.
+During an outage of all replicas, hosts are paused but never killed. It justifies only `too_late` refusals, and only on tracks whose client sets the timestamps.
+
 **Each check can fail.** Every run also requires each check to reject mutations of its record. On real processes,
 `trust-disk` on the rolled-back replica failed four manifest checks and two edit checks, and a host started with
 6 Mbps instead of 4.5 failed `checkUplinkLimit`.
@@ -314,3 +317,53 @@ These rehearsals used a less optimized build, with a load average of 70 to 110.
 **Open:** in seed 812, stalls of 100 to 280 ms ended just as `eraseDisk` removed the quorum. The tracks of one live host, and several to two hosts,
 then froze for up to 5.8 s, until the directors returned. The suspected cause, which was not traced, is a plan that omitted that host or its links,
 and that no leader could replace. The run was not repeated. 68ae08f adds this case to the limits of P5; 107827c only makes a false down status rarer.
+
+### Release code
+
+These are all runs of a reviewer who wrote neither the product nor the check, on a plain release build of 722a528 with `PROMISES_EXTENDED=1`.
+The list was fixed beforehand: four seeds that had failed on earlier code, and eight unused ones. Seed 609 had failed two downlink checks on 0.1.2.
+Four ran at a time, on 8 cores each. **All twelve passed, without a client stall**, so no frame was excluded for one.
+
+| Seed | Hosts, replicas | Faults | Expected frames | Missed | Longest freeze | Saved changes | Accepted edits |
+|---:|---|---:|---:|---:|---:|---:|---:|
+| 609 | 8, 5 | 36 | 641,694 | 6 | 67 ms | 2,296 | 1,763 |
+| 812 | 8, 5 | 36 | 645,779 | 13 | 398 ms | 2,230 | 1,709 |
+| 907 | 6, 3 | 32 | 307,783 | 41 | 603 ms | 2,170 | 1,659 |
+| 908 | 8, 5 | 36 | 640,934 | 38 | 334 ms | 2,327 | 1,744 |
+| 921 | 10, 5 | 38 | 1,089,408 | 23 | 268 ms | 2,351 | 1,810 |
+| 922 | 10, 3 | 36 | 1,070,312 | 4 | 66 ms | 2,319 | 1,768 |
+| 923 | 9, 5 | 37 | 850,042 | 7 | 169 ms | 2,318 | 1,751 |
+| 924 | 6, 3 | 32 | 309,073 | 7 | 82 ms | 2,205 | 1,696 |
+| 925 | 9, 3 | 35 | 841,591 | 18 | 204 ms | 2,254 | 1,720 |
+| 926 | 6, 5 | 34 | 315,801 | 3 | 66 ms | 2,220 | 1,669 |
+| 927 | 7, 3 | 33 | 458,577 | 29 | 332 ms | 2,243 | 1,663 |
+| 928 | 8, 3 | 34 | 635,694 | 0 | none | 2,293 | 1,743 |
+| All | | 419 | 7,806,688 | 189 | 603 ms | 27,226 | 20,695 |
+
+In nine runs, the longest freeze was in the step that slows another host's downlink. No uplink exceeded 99.1% of its limit in a second.
+The status was read every 100 ms.
+
+| Time until | Longest | Limit |
+|---|---:|---:|
+| A slow downlink is reported | 630 ms | 2 s |
+| Its subscriptions return after the capacity | 2,672 ms | 4 s |
+| A link that drops large datagrams is reported; is reachable again | 946 ms; 835 ms | 1.5 s |
+| A host that drops them is down; is up again | 936 ms; 926 ms | 1.5 s |
+| A subscription starts while a follower is paused | 358 ms | 1 s |
+| A change is saved after a leader's failure | 719 ms | 3 s |
+| A change is saved after a restart of all replicas | 905 ms | 5 s |
+
+**The finding of seed 812 remains open.** Its failure followed stalls, which a seed does not reproduce. These runs say nothing about a starved machine.
+
+### Rolling upgrade from 0.1.2
+
+A temporary driver used the check's clients and proxy with 6 hosts and 3 replicas, without datagram loss. In mid-show, it stopped each node with SIGTERM
+and started it on 0.1.3. Besides the usual changes and edits, it removed and added a subscription to every publisher after each node. Each order ran once.
+
+| Order | Expected frames | Missed | Saved changes | Accepted edits | New subscriptions | Slowest start after saving | Longest gap of a restarted host's tracks and subscriptions |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| Directors first | 88,944 | 0 | 779 | 556 | 172 | 95 ms | 379 ms |
+| Hosts first | 90,980 | 0 | 760 | 548 | 174 | 93 ms | 380 ms |
+
+No other subscription skipped a sequence number, and the manifest, delivery, edit and traffic checks passed. With five deliveries deleted from a record,
+the driver reported five missed frames. No node failed while the releases were mixed, so a repair between releases is untested.
