@@ -40,6 +40,17 @@ long as it had been down. These options were compared by reasoning:
 | The host guesses from routes without receivers | Shedding looks the same |
 | The gateway sends `MarkedDown` first, and the host keeps its routes for two round trips | Chosen: no effect on a fast connection, and an unsubscription still ends a route |
 
+## A false down status before a director outage
+
+In seed 812 of the [independent check](independent-check.md), a live host's tracks froze for 5.8 s. The leader's log shows that stalls got seven
+of the eight hosts declared down within 0.4 s. The last were proposed as up 0.4 s before the leader was killed, and a plan waits up to 400 ms
+for such a host's links. Two hosts had also been down for 0.1 s, 6 s earlier.
+
+A brief outage now gives a host the grace period of a stalled one. In the simulator, a host was cut off for 200 ms, and 3 s later for 280 ms,
+just before all directors crashed for 5 s. Release 0.1.2 froze for 4.2 to 4.5 s on 10 of 10 seeds, and 0.1.3 on none.
+A first or a longer pause at that moment still costs the host its routes until the directors return, as a restart does. A grace period for
+every host would only narrow that case, and would delay each replanning by 250 ms.
+
 ## A wrong guess
 
 Retirement first waited 200 ms to share planner runs, unless the plan listed a degraded subscription.

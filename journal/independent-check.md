@@ -315,7 +315,7 @@ These rehearsals used a less optimized build, with a load average of 70 to 110.
 | 6813723, 2 cores | 1 | 6, 3 | 1 | 161,103 | 0 | 307 ms | passed in 109 s |
 
 **Open:** in seed 812, stalls of 100 to 280 ms ended just as `eraseDisk` removed the quorum. The tracks of one live host, and several to two hosts,
-then froze for up to 5.8 s, until the directors returned. The suspected cause, which was not traced, is a plan that omitted that host or its links,
+then froze for up to 5.8 s, until the directors returned. [The leader's log](host-liveness.md#a-false-down-status-before-a-director-outage) points to a plan that omitted that host,
 and that no leader could replace. The run was not repeated. 68ae08f adds this case to the limits of P5; 107827c only makes a false down status rarer.
 
 ### Release code
