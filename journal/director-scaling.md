@@ -262,7 +262,9 @@ Cells list one figure per run.
 | 2 worker threads | -5% | 63 MiB less RSS; too few for 25,000 hosts |
 | Writes wait 1 ms for a batch (`api_batch_linger_ms`) | -6% | Commit p50 rises by 1.3 ms |
 
-None was adopted: those without a cost gain nothing, and together they would barely reach the goal. `TOKIO_WORKER_THREADS=2` selects the
+The `dist` profile, from which releases are packaged, took 0.98 and 0.94 cores beside 1.04 and 1.01 for the `release` profile.
+
+No variant was adopted: those without a cost gain nothing, and together they would barely reach the goal. `TOKIO_WORKER_THREADS=2` selects the
 smaller runtime. Moving the leader's hosts to the followers would save more, but would disconnect them after each election; it was not built.
 
 ## Attempts on the commit tail
@@ -283,5 +285,5 @@ The guess was that scene changes and their plans, of 13 kB and more, make the ta
 
 At 25,000 hosts on one machine, the leader's Raft thread ran for 58% to 66% of the time and waited for a CPU for the rest. Applying entries was
 40% of its work, so batches above four entries or 6 kB were moved to another thread. With 8-core directors on their own machines, that gave
-small changes a p99 of 18 and 27 ms, against 38 and 20 ms in alternating runs without it. It was not adopted. The goal is missed only where
-five replicas and 25 shards compete for the cores of one machine.
+small changes a p99 of 18 and 27 ms, against 38 and 20 ms in alternating runs without it. It was not adopted. On one machine the tail follows the other load:
+without any of these changes, `fleet-headroom` had a p99 of 38 and 40 ms once the compilers had stopped.

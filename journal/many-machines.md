@@ -96,7 +96,7 @@ after `lab prepare` and distributed it with the invitations.
 Those runs depended on the hypervisor to stall a host. For 2a21bc8, hosts had two cores, and a `SCHED_FIFO` loop took both cores of six
 machines at the same moments: for 25 to 40 ms, and one time in ten for 70 to 100 ms. It measured 31% to 33% of the time on three, and 49% on
 three. Nothing was shed, and 10 frames were missed. This stalls the host, its client and its tunnel, but unlike a hypervisor not the kernel.
-`docs/performance.md` has all ten runs of that commit; none was void or repeated.
+Nine of the ten runs of that commit passed; none was void or repeated.
 
 Two rehearsals with seed 1, on a build from minutes earlier, failed:
 
@@ -107,7 +107,7 @@ Two rehearsals with seed 1, on a build from minutes earlier, failed:
 
 Seed 901 of `fleet-replica-loss` missed its gate. The scenario adds two subscriptions 0.5 s after a replica falls silent, and the publisher
 of one applied that version 2.03 s after its submission. A host picks its replica at random and leaves a silent one after 2 s, so this is
-expected in about two runs of five. Avoiding it needs a second connection or a shorter timeout; neither was tried.
+expected in about two runs of five. In 0.1.3, subscribers also announce new subscriptions to the publisher.
 
 ## Earlier runs on 40 machines
 
@@ -127,3 +127,15 @@ Three runs were void because a start time chosen by hand had passed, and one reh
 
 That work exposed a bug. A supervisor knew only its own replica's role, so while replica 0 led, every follower took replica 0 for the
 victim `follower` and nobody applied the fault. Supervisors now ask all replicas.
+
+## The runs of 0.1.3
+
+`docs/performance.md` has all twelve runs of 722a528; none was void or repeated. Seed 901 of `fleet-replica-loss` passed. That alone does
+not prove the fix, because the publisher may have used another replica this time.
+
+Seed 923 failed. One host logged 11 pauses of its process within 12 s, and the leader marked it down and up five times. Its machine lost
+12% of its time to the hypervisor over a period that covers most of them; machines that lost 30% in short stalls kept their promises.
+The cause of the pauses is inferred, not traced.
+
+In `repeated-failures`, a publisher applied the first change 1.1 s after the restarted group had saved it, and a subscriber 0.2 s after.
+A host waits up to 0.8 s between attempts to reconnect, so a subscription that was queued during an outage can start after its 1 s limit.
