@@ -112,3 +112,10 @@ lab. Every run kept all promises, met its gates and missed none of its 880,000 t
   The p99 delays differ less between the commits than between seeds.
 - Both commits miss the goal of 200 ms for the delivery gap in `relay-failure`, and `c565b65` is worse with two seeds.
   `steady`, which has no fault, has gaps of the same length.
+
+## Runs on a starved machine
+
+The first 33 process runs of 722a528 overlapped by mistake with fleets of up to 60,000 hosts at a higher priority, at a load average
+of about 60. Of these runs, 24 failed, with freezes of up to 30 s, frames that the lab's client read after their deadline, and hosts behind the
+latest manifest version. The whole set was run once more on the idle machine, with the same seeds, and all 33 passed. The fleet runs
+and the cost plot were repeated for the same reason.

@@ -135,7 +135,16 @@ not prove the fix, because the publisher may have used another replica this time
 
 Seed 923 failed. One host logged 11 pauses of its process within 12 s, and the leader marked it down and up five times. Its machine lost
 12% of its time to the hypervisor over a period that covers most of them; machines that lost 30% in short stalls kept their promises.
-The cause of the pauses is inferred, not traced.
+The cause of the pauses is inferred from the recording:
+
+- The machine as a whole did not pause. The supervisor's samples have gaps of at most 207 ms, and the CPUs were 38% idle.
+- The host did not spin. It used 0.11 to 0.22 CPU seconds in each second, against 0.10 afterwards.
+- The pauses began with the first frames, and ended when the host's RSS stopped growing, at 32 MB from 22. That fits a wait of about
+  3 ms for each new page.
+
+The host lengthens such a stall: it reads up to 8,192 datagrams before it sends, delivers or frees anything. A time limit on that loop
+was not tried. It might end the stall sooner, but a relay that is slow instead of silent is repaired later. With the stall added by
+`lab record-fault`, none of the other 930,171 frames was missed.
 
 In `repeated-failures`, a publisher applied the first change 1.1 s after the restarted group had saved it, and a subscriber 0.2 s after.
 A host waits up to 0.8 s between attempts to reconnect, so a subscription that was queued during an outage can start after its 1 s limit.

@@ -17,6 +17,8 @@ A partitioned follower, which still answers pings, did so on 18 of 20.
 | Peers forward the routes to the publisher | Not built. A publisher would take routes from a host instead of a director, which weakens P8. |
 | Peers announce the manifest version, and the publisher changes replica if its own does not follow | Chosen. No freeze on 40 of 40 of the seeds above. |
 
+On real processes, with seeds 921 to 923 and a power loss, 0.1.2 froze for 1.1 to 1.3 s and 0.1.3 missed no frame.
+
 An announcement carries no state. A wrong one costs a reconnection, at most once in 2 s. Sixteen peers announce to each publisher
 of a new subscription, so a scene change costs each host at most 16 small messages, and the directors nothing.
 
