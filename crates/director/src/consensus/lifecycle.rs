@@ -23,6 +23,8 @@ const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 const LEADERSHIP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Shorter than the timeout of a client's read, so that a lost message delays a restart less.
+const READINESS_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// The log is held in memory, so it is also compacted when its commands approach both this size
 /// and half the snapshot's, which keeps the cost of snapshots proportional to the writes.
@@ -97,7 +99,8 @@ impl<S: ReplicatedState> Consensus<S> {
             raft.runtime_config().elect(true);
         };
         tokio::join!(enable_elections, self.join_group());
-        while self.read_linearizable(|_| ()).await.is_err() {
+        let read_state = || timeout(READINESS_READ_TIMEOUT, self.read_linearizable(|_| ()));
+        while !matches!(read_state().await, Ok(Ok(()))) {
             sleep(LEADERSHIP_REFRESH_INTERVAL).await;
         }
         tracing::info!(replica_id = %self.replica_id(), "the replica is ready");
