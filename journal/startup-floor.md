@@ -45,3 +45,15 @@ The first schedules also expected recovery without an operator after a voter's m
 and the others restarted, which the protocol excludes. The simulated operator now runs `trust-disk`
 when a replica waits only for destroyed machines. That command first waived every missing voter; it
 now waives only those missing when it is run.
+
+## Lost messages during a restart
+
+`group_recovers_within_five_seconds_of_a_full_power_loss` failed once, after 5.34 s. Its network loses 0.2% of the messages and delays
+0.5% by up to 1.5 s, and its seeds replay exactly only with `tokio_unstable`. A lost join costs 2 s, and a lost readiness read cost 3 s.
+
+| Timeout of that read | Failed runs of the test, each with 12 restarts | Longest restart |
+|---|---|---|
+| 3 s | 24 of 10,240 | 7.8 s |
+| 1 s | 10 of 30,720 | 6.1 s |
+
+The remaining failures were not traced; several lost messages in a row would explain them. The test is unchanged.
