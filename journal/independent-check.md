@@ -367,3 +367,23 @@ and started it on 0.1.3. Besides the usual changes and edits, it removed and add
 
 No other subscription skipped a sequence number, and the manifest, delivery, edit and traffic checks passed. With five deliveries deleted from a record,
 the driver reported five missed frames. No node failed while the releases were mixed, so a repair between releases is untested.
+
+### After the shorter readiness read
+
+be8e77e repeats a starting replica's readiness read after 1 s instead of 3 s. A model that wrote neither the product nor the check repeated the check
+on a plain release build of it, with `PROMISES_EXTENDED=1`. These are all runs, on unused seeds that were fixed beforehand.
+Three ran at a time, on 5 or 6 cores each. **All six passed, without a client stall.**
+
+| Seed | Hosts, replicas | Faults | Expected frames | Missed | Longest freeze | Longest time until changes resume |
+|---:|---|---:|---:|---:|---:|---:|
+| 931 | 6, 3 | 32 | 309,726 | 0 | none | 824 ms |
+| 932 | 6, 5 | 34 | 312,288 | 19 | 298 ms | 779 ms |
+| 933 | 8, 5 | 36 | 636,339 | 14 | 202 ms | 687 ms |
+| 934 | 6, 5 | 34 | 313,934 | 38 | 500 ms | 684 ms |
+| 935 | 6, 3 | 32 | 309,596 | 35 | 431 ms | 719 ms |
+| 936 | 8, 3 | 34 | 634,909 | 138 | 407 ms | 740 ms |
+| All | | 202 | 2,516,792 | 244 | 500 ms | 824 ms |
+
+Reading the commit showed no risk to P1 or P7. The cancelled read writes nothing, a timeout never makes a replica ready, and the floor is unchanged.
+The timeout also covers applying the log up to the read index, and each attempt gets a new index. So a restarted follower that stays
+1 to 3 s behind under continuous writes now remains unready, although it votes. No run set up that case.
