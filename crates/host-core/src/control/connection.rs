@@ -144,14 +144,13 @@ impl DirectorConnection {
         }
     }
 
-    /// Returns true if the replica has become unresponsive, which ends the connection.
+    /// Returns true if the replica has become unresponsive. The caller must then end the connection.
     pub fn handle_timeout(&mut self, now: MonotonicTime) -> bool {
         if self.state != State::Disconnected && now - self.last_received_at >= self.silence_timeout
         {
             if self.round_trip.is_none() {
                 self.initial_silence_timeout = MAX_SILENCE_TIMEOUT.min(2 * self.silence_timeout);
             }
-            self.handle_disconnected();
             return true;
         }
         if now >= self.next_ping_at {

@@ -101,19 +101,7 @@ impl HostCore {
                 member.request_address_report(now);
                 member.lag_detector.clear_deadlines();
             }
-            DirectorMessage::Rejected(rejection) => {
-                self.outputs.director.handle_disconnected();
-                let event = match rejection {
-                    Rejection::Unavailable(_) => HostEvent::DirectorUnresponsive,
-                    Rejection::Expired => self.end_incarnation(),
-                    Rejection::Fenced(_) if now < self.rejoin_deadline => {
-                        self.rejoin_deadline = now;
-                        self.end_incarnation()
-                    }
-                    rejection => HostEvent::Rejected(rejection),
-                };
-                self.outputs.events.push_event(event);
-            }
+            DirectorMessage::Rejected(rejection) => self.handle_rejection(now, rejection),
             message => {
                 if let Some(member) = &mut self.member
                     && member.handle_director_message(&mut self.outputs, now, message).is_err()
@@ -132,11 +120,26 @@ impl HostCore {
         }
     }
 
+    fn handle_rejection(&mut self, now: MonotonicTime, rejection: Rejection) {
+        match rejection {
+            Rejection::Unavailable(_) => {}
+            Rejection::Expired => self.end_incarnation(),
+            Rejection::Fenced(_) if now < self.rejoin_deadline => {
+                self.rejoin_deadline = now;
+                self.end_incarnation();
+            }
+            rejection => {
+                self.outputs.director.handle_disconnected();
+                return self.outputs.events.push_event(HostEvent::Rejected(rejection));
+            }
+        }
+        self.outputs.disconnect_director();
+    }
+
     /// Makes the next connection join as a new incarnation.
-    fn end_incarnation(&mut self) -> HostEvent {
+    fn end_incarnation(&mut self) {
         self.member = None;
         self.config.seed = derive_next_seed(&self.config.seed);
-        HostEvent::DirectorUnresponsive
     }
 
     /// A message waits only while it would exceed the uplink limit, and then precedes all datagrams.
@@ -189,7 +192,7 @@ impl HostCore {
             member.handle_timeout(&mut self.outputs, now);
         }
         if self.outputs.director.handle_timeout(now) {
-            self.outputs.events.push_event(HostEvent::DirectorUnresponsive);
+            self.outputs.disconnect_director();
         }
     }
 
