@@ -70,6 +70,7 @@ pub enum Event {
 
     /// At the reply to `GET /plan`. May be omitted if equal to the previous one.
     PlanObserved(Box<PlanObservation>),
+    /// A fault with several scopes, such as a partition, has one record for each.
     FaultStarted(Box<Fault>),
     /// The victim runs again, or the network is restored.
     FaultEnded {
@@ -125,6 +126,23 @@ pub enum Event {
     EditOffsetRequested {
         command: u32,
         offset_us: i64,
+    },
+    /// As `FramePublished`, for the old process during a [`FaultScope::Replacement`].
+    SupersededFramePublished(PublishedFrame),
+    /// As `FrameDelivered`, for the old process during a [`FaultScope::Replacement`].
+    SupersededFrameDelivered(DeliveredFrame),
+    /// During a director fault: the directors' state is replaced by a copy that was made
+    /// `backup_age_us` earlier, when the manifest had `backup_version`.
+    SessionRestored {
+        session: SessionIndex,
+        backup_version: u64,
+        backup_age_us: i64,
+    },
+    /// A host or a director showed a manifest with `version`. `digest` is a hash of its content.
+    ManifestDigestObserved {
+        session: SessionIndex,
+        version: u64,
+        digest: u64,
     },
 }
 
@@ -324,6 +342,10 @@ pub enum FaultScope {
     /// No media passes between two hosts. With [`crate::Recovery`] criteria, it excludes their
     /// subscriptions to each other's tracks, which may have no other path.
     Link(HostIndex, HostIndex),
+    /// The host cannot connect to any director. Its links to other hosts work.
+    ControlLink(HostIndex),
+    /// A second process of the host has started, and the first still runs.
+    Replacement(HostIndex),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -146,8 +146,11 @@ impl<'a> Run<'a> {
         };
         match event {
             Event::TrackDeclared(declaration) => has_host(&declaration.publisher),
-            Event::FramePublished(frame) => has_track(&frame.track),
+            Event::FramePublished(frame) | Event::SupersededFramePublished(frame) => {
+                has_track(&frame.track)
+            }
             Event::FrameDelivered(DeliveredFrame { host, track, .. })
+            | Event::SupersededFrameDelivered(DeliveredFrame { host, track, .. })
             | Event::MediaReceived { host, track } => has_host(host) && has_track(track),
             Event::ChangeSubmitted(change) => has_all(&change.subscribed),
             Event::ManifestRead(read) => has_all(&read.subscriptions),
@@ -158,7 +161,9 @@ impl<'a> Run<'a> {
             Event::FaultStarted(fault) => match &fault.scope {
                 FaultScope::Host(host)
                 | FaultScope::Reader(host)
-                | FaultScope::DirectorLink(host) => has_host(host),
+                | FaultScope::DirectorLink(host)
+                | FaultScope::ControlLink(host)
+                | FaultScope::Replacement(host) => has_host(host),
                 FaultScope::Link(host, peer) => has_host(host) && has_host(peer),
                 FaultScope::Director | FaultScope::Network => true,
             },
