@@ -126,9 +126,6 @@ frames from 26,298 and 6,021 to 2,708 and 3,319. An overloaded machine can still
 
 Product:
 
-- Replicas validate a command when they apply it, and the log does not record which rules applied. A release that
-  accepts more or less would replay an old log differently, or diverge from an older replica. Such a change must depend
-  on a new field of the command.
 - A scheduled `clear` cannot be brought forward. A second `clear` would do it, but is such a change of rules.
 - The planner withholds capacity by lowering `budget_bps` during a run, in four places. Most of its modules extend
   one type, `Draft`.

@@ -15,16 +15,27 @@ use trackmesh_protocol::plan::PlanDelta;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
-use crate::Measurements;
 use crate::state::{CrewToken, DirectorState, EditRecord, SessionId, Uplink};
+use crate::{Measurements, RulesVersion};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
+    #[serde(default)]
+    pub rules_version: RulesVersion,
     /// The session clock of the proposing replica.
     pub timestamp: SessionTimestamp,
     /// The stored token that authorized `action`, which fails if that token has been revoked.
     pub token_hash: Option<SecretHash>,
+    /// Release 0.1.3 ignores `rules_version`. The new name makes it stop instead of diverging.
+    #[serde(rename = "versioned_action", alias = "action")]
     pub action: Action,
+}
+
+impl Command {
+    /// Creates a command under the current rules that needs no token.
+    pub fn new(timestamp: SessionTimestamp, action: Action) -> Self {
+        Self { rules_version: RulesVersion::CURRENT, timestamp, token_hash: None, action }
+    }
 }
 
 /// The crew and hosts name a session; the leader uses its ID, which is never reused.

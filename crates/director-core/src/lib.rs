@@ -10,6 +10,7 @@ mod gateway;
 mod leader;
 mod preview;
 mod rate_limit;
+mod rules;
 mod state;
 #[cfg(test)]
 mod test_harness;
@@ -21,6 +22,7 @@ pub use gateway::*;
 pub use leader::*;
 pub use preview::preview_change;
 pub use rate_limit::{RateLimit, RateLimiter};
+pub use rules::RulesVersion;
 pub use state::*;
 
 /// What a driver reports if [`Leader::handle_plan_outcome`] fails. The lab searches logs for it.

@@ -47,7 +47,7 @@ impl Replica {
     }
 
     pub fn apply_action(&mut self, action: Action) -> CommandResult {
-        self.state.apply_command(&Command { timestamp: self.timestamp, token_hash: None, action }).0
+        self.state.apply_command(&Command::new(self.timestamp, action)).0
     }
 
     pub fn change_manifest(&mut self, operations: Value) {

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 const MAX_NESTING_DEPTH: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
-#[error("malformed message of {length} bytes: {source}")]
+#[error("cannot decode a message of {length} bytes: {source}")]
 pub struct DecodeError {
     length: usize,
     source: rmp_serde::decode::Error,

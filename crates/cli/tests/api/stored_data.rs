@@ -1,7 +1,7 @@
 //! Every release opens the data directories of earlier ones. Never regenerate a released fixture.
 //!
 //! An archive holds a one-replica group with test keys, and in `expected.json` the replies that
-//! its release gave. Both its snapshot and its log contain changes, joins, plans, edits and tokens.
+//! its release gave.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,9 +12,21 @@ use trackmesh_lab::cluster::reserve_port;
 
 use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, send_request};
 
+/// Both the snapshot and the log contain changes, joins, plans, edits and tokens.
 #[tokio::test]
 async fn a_data_directory_of_release_0_1_opens_whole_and_accepts_changes() {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/director-0.1.tar.gz");
+    check_archive("director-0.1").await;
+}
+
+/// The log has refused commands that later rules accept, such as a `mute` after 512 edits, and
+/// accepted ones that they refuse, such as the reuse of a refused key and invisible names.
+#[tokio::test]
+async fn a_log_of_release_0_1_3_replays_by_the_rules_of_that_release() {
+    check_archive("director-0.1.3-refusals").await;
+}
+
+async fn check_archive(name: &str) {
+    let archive = &format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let directory = tempfile::tempdir().unwrap();
     assert!(
         Command::new("tar")

@@ -29,6 +29,7 @@ pub use self::membership::{Member, MemberStatus, Uplink};
 pub use self::packed_operations::PackedOperations;
 pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
 pub use self::token::{CrewToken, Role};
+use crate::RulesVersion;
 use crate::command::{Action, Command, CommandError, CommandResult, Response};
 
 const MAX_SESSIONS: usize = 10_000;
@@ -36,6 +37,11 @@ const MAX_TOKENS: usize = 100_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DirectorState {
+    /// The greatest version of any command, so that an older release refuses the snapshot.
+    #[serde(default)]
+    rules_version: RulesVersion,
+    /// Release 0.1.3 ignores `rules_version`. The new name makes it stop instead of diverging.
+    #[serde(rename = "versioned_sessions", alias = "sessions")]
     sessions: OrdMap<SessionId, Arc<Session>>,
     session_ids: OrdMap<Arc<str>, SessionId>,
     next_session_id: SessionId,
@@ -88,9 +94,10 @@ impl DirectorState {
     }
 
     /// Returns the result and the session that the command created, changed or ended.
-    /// An error changes nothing but the clock floor.
+    /// An error changes nothing but the clock floor and the rules version.
     pub fn apply_command(&mut self, command: &Command) -> (CommandResult, Option<SessionId>) {
         self.clock_floor = self.clock_floor.max(command.timestamp);
+        self.rules_version = self.rules_version.max(command.rules_version);
         match self.apply_action(self.clock_floor, command) {
             Ok((response, session)) => (Ok(response), session),
             Err(error) => (Err(error), None),
@@ -112,20 +119,18 @@ impl DirectorState {
             Action::EndSession { session } => self.end_session(session),
             Action::CreateToken { hash, token } => self.create_token(*hash, token),
             Action::RevokeToken { name } => self.revoke_token(name),
-            Action::CreateInvitation { session, host, hash, expires_at } => self
-                .update_session(self.resolve_session(session)?, |session| {
+            Action::CreateInvitation { session, host, hash, expires_at } => {
+                self.update_session(command, self.resolve_session(session)?, |session| {
                     session.create_invitation(host, *hash, *expires_at)
-                }),
-            Action::RevokeInvitation { session, host } => self
-                .update_session(self.resolve_session(session)?, |session| {
+                })
+            }
+            Action::RevokeInvitation { session, host } => {
+                self.update_session(command, self.resolve_session(session)?, |session| {
                     session.revoke_invitation(host)
-                }),
+                })
+            }
             Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
-                let command = Command {
-                    timestamp: command.timestamp,
-                    token_hash: None,
-                    action: (**action).clone(),
-                };
+                let command = Command { token_hash: None, action: (**action).clone(), ..*command };
                 let (mut table, mut session) = (self.idempotency.clone(), None);
                 let nonce = table.get_or_insert(now, idempotency_key, request_hash, || {
                     (_, session) = self.apply_action(now, &command)?;
@@ -135,13 +140,13 @@ impl DirectorState {
                 Ok((Response::AppliedOnce { nonce }, session))
             }
             Action::ChangeManifest { request, operations, expected_version } => self
-                .update_session(self.resolve_session(&request.session)?, |session| {
+                .update_session(command, self.resolve_session(&request.session)?, |session| {
                     session.apply_once(request, &(operations, expected_version), |session| {
                         session.change_manifest(&request.author, operations, *expected_version)
                     })
                 }),
             Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us } => {
-                self.update_session(self.resolve_session(&request.session)?, |session| {
+                self.update_session(command, self.resolve_session(&request.session)?, |session| {
                     session.apply_once(request, &(track, target, operation), |session| {
                         let now_us =
                             command.timestamp.0.saturating_add_signed(*publisher_clock_lead_us);
@@ -152,19 +157,23 @@ impl DirectorState {
             }
             Action::Join { session, credentials, nonce, addresses } => {
                 let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
-                self.update_session(id, |session| session.join_host(credentials, *nonce, addresses))
+                self.update_session(command, id, |session| {
+                    session.join_host(credentials, *nonce, addresses)
+                })
             }
             Action::UpdateMembers { session, updates } => {
-                self.update_session(*session, |session| {
+                self.update_session(command, *session, |session| {
                     updates.iter().for_each(|update| session.update_member(update));
                     Ok(Response::Done)
                 })
             }
             Action::CommitPlan { session, delta, uplinks } => {
-                self.update_session(*session, |session| session.commit_plan(delta, uplinks))
+                self.update_session(command, *session, |session| {
+                    session.commit_plan(delta, uplinks)
+                })
             }
             Action::SettleEdit { session, edit, verdict } => {
-                self.update_session(*session, |session| {
+                self.update_session(command, *session, |session| {
                     session.settle_edit(*edit, *verdict);
                     Ok(Response::Done)
                 })
@@ -179,6 +188,7 @@ impl DirectorState {
     /// Runs `update` on a copy of the session, and keeps the copy only on success.
     fn update_session(
         &mut self,
+        command: &Command,
         id: SessionId,
         update: impl FnOnce(&mut Session) -> CommandResult,
     ) -> Outcome {
@@ -186,6 +196,7 @@ impl DirectorState {
             self.get_session(id).ok_or_else(|| CommandError::not_found("session_id", id))?;
         let mut session = Session::clone(current);
         session.updated_at = self.clock_floor;
+        session.rules_version = command.rules_version;
         let response = update(&mut session)?;
         self.sessions.insert(id, Arc::new(session));
         Ok((response, Some(id)))

@@ -15,6 +15,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
 use super::{BoundedLog, EditStore, Member, PackedOperations, Uplink};
+use crate::RulesVersion;
 use crate::command::{CommandError, CommandResult, Response};
 use crate::rate_limit::RequestLimit;
 
@@ -49,6 +50,9 @@ pub struct Session {
     pub created_at: SessionTimestamp,
     /// The time of the latest command, which is the current time while one is applied.
     pub updated_at: SessionTimestamp,
+    /// The rules of the command that is being applied. Not stored: every command sets it.
+    #[serde(skip)]
+    pub rules_version: RulesVersion,
     pub manifest: Arc<Manifest>,
     /// May refer to hosts and tracks that `manifest` no longer has, until the next planner run.
     pub plan: Arc<Plan>,

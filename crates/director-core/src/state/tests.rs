@@ -207,9 +207,8 @@ fn a_command_fails_if_its_token_was_revoked_earlier_in_the_log() {
     replica.apply_action(Action::CreateToken { hash, token }).unwrap();
     let timestamp = replica.timestamp;
     let create_command = |session: &str| Command {
-        timestamp,
         token_hash: Some(hash),
-        action: Action::CreateSession { session: session.into() },
+        ..Command::new(timestamp, Action::CreateSession { session: session.into() })
     };
     replica.state.apply_command(&create_command("first")).0.unwrap();
 

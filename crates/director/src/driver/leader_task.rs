@@ -91,7 +91,7 @@ impl LeaderTask {
         if let Action::UpdateMembers { session, updates } = &action {
             tracing::info!(session_id = %session, ?updates, "proposing a change of host status");
         }
-        let command = Command { timestamp: self.driver.get_timestamp(), token_hash: None, action };
+        let command = Command::new(self.driver.get_timestamp(), action);
         let (consensus, term) = (self.driver.inner.consensus.clone(), self.term);
         self.proposals.spawn(async move {
             match consensus.propose_as_leader(term, &command).await {

@@ -134,7 +134,7 @@ impl Driver {
         {
             action.set_publisher_clock_lead(publisher, &self.fetch_measurements(session).await?);
         }
-        let command = Command { timestamp, token_hash, action };
+        let command = Command { token_hash, ..Command::new(timestamp, action) };
         let result = match command.action {
             Action::ChangeManifest { .. } => consensus.commit_on_leader(&command).await,
             _ => consensus.propose(&command).await,

@@ -92,7 +92,7 @@ impl<'a> Crew<'a> {
         let mut crew = Self { edit_tracker: EditTracker::new(world.workload), ..Self::default() };
         let timestamp = read_unix_time(world.now_us);
         let mut commit = |world: &mut World, action| {
-            group.commit_command(world, Command { timestamp, token_hash: None, action })
+            group.commit_command(world, Command::new(timestamp, action))
         };
         for (session, index) in world.workload.sessions.iter().zip(0..) {
             crew.sessions.push(SessionClient::default());

@@ -153,7 +153,7 @@ impl DirectorGroup {
 
     fn propose_action(&mut self, world: &mut World, action: Action, proposer: Proposer) {
         let timestamp = self.replicas[self.last_leader].get_timestamp(world);
-        let command = Arc::new(Command { timestamp, token_hash: None, action });
+        let command = Arc::new(Command::new(timestamp, action));
         let id = self.append_command(world, command.clone());
         world.schedule_after(COMMIT_DELAY_US, GroupInput::Commit { id, command, proposer });
     }

@@ -24,6 +24,9 @@ pub enum ChangeError {
 
 impl Manifest {
     /// Returns the next version. Each operation sees the effects of those before it.
+    ///
+    /// Hosts and replays of old logs call this for saved changes, so it must never refuse or alter
+    /// what an earlier release accepted. Stricter rules belong to the director.
     pub fn apply_operations(&self, operations: &[Operation]) -> Result<Manifest, ChangeError> {
         if !(1..=MAX_OPERATIONS_PER_CHANGE).contains(&operations.len()) {
             return Err(ChangeError::OperationCount(operations.len()));

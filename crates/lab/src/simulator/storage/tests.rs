@@ -9,7 +9,7 @@ fn a_power_loss_keeps_the_snapshot_and_the_synced_entries() {
     let committed_count = SNAPSHOT_INTERVAL_ENTRIES + 10;
     for index in 0..committed_count + 2 {
         let action = Action::CreateSession { session: format!("session-{index}") };
-        let command = Command { timestamp: Default::default(), token_hash: None, action };
+        let command = Command::new(Default::default(), action);
         storage.append_entry(Entry { id: create_id(index), command: Some(Arc::new(command)) });
     }
     storage.sync_entries(create_id(committed_count));
