@@ -54,6 +54,11 @@ impl HostHandle {
         reply.await.map_err(|_| HostError::Stopped)
     }
 
+    /// Drops the report if the driver's queue is full.
+    pub(crate) fn report_refused_input(&self, reason: String) {
+        self.calls.try_send(Box::new(|state, _| state.core.report_refused_input(reason))).ok();
+    }
+
     pub async fn get_status(&self) -> Result<HostStatus, HostError> {
         self.call(|state, now| state.core.get_status(now)).await
     }

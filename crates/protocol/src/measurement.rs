@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{HostId, TrackId};
+use crate::ids::{HostId, StreamId, TrackId};
 
 /// One host's view of its uplink and links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,9 +37,19 @@ pub struct HostMeasurement {
     /// The part of `downlink_estimate_bps` that must stay free of video, to end or avoid an overload.
     #[serde(default)]
     pub downlink_reserve_bps: u64,
+    /// The host's streams for which this incarnation has been given a frame.
+    #[serde(default)]
+    pub encoders: BTreeMap<StreamId, EncoderState>,
+    /// Why the host refused input that belongs to no stream, unless an encoder has started since.
+    #[serde(default)]
+    pub refused_input: Option<String>,
 }
 
 impl HostMeasurement {
+    pub fn is_sending(&self, stream: StreamId) -> bool {
+        self.encoders.get(&stream) == Some(&EncoderState::Sending)
+    }
+
     pub fn get_latest_uplink_bps(&self) -> u64 {
         self.unconfirmed_uplink_bps.unwrap_or(self.uplink_estimate_bps)
     }
@@ -64,4 +74,15 @@ pub struct LinkMeasurement {
     pub round_trip_us: u32,
     /// Share of the datagrams sent to the peer that were lost, in thousandths.
     pub loss_permille: u16,
+}
+
+/// What the encoder of one stream gives its host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EncoderState {
+    /// The host publishes its frames, whether or not the stream has a route.
+    Sending,
+    /// No frame has arrived for 2 s.
+    Stopped,
+    /// The host has refused all frames for 2 s, or the latest keyframe for its size.
+    Refused { reason: String },
 }

@@ -5,11 +5,12 @@ use axum::extract::State;
 use trackmesh_director_core::{MemberStatus, Session};
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::api::{
-    HostState, HostStatusView, LinkView, MeasurementView, Problem, SessionStatus,
+    EncoderStateView, EncoderView, HostState, HostStatusView, LinkView, MeasurementView, Problem,
+    SessionStatus,
 };
-use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
 
 use super::ApiState;
 use super::access::{SessionAccess, SessionPath};
@@ -34,7 +35,9 @@ pub(super) async fn get_status(
             incarnation,
             planned_bps: loads.get(id).map_or(0, |load| load.planned_bps),
             reserve_bps: loads.get(id).map_or(0, |load| load.reserve_bps),
-            measurement: measurements.get(id).map(|report| describe_measurement(manifest, report)),
+            measurement: measurements
+                .get(id)
+                .map(|report| describe_measurement(manifest, *id, report)),
         }
     });
     Ok(Json(SessionStatus {
@@ -59,7 +62,11 @@ pub(super) fn get_host_state(session: &Session, id: HostId) -> (HostState, Optio
     (state, Some(member.peer.incarnation))
 }
 
-fn describe_measurement(manifest: &Manifest, report: &HostMeasurement) -> MeasurementView {
+fn describe_measurement(
+    manifest: &Manifest,
+    host: HostId,
+    report: &HostMeasurement,
+) -> MeasurementView {
     let links = report.links.iter().filter_map(|(peer, link)| {
         Some(LinkView {
             peer: manifest.hosts.get(peer)?.name.clone(),
@@ -76,5 +83,29 @@ fn describe_measurement(manifest: &Manifest, report: &HostMeasurement) -> Measur
         send_rate_bps: report.send_rate_bps,
         links: links.collect(),
         tracks_over_bitrate: tracks.map(|track| track.name.clone()).collect(),
+        encoders: describe_encoders(manifest, host, report),
+        refused_input: report.refused_input.clone(),
     }
+}
+
+fn describe_encoders(
+    manifest: &Manifest,
+    host: HostId,
+    report: &HostMeasurement,
+) -> Vec<EncoderView> {
+    let tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == host);
+    let encoders = tracks.flat_map(|(id, track)| {
+        (0..=track.renditions.len() as u8).map(|rendition| {
+            let (state, reason) = match report.encoders.get(&StreamId { track: *id, rendition }) {
+                None => (EncoderStateView::NotStarted, None),
+                Some(EncoderState::Sending) => (EncoderStateView::Sending, None),
+                Some(EncoderState::Stopped) => (EncoderStateView::Stopped, None),
+                Some(EncoderState::Refused { reason }) => {
+                    (EncoderStateView::Refused, Some(reason.clone()))
+                }
+            };
+            EncoderView { track: track.name.clone(), rendition, state, reason }
+        })
+    });
+    encoders.collect()
 }

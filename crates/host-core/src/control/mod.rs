@@ -1,6 +1,7 @@
 //! The host's side of the director protocol.
 
 mod connection;
+mod encoder_monitor;
 mod lag_detector;
 mod observed_addresses;
 mod reconnect_policy;
@@ -8,6 +9,7 @@ mod reporter;
 mod session_clock;
 
 pub(crate) use connection::{DirectorConnection, compute_acknowledgement_bytes};
+pub(crate) use encoder_monitor::EncoderMonitor;
 pub(crate) use lag_detector::{IMPAIRMENT_DURATION, LagDetector};
 pub(crate) use observed_addresses::ObservedAddresses;
 pub use reconnect_policy::ReconnectPolicy;

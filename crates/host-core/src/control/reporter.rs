@@ -82,7 +82,12 @@ impl Reporter {
 fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
     let [last_links, current_links] = [last, current]
         .map(|measurement| measurement.links.iter().map(|(peer, link)| (*peer, link.reachable)));
+    // The reason of a refusal has values that change with every frame.
+    let [last_encoders, current_encoders] = [last, current].map(|measurement| {
+        measurement.encoders.iter().map(|(stream, state)| (*stream, std::mem::discriminant(state)))
+    });
     !last_links.eq(current_links)
+        || !last_encoders.eq(current_encoders)
         || std::iter::zip(last.get_capacities_bps(), current.get_capacities_bps())
             .any(|(old_bps, new_bps)| old_bps.abs_diff(new_bps) > old_bps / ESTIMATE_CHANGE_DIVISOR)
         || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US

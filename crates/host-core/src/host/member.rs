@@ -13,7 +13,9 @@ use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEve
 
 use super::HostConfig;
 use super::restart_survey::RestartSurvey;
-use crate::control::{DirectorConnection, LagDetector, ObservedAddresses, Reporter, SessionClock};
+use crate::control::{
+    DirectorConnection, EncoderMonitor, LagDetector, ObservedAddresses, Reporter, SessionClock,
+};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{Observation, PeerMessage, Signal, decode_message};
@@ -54,6 +56,7 @@ pub(super) struct Member {
     pub restart_survey: Option<RestartSurvey>,
     pub clock: SessionClock,
     pub reporter: Reporter,
+    pub encoder_monitor: EncoderMonitor,
     pub lag_detector: LagDetector,
     pub addresses: ObservedAddresses,
     uplink_limit_bps: u64,
@@ -91,6 +94,7 @@ impl Member {
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
+            encoder_monitor: EncoderMonitor::default(),
             lag_detector: LagDetector::new(),
             addresses: ObservedAddresses::new(config.addresses.clone()),
             uplink_limit_bps: config.uplink_limit_bps,
@@ -123,7 +127,9 @@ impl Member {
     ) -> Result<PublishReceipt, PublishError> {
         let uplink_limit_bps = self.uplink_limit_bps;
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
-        publisher.publish_frame(&mut links, relay, frame, uplink_limit_bps)
+        let result = publisher.publish_frame(&mut links, relay, frame, uplink_limit_bps);
+        self.encoder_monitor.record_frame(now, frame, result.as_ref().err());
+        result
     }
 
     pub fn process_transport_events(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
@@ -252,6 +258,7 @@ impl Member {
     }
 
     fn send_reports(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        self.encoder_monitor.retain_streams(&self.manifest, self.host);
         let sent_ip_bytes = self.endpoint.counters().sent_ip_bytes;
         if let Some(measurement) =
             self.reporter.review_measurement(now, self.take_measurement(now), sent_ip_bytes)
@@ -333,6 +340,8 @@ impl Member {
         HostMeasurement {
             links: self.iter_links().collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
+            encoders: self.encoder_monitor.list_states(now, &self.manifest, self.host),
+            refused_input: self.encoder_monitor.refused_input.clone(),
             clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),
             has_stalled: self.endpoint.has_stalled(),

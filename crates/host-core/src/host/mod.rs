@@ -234,6 +234,13 @@ impl HostCore {
         member.publish_frame(&mut self.outputs, now, &frame)
     }
 
+    /// Tells the crew that an encoder's connection was refused. `reason` must hold no address.
+    pub fn report_refused_input(&mut self, reason: String) {
+        if let Some(member) = &mut self.member {
+            member.encoder_monitor.refused_input = Some(reason);
+        }
+    }
+
     /// Returns the frame that was published last with its edits, as its subscribers receive it.
     pub fn describe_local_frame(
         &self,

@@ -1,6 +1,7 @@
 //! Several host cores on a virtual network, with the test in the director's role.
 
 mod edits;
+mod encoders;
 mod forwarding;
 mod messages;
 mod network;

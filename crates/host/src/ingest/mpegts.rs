@@ -45,7 +45,7 @@ impl MpegTsIngest {
             }
             Ok(())
         };
-        publish_frames.await.inspect_err(|problem| self.session.record.record_error(problem))
+        publish_frames.await.inspect_err(|problem| self.session.record_error(problem))
     }
 }
 
@@ -78,7 +78,7 @@ pub async fn receive_byte_stream(
         let Some(chunk) = chunk else { break };
         let chunk = chunk
             .map_err(|error| Problem::new(400, "invalid_body", error))
-            .inspect_err(|problem| ingest.session.record.record_error(problem))?;
+            .inspect_err(|problem| ingest.session.record_error(problem))?;
         ingest.handle_input(&chunk).await?;
     }
     let events = ingest.demuxer.finish_input();

@@ -65,6 +65,18 @@ impl IngestSession {
         Ok(())
     }
 
+    /// Records why the connection ends, and tells the crew if the encoder's input is the cause.
+    pub fn record_error(&self, problem: &Problem) {
+        self.record.record_error(problem);
+        let reason = match problem.code.as_str() {
+            "unsupported_codec" | "invalid_mapping" | "invalid_media" => &problem.detail,
+            // The detail may quote an address, which the crew's viewers must not learn.
+            "invalid_offer" => &problem.title,
+            _ => return,
+        };
+        self.host.report_refused_input(reason.clone());
+    }
+
     pub fn needs_keyframe(&self, stream_index: usize) -> bool {
         self.publishers[stream_index].is_some() && self.pipeline.needs_keyframe(stream_index)
     }

@@ -45,7 +45,7 @@ pub async fn start_whip_connection(
         Ok((sockets, receiver, answer))
     };
     let (sockets, receiver, answer) =
-        negotiate.await.inspect_err(|problem| session.record.record_error(problem))?;
+        negotiate.await.inspect_err(|problem| session.record_error(problem))?;
     let (id, close_request) = session.record.enable_close_request();
     tokio::spawn(
         WhipConnection { host: host.clone(), sockets, receiver, session, close_request }.run(),
@@ -64,7 +64,7 @@ struct WhipConnection {
 impl WhipConnection {
     async fn run(mut self) {
         if let Err(problem) = self.receive_media().await {
-            self.session.record.record_error(&problem);
+            self.session.record_error(&problem);
         }
         if self.receiver.close().is_err() || self.flush_outputs().await.is_err() {
             tracing::debug!("cannot notify the WHIP encoder of the close");

@@ -63,6 +63,33 @@ pub struct MeasurementView {
     pub links: Vec<LinkView>,
     /// The host's tracks whose encoder exceeds the declared bitrate.
     pub tracks_over_bitrate: Vec<String>,
+    /// One entry for each rendition of each of the host's tracks.
+    #[serde(default)]
+    pub encoders: Vec<EncoderView>,
+    /// Why the host refused input that belongs to no track, unless an encoder has started since.
+    pub refused_input: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EncoderView {
+    pub track: String,
+    /// 0 for the full-quality encoding.
+    pub rendition: u8,
+    pub state: EncoderStateView,
+    /// Why the host refuses the frames.
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EncoderStateView {
+    /// The host has had no frame since it joined.
+    NotStarted,
+    Sending,
+    /// The host has had no frame for 2 s.
+    Stopped,
+    /// The host has refused all frames for 2 s, or the latest keyframe for its size.
+    Refused,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
