@@ -3,6 +3,8 @@
 mod selection;
 mod stall;
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 use trackmesh_checker::{Event, FaultScope, HostIndex, SessionIndex};
 use trackmesh_protocol::units::{Bitrate, HumanDuration};
@@ -29,6 +31,13 @@ pub enum FaultKind {
     /// Messages from the director reach the host this much later.
     #[display("director_delay={_0}")]
     DirectorDelay(HumanDuration),
+    /// The host's director connections hold all data in both directions. Its datagrams pass.
+    DirectorCut,
+    /// A second process with the host's key starts on another machine, which no earlier fault
+    /// affects. The first process is killed at the end, unless it has exited.
+    ReplaceProcess,
+    /// The victims, hosts and replicas, reach only each other.
+    Partition,
     /// The host's monotonic clock jumps forward by this many milliseconds. Has no end.
     #[display("clock_step_ms={_0}")]
     ClockStepMs(u32),
@@ -80,6 +89,8 @@ pub enum FaultKind {
     DirectorDiskLoss,
     /// As `DirectorCrash`, and the replica restarts with its data directory of time 0.
     DirectorDiskRollback,
+    /// All replicas are killed. At the end, a new group starts from a backup of time 0.
+    DirectorRestore,
     /// The replica's wall clock steps by this many milliseconds. Has no end.
     #[display("director_clock_step_ms={_0}")]
     DirectorClockStepMs(i32),
@@ -97,6 +108,7 @@ impl FaultKind {
                 | Self::DirectorDiskFull
                 | Self::DirectorDiskLoss
                 | Self::DirectorDiskRollback
+                | Self::DirectorRestore
                 | Self::DirectorClockStepMs(_)
         )
     }
@@ -163,6 +175,17 @@ pub enum Victim {
     Leader,
     Follower,
     AllReplicas,
+    /// The child of `Previous` with the most hosts below it.
+    ChildOfPrevious,
+    /// The `victims` of a partition, which are selected in this order.
+    #[serde(skip)]
+    Group(Vec<Victim>),
+}
+
+impl Victim {
+    pub fn is_replica(&self) -> bool {
+        matches!(self, Self::Replica(_) | Self::Leader | Self::Follower | Self::AllReplicas)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -196,16 +219,54 @@ pub struct ActiveFault {
 pub enum FaultTarget {
     Host { host: HostIndex, peer: Option<HostIndex> },
     Replicas(Vec<usize>),
+    Partition(IsolatedNodes),
+}
+
+/// The side of a partition that does not hold a majority of the replicas.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct IsolatedNodes {
+    pub hosts: BTreeSet<HostIndex>,
+    pub replicas: BTreeSet<usize>,
+}
+
+impl IsolatedNodes {
+    pub fn separates_hosts(&self, host: HostIndex, peer: HostIndex) -> bool {
+        self.hosts.contains(&host) != self.hosts.contains(&peer)
+    }
+
+    fn list_scopes(&self, workload: &Workload) -> Vec<FaultScope> {
+        let mut scopes =
+            Vec::from_iter((!self.replicas.is_empty()).then_some(FaultScope::Director));
+        for &host in &self.hosts {
+            let peers = workload.get_host_session(host).hosts.values().copied();
+            let peers = peers.filter(|&peer| self.separates_hosts(host, peer));
+            scopes.push(FaultScope::ControlLink(host));
+            scopes.extend(peers.map(|peer| FaultScope::Link(host, peer)));
+        }
+        scopes
+    }
 }
 
 impl ActiveFault {
-    /// Returns what the checker excludes while the fault lasts.
+    pub fn blocks_director_link(&self, host: HostIndex, replica: usize) -> bool {
+        match &self.target {
+            FaultTarget::Partition(nodes) => {
+                nodes.hosts.contains(&host) != nodes.replicas.contains(&replica)
+            }
+            _ => self.get_scope() == FaultScope::ControlLink(host),
+        }
+    }
+
+    /// Returns what the checker excludes while the fault lasts. A partition has several scopes
+    /// instead, which `list_events` records.
     pub fn get_scope(&self) -> FaultScope {
         use FaultKind::*;
         match (self.kind, &self.target) {
             (DirectorClockStepMs(_), _) => FaultScope::Network,
             (_, FaultTarget::Replicas(_)) => FaultScope::Director,
             (DirectorDelay(_), &FaultTarget::Host { host, .. }) => FaultScope::DirectorLink(host),
+            (DirectorCut, &FaultTarget::Host { host, .. }) => FaultScope::ControlLink(host),
+            (ReplaceProcess, &FaultTarget::Host { host, .. }) => FaultScope::Replacement(host),
             (StalledReader, &FaultTarget::Host { host, .. }) => FaultScope::Reader(host),
             (
                 Crash | Hang | Pause | Leave | Cut | CutOutbound | CutInbound | DropMedia,
@@ -224,7 +285,17 @@ impl ActiveFault {
         trackmesh_checker::Fault { fault: self.index, description, scope: self.get_scope() }
     }
 
-    pub fn to_event(&self) -> Event {
-        Event::FaultStarted(Box::new(self.to_recorded_fault()))
+    /// Returns the events that record the start of the fault.
+    pub fn list_events(&self, workload: &Workload) -> impl Iterator<Item = Event> {
+        let scopes = match &self.target {
+            FaultTarget::Partition(nodes) => nodes.list_scopes(workload),
+            _ => vec![self.get_scope()],
+        };
+        scopes.into_iter().map(|scope| {
+            Event::FaultStarted(Box::new(trackmesh_checker::Fault {
+                scope,
+                ..self.to_recorded_fault()
+            }))
+        })
     }
 }

@@ -36,6 +36,20 @@ pub struct NetworkConfig {
     pub unreachable_pairs: BTreeSet<(HostIndex, HostIndex)>,
 }
 
+impl NetworkConfig {
+    /// Adds a machine with the access link and the unreachable peers of `host`. Returns its index.
+    pub fn add_machine(&mut self, host: HostIndex) -> HostIndex {
+        let machine = self.access_links.len() as HostIndex;
+        self.access_links.push(self.access_links[host as usize]);
+        for peer in 0..machine {
+            if self.unreachable_pairs.contains(&(host.min(peer), host.max(peer))) {
+                self.unreachable_pairs.insert((peer, machine));
+            }
+        }
+        machine
+    }
+}
+
 /// One host's connection. Loss, jitter, duplication and reordering apply to what it sends.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct AccessLink {
@@ -99,7 +113,8 @@ struct Conditions {
 /// Everything between one host's socket and the other hosts' downlinks.
 #[derive(Debug)]
 pub struct Uplink {
-    config: Arc<NetworkConfig>,
+    /// May be replaced by one with more machines.
+    pub config: Arc<NetworkConfig>,
     host: HostIndex,
     link: AccessLink,
     seed: u64,
@@ -227,6 +242,9 @@ impl Uplink {
             reordering: self.link.reordering,
         };
         for fault in &self.faults {
+            if let FaultTarget::Partition(nodes) = &fault.target {
+                conditions.blocked |= nodes.separates_hosts(self.host, destination);
+            }
             let FaultTarget::Host { host, peer } = fault.target else { continue };
             let outbound = host == self.host && peer.is_none_or(|peer| peer == destination);
             let inbound = host == destination && peer.is_none_or(|peer| peer == self.host);

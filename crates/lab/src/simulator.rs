@@ -3,6 +3,7 @@
 mod crew;
 mod director_link;
 mod event_queue;
+mod faults;
 mod group;
 mod host;
 mod replica;
@@ -10,17 +11,18 @@ mod storage;
 mod trace;
 mod world;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use trackmesh_checker::{Event, HostIndex, Recording, TrackIndex};
+use trackmesh_checker::{HostIndex, Recording, TrackIndex};
 
 use self::crew::Crew;
 use self::group::DirectorGroup;
 use self::host::SimulatedHost;
-use self::world::{Input, World};
-use crate::fault::{ActiveFault, Fault, FaultKind, FaultTarget, Phase, VictimSelector};
+use self::world::{Input, MachineIndex, World};
+use crate::fault::{ActiveFault, VictimSelector};
 use crate::workload::{Action, DRAIN_US, FrameSource, Workload};
 
 const SAMPLE_INTERVAL_US: i64 = 50_000;
@@ -38,11 +40,16 @@ pub fn simulate(workload: &Workload, trace_directory: Option<&Path>) -> Result<R
 
 pub struct Simulation<'a> {
     world: World<'a>,
+    /// By machine index.
     hosts: Vec<SimulatedHost>,
+    /// By host index: the machine of the host's latest process.
+    current_machines: Vec<MachineIndex>,
     group: DirectorGroup,
     crew: Crew<'a>,
     sources: Vec<FrameSource>,
     selector: VictimSelector,
+    /// The active faults by index, with machines as their targets.
+    machine_faults: BTreeMap<u32, ActiveFault>,
 }
 
 impl<'a> Simulation<'a> {
@@ -68,7 +75,16 @@ impl<'a> Simulation<'a> {
             world.schedule_at(action.time_us, Input::Action(index));
         }
         world.schedule_after(SAMPLE_INTERVAL_US, Input::Sample);
-        Ok(Self { world, hosts, group, crew, sources, selector: VictimSelector::default() })
+        Ok(Self {
+            current_machines: world.machine_hosts.clone(),
+            world,
+            hosts,
+            group,
+            crew,
+            sources,
+            selector: VictimSelector::default(),
+            machine_faults: BTreeMap::new(),
+        })
     }
 
     /// Advances to `end_us`, and returns the records made since the previous call.
@@ -91,7 +107,9 @@ impl<'a> Simulation<'a> {
     fn handle_input(&mut self, input: Input) -> Result<()> {
         let world = &mut self.world;
         match input {
-            Input::Host(host, input) => self.hosts[host as usize].handle_input(world, input)?,
+            Input::Host(machine, input) => {
+                self.hosts[machine as usize].handle_input(world, input)?
+            }
             Input::Group(input) => self.group.handle_input(world, *input)?,
             Input::Crew(input) => self.crew.handle_input(world, *input)?,
             Input::Capture(track) => self.capture_frame(track)?,
@@ -112,7 +130,13 @@ impl<'a> Simulation<'a> {
         let frame = source.capture_frame();
         self.world.schedule_at(source.next_capture_time_us(), Input::Capture(track));
         let publisher = self.world.workload.tracks[track as usize].publisher;
-        self.hosts[publisher as usize].publish_frame(&mut self.world, frame)
+        let added_machines = self.world.workload.hosts.len()..self.hosts.len();
+        for machine in std::iter::once(publisher as usize).chain(added_machines) {
+            if self.world.machine_hosts[machine] == publisher {
+                self.hosts[machine].publish_frame(&mut self.world, frame)?;
+            }
+        }
+        Ok(())
     }
 
     fn run_action(&mut self, index: usize) -> Result<()> {
@@ -120,58 +144,14 @@ impl<'a> Simulation<'a> {
         match &workload.timeline[index].action {
             Action::Change(change) => self.crew.enqueue_change(&mut self.world, change),
             Action::Edit(edit) => {
-                let publisher =
-                    &self.hosts[workload.tracks[edit.track as usize].publisher as usize];
-                let timestamp = publisher.get_session_timestamp(&self.world);
+                let publisher = workload.tracks[edit.track as usize].publisher;
+                let machine = self.current_machines[publisher as usize];
+                let timestamp = self.hosts[machine as usize].get_session_timestamp(&self.world);
                 self.crew.submit_edit(&mut self.world, *edit, timestamp);
             }
             Action::StartFault(fault) => self.start_fault(fault)?,
-            Action::Stall(index, phase) => {
-                let host =
-                    self.selector.find_victim(*index).expect("stalls lie within their fault");
-                let host = &mut self.hosts[host as usize];
-                match phase {
-                    Phase::Start => host.start_fault(&mut self.world, FaultKind::Pause)?,
-                    Phase::End => host.end_fault(&mut self.world, FaultKind::Pause)?,
-                }
-            }
-            Action::EndFault(index) => {
-                if let Some(fault) = self.selector.end_fault(*index) {
-                    self.world.record_event(Event::FaultEnded { fault: *index });
-                    self.end_fault(&fault)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn start_fault(&mut self, fault: &Fault) -> Result<()> {
-        let world = &mut self.world;
-        let mut view = self.crew.observe_routes(world, fault.session);
-        view.sent_bytes = self.hosts.iter().map(SimulatedHost::count_recent_bytes).collect();
-        view.leader = Some(self.group.last_leader);
-        let fault = self.selector.resolve_fault(world.workload, fault, &view)?;
-        world.record_event(fault.to_event());
-        self.hosts.iter_mut().for_each(|host| host.uplink.start_fault(&fault));
-        self.hosts.iter_mut().for_each(|host| host.downlink.start_fault(&fault));
-        match &fault.target {
-            FaultTarget::Host { host, .. } => {
-                self.hosts[*host as usize].start_fault(world, fault.kind)?
-            }
-            FaultTarget::Replicas(replicas) => self.group.start_fault(world, replicas, fault.kind),
-        }
-        Ok(())
-    }
-
-    fn end_fault(&mut self, fault: &ActiveFault) -> Result<()> {
-        let world = &mut self.world;
-        self.hosts.iter_mut().for_each(|host| host.uplink.end_fault(fault.index));
-        self.hosts.iter_mut().for_each(|host| host.downlink.end_fault(fault.index));
-        match &fault.target {
-            FaultTarget::Host { host, .. } => {
-                self.hosts[*host as usize].end_fault(world, fault.kind)?
-            }
-            FaultTarget::Replicas(replicas) => self.group.end_fault(world, replicas, fault.kind)?,
+            Action::Stall(index, phase) => self.apply_stall(*index, *phase)?,
+            Action::EndFault(index) => self.end_fault(*index)?,
         }
         Ok(())
     }

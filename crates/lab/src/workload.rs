@@ -158,4 +158,5 @@ pub struct ManifestChange {
     pub operations: Vec<Operation>,
     /// The index and session of the change, and its effect, for `Event::ChangeSubmitted`.
     pub effect: Change,
+    pub removed_hosts: Vec<HostIndex>,
 }

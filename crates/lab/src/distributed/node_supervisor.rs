@@ -186,7 +186,7 @@ impl NodeSupervisor<'_> {
         {
             observation.into_iter().for_each(|event| recorder.record_event(event));
             self.sample_until(time_us).await;
-            recorder.record_event(fault.to_event());
+            fault.list_events(workload).for_each(|event| recorder.record_event(event));
             self.node.apply_fault(fault.kind, Phase::Start)?;
             self.playback.report_progress(format!("fault started: {}", fault.description));
         }
@@ -220,7 +220,7 @@ impl NodeSupervisor<'_> {
             (FaultTarget::Replicas(replicas), Process::Director(replica)) => {
                 replicas.contains(&(replica as usize))
             }
-            (FaultTarget::Replicas(_), Process::Host(_)) => false,
+            (FaultTarget::Replicas(_) | FaultTarget::Partition(_), _) => false,
         }
     }
 

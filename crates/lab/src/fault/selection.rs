@@ -1,13 +1,13 @@
 //! Selects the victims of a fault from the state of the cluster.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use rand::seq::IteratorRandom;
-use trackmesh_checker::{FaultScope, HostIndex, ObservedRoute};
+use trackmesh_checker::{FaultScope, HostIndex, ObservedRoute, RouteEdge};
 
-use super::{ActiveFault, Fault, FaultKind, FaultTarget, Victim};
+use super::{ActiveFault, Fault, FaultKind, FaultTarget, IsolatedNodes, Victim};
 use crate::random::derive_random;
 use crate::workload::Workload;
 
@@ -40,6 +40,17 @@ fn count_descendants(route: &ObservedRoute, host: HostIndex) -> usize {
     edges.map(|edge| 1 + count_descendants(route, edge.child)).sum()
 }
 
+/// Returns `group`, or all other nodes if `group` holds a majority of the replicas.
+fn find_isolated_side(workload: &Workload, group: IsolatedNodes) -> IsolatedNodes {
+    if 2 * group.replicas.len() <= workload.replica_count {
+        return group;
+    }
+    IsolatedNodes {
+        hosts: &BTreeSet::from_iter(0..workload.hosts.len() as HostIndex) - &group.hosts,
+        replicas: &BTreeSet::from_iter(0..workload.replica_count) - &group.replicas,
+    }
+}
+
 /// Resolves the faults of one run in timeline order, and remembers those that have not ended.
 #[derive(Debug, Default)]
 pub struct VictimSelector {
@@ -56,22 +67,38 @@ impl VictimSelector {
         view: &ClusterView,
     ) -> Result<ActiveFault> {
         let Fault { index, kind, .. } = *fault;
+        let get_name = |host: HostIndex| &*workload.hosts[host as usize].name;
         let describe_failure = |victim| format!("fault {kind}: nothing matches victim={victim:?}");
-        let (target, description) = if kind.targets_director() {
+        let (target, description) = if let Victim::Group(victims) = &fault.victim {
+            let mut nodes = IsolatedNodes::default();
+            for victim in victims {
+                if victim.is_replica() {
+                    let replicas = self.select_replicas(workload, victim, view);
+                    nodes.replicas.extend(replicas.with_context(|| describe_failure(victim))?);
+                } else {
+                    let host = self.select_host(workload, fault, victim, &nodes.hosts, view);
+                    self.previous_victim = host;
+                    nodes.hosts.insert(host.with_context(|| describe_failure(victim))?);
+                }
+            }
+            let names = Vec::from_iter(nodes.hosts.iter().map(|&host| get_name(host)));
+            let description = format!("{kind} hosts {names:?} replicas {:?}", nodes.replicas);
+            (FaultTarget::Partition(find_isolated_side(workload, nodes)), description)
+        } else if kind.targets_director() {
             let replicas = (self.select_replicas(workload, &fault.victim, view))
                 .with_context(|| describe_failure(&fault.victim))?;
             let description = format!("{kind} replicas {replicas:?}");
             (FaultTarget::Replicas(replicas), description)
         } else {
-            let select_host = |victim, excluded| {
-                self.select_host(workload, fault, victim, excluded, view)
+            let select_host = |victim, excluded: Option<HostIndex>| {
+                self.select_host(workload, fault, victim, &BTreeSet::from_iter(excluded), view)
                     .with_context(|| describe_failure(victim))
             };
             let host = select_host(&fault.victim, None)?;
             let peer = fault.peer.as_ref().map(|peer| select_host(peer, Some(host))).transpose()?;
             self.previous_victim = Some(host);
             let hosts = std::iter::once(host).chain(peer);
-            let names: Vec<_> = hosts.map(|host| &*workload.hosts[host as usize].name).collect();
+            let names: Vec<_> = hosts.map(get_name).collect();
             (FaultTarget::Host { host, peer }, format!("{kind} {}", names.join(" and ")))
         };
         let active_fault = ActiveFault { index, kind, target, description };
@@ -88,7 +115,7 @@ impl VictimSelector {
     pub fn find_victim(&self, index: u32) -> Option<HostIndex> {
         match self.active_faults.get(&index)?.target {
             FaultTarget::Host { host, .. } => Some(host),
-            FaultTarget::Replicas(_) => None,
+            FaultTarget::Replicas(_) | FaultTarget::Partition(_) => None,
         }
     }
 
@@ -134,12 +161,12 @@ impl VictimSelector {
         workload: &Workload,
         fault: &Fault,
         victim: &Victim,
-        excluded: Option<HostIndex>,
+        excluded: &BTreeSet<HostIndex>,
         view: &ClusterView,
     ) -> Option<HostIndex> {
         let hosts = &workload.sessions[fault.session as usize].hosts;
         let candidates = (hosts.values().copied())
-            .filter(|&host| Some(host) != excluded && !self.is_host_down(host));
+            .filter(|&host| !excluded.contains(&host) && !self.is_host_down(host));
         let count_dependents = |host| view.count_dependents(host).sum::<usize>();
         let find_maximum = |score: &dyn Fn(HostIndex) -> usize| {
             (candidates.clone())
@@ -154,7 +181,7 @@ impl VictimSelector {
             }
             Victim::MostRelayedTracks => find_maximum(&|host| view.count_dependents(host).count()),
             Victim::Random => {
-                let purpose = if excluded.is_some() { "fault peer" } else { "fault victim" };
+                let purpose = if excluded.is_empty() { "fault victim" } else { "fault peer" };
                 candidates.choose(&mut derive_random(workload.seed, purpose, fault.index))
             }
             Victim::Previous => self.previous_victim,
@@ -164,7 +191,20 @@ impl VictimSelector {
                     view.backups.iter().filter(|&&pair| pair == (parent, host)).count()
                 })
             }
-            Victim::Replica(_) | Victim::Leader | Victim::Follower | Victim::AllReplicas => None,
+            Victim::ChildOfPrevious => {
+                let parent = self.previous_victim?;
+                find_maximum(&|child| {
+                    let routes = view.routes.iter();
+                    let routes =
+                        routes.filter(|route| route.edges.contains(&RouteEdge { parent, child }));
+                    routes.map(|route| 1 + count_descendants(route, child)).sum()
+                })
+            }
+            Victim::Replica(_)
+            | Victim::Leader
+            | Victim::Follower
+            | Victim::AllReplicas
+            | Victim::Group(_) => None,
         }
     }
 }

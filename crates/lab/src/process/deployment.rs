@@ -15,7 +15,7 @@ use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
 use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
 use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
-use crate::fault::FaultKind;
+use crate::fault::{ActiveFault, FaultKind};
 use crate::playback::create_sessions;
 use crate::recorder::{HarnessClock, Recorder};
 use crate::workload::Workload;
@@ -33,8 +33,9 @@ pub(super) struct Deployment {
     pub media_network: Arc<MediaNetwork>,
     pub udp_proxy: UdpProxy,
     pub replica_network: ReplicaNetwork,
-    /// By host: the condition of its connections to all replicas.
-    pub director_links: Vec<watch::Sender<LinkCondition>>,
+    /// By host, then replica: the condition of their connections.
+    pub director_links: Vec<Vec<watch::Sender<LinkCondition>>>,
+    pub active_faults: Vec<ActiveFault>,
     director_proxies: Vec<TcpProxy>,
 }
 
@@ -49,7 +50,9 @@ impl Deployment {
         let count_faults =
             |expected| workload.list_fault_kinds().filter(|&kind| kind == expected).count();
         let mut replica_network = ReplicaNetwork::default();
-        let advertise = |replica, address| match count_faults(FaultKind::DirectorPartition) {
+        let advertise = |replica, address| match count_faults(FaultKind::DirectorPartition)
+            + count_faults(FaultKind::Partition)
+        {
             0 => Ok(address),
             _ => replica_network.add_replica(replica, address),
         };
@@ -79,6 +82,7 @@ impl Deployment {
             udp_proxy,
             replica_network,
             director_links: Vec::new(),
+            active_faults: Vec::new(),
             director_proxies: Vec::new(),
         };
         for (index, (invitation, media_port)) in
@@ -118,14 +122,15 @@ impl Deployment {
         let site = workload.network.access_links[host].site;
         let delays_us = &workload.network.site_delays_us;
         let director_delay_us = workload.hosts[host].director_delay_us;
-        let link = watch::Sender::new(LinkCondition {
+        let link = LinkCondition {
             delay_to_server: Duration::from_micros(delays_us[site][0] as u64),
             delay_to_client: Duration::from_micros((delays_us[0][site] + director_delay_us) as u64),
             blocked: false,
-        });
-        let mut urls = Vec::new();
+        };
+        let (mut urls, mut links) = (Vec::new(), Vec::new());
         for replica in &self.directors.replicas {
-            let condition = link.subscribe();
+            let (sender, condition) = watch::channel(link);
+            links.push(sender);
             let network = self.media_network.clone();
             let count_bytes =
                 move |ip_bytes| network.add_sent_bytes(host, clock.now_us(), ip_bytes);
@@ -135,7 +140,7 @@ impl Deployment {
             self.director_proxies.push(proxy);
         }
         urls.rotate_left(host % workload.replica_count);
-        self.director_links.push(link);
+        self.director_links.push(links);
         Ok(urls)
     }
 

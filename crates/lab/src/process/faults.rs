@@ -2,15 +2,39 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 
 use super::deployment::Deployment;
-use crate::fault::{ActiveFault, FaultKind, FaultTarget, Phase, Victim};
+use crate::fault::{ActiveFault, Fault, FaultKind, FaultTarget, Phase, Victim};
 use crate::playback::Playback;
-use crate::workload::{Clock, Host, Workload};
+use crate::workload::{Action, Clock, Host, Workload};
 
 const PROVOKED_WRITE_PERIOD: Duration = Duration::from_secs(1);
 const PROVOKED_WRITE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Fails if `workload` has an action that only the simulator can apply.
+pub(super) fn validate_workload(workload: &Workload) -> anyhow::Result<()> {
+    for timed_action in &workload.timeline {
+        let description = match &timed_action.action {
+            Action::StartFault(Fault { kind, victim, .. }) => match (kind, victim) {
+                (FaultKind::ReplaceProcess, _) => format!("kind={kind}"),
+                (
+                    FaultKind::DirectorRestore | FaultKind::DirectorDiskRollback,
+                    Victim::AllReplicas,
+                ) => {
+                    format!("kind={kind} with victim=all_replicas")
+                }
+                _ => continue,
+            },
+            Action::Change(change) if !change.removed_hosts.is_empty() => {
+                "op=remove_host".to_owned()
+            }
+            _ => continue,
+        };
+        bail!("the process engine cannot apply {description}; use --engine sim");
+    }
+    Ok(())
+}
 
 pub(super) fn needs_emulated_replicas(workload: &Workload) -> bool {
     workload.list_fault_kinds().any(FaultKind::needs_emulated_replica)
@@ -95,7 +119,11 @@ impl Deployment {
             Phase::Start => self.media_network.start_fault(fault),
             Phase::End => self.media_network.end_fault(fault.index),
         }
+        self.update_director_links(fault, phase);
         let result = match &fault.target {
+            FaultTarget::Partition(nodes) => nodes.replicas.iter().try_for_each(|&replica| {
+                self.apply_replica_fault(replica, FaultKind::DirectorPartition, phase)
+            }),
             &FaultTarget::Host { host, .. } => {
                 self.apply_host_fault(playback, host as usize, fault.kind, phase)
             }
@@ -113,6 +141,20 @@ impl Deployment {
         })
     }
 
+    fn update_director_links(&mut self, fault: &ActiveFault, phase: Phase) {
+        match phase {
+            Phase::Start => self.active_faults.push(fault.clone()),
+            Phase::End => self.active_faults.retain(|other| other.index != fault.index),
+        }
+        for (links, host) in self.director_links.iter().zip(0..) {
+            for (replica, link) in links.iter().enumerate() {
+                let mut faults = self.active_faults.iter();
+                let blocked = faults.any(|fault| fault.blocks_director_link(host, replica));
+                link.send_modify(|link| link.blocked = blocked);
+            }
+        }
+    }
+
     fn apply_host_fault(
         &mut self,
         playback: &Playback,
@@ -122,16 +164,16 @@ impl Deployment {
     ) -> anyhow::Result<()> {
         use FaultKind::*;
         self.hosts[host].node.apply_fault(kind, phase)?;
-        let link = &self.director_links[host];
+        let links = self.director_links[host].iter();
         match (kind, phase) {
             (StalledReader, _) => {
                 playback.hosts[host].reader_stalled.send_replace(phase == Phase::Start);
             }
             (DirectorDelay(delay), Phase::Start) => {
-                link.send_modify(|link| link.delay_to_client += delay.0)
+                links.for_each(|link| link.send_modify(|link| link.delay_to_client += delay.0))
             }
             (DirectorDelay(delay), Phase::End) => {
-                link.send_modify(|link| link.delay_to_client -= delay.0)
+                links.for_each(|link| link.send_modify(|link| link.delay_to_client -= delay.0))
             }
             (AddressChange, Phase::Start) => self.udp_proxy.change_address(host),
             _ => {}

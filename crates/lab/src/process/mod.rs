@@ -55,6 +55,7 @@ pub fn run_workload(
     workload: &Workload,
     options: &ProcessOptions,
 ) -> anyhow::Result<(Recording, HarnessReport)> {
+    faults::validate_workload(workload)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(count_worker_threads(workload, HOSTS_PER_CLIENT_THREAD))
         .enable_all()

@@ -81,14 +81,18 @@ impl<'a> Supervisor<'a> {
     }
 
     async fn start_fault(&mut self, fault: &Fault) -> anyhow::Result<()> {
-        let view = if fault.kind.targets_director() {
+        let mut view = ClusterView::default();
+        if !fault.kind.targets_director() {
+            view = self.observe_routes(fault).await;
+        }
+        if fault.kind.targets_director() || fault.kind == FaultKind::Partition {
             self.observe_leader().await;
-            ClusterView { leader: self.last_known_leader, ..ClusterView::default() }
-        } else {
-            self.observe_routes(fault).await
-        };
+            view.leader = self.last_known_leader;
+        }
         let fault = self.selector.resolve_fault(&self.playback.workload, fault, &view)?;
-        self.playback.recorder.record_event(fault.to_event());
+        fault
+            .list_events(&self.playback.workload)
+            .for_each(|event| self.playback.recorder.record_event(event));
         self.deployment.apply_fault(self.playback, &fault, Phase::Start)?;
         self.playback.report_progress(format!("fault started: {}", fault.description));
         Ok(())

@@ -215,6 +215,14 @@ pub struct TimedEdit {
     pub lead_ms: Option<i32>,
     pub offset_ms: Option<i32>,
     pub clear_after: Option<HumanDuration>,
+    /// The number of such edits; one if absent.
+    pub count: Option<u32>,
+    /// The time between their submissions.
+    #[serde(default)]
+    pub interval: HumanDuration,
+    /// Each one's `lead_ms` or `offset_ms` exceeds that of the previous one by this.
+    #[serde(default)]
+    pub target_step_ms: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -231,6 +239,9 @@ pub struct TimedFault {
     /// The busiest relay or the leader, if absent.
     #[serde(default, deserialize_with = "deserialize_keyword")]
     pub victim: Option<Victim>,
+    /// Replaces `victim`: one side of a partition, or else the victims of one fault each.
+    #[serde(default, deserialize_with = "deserialize_keyword")]
+    pub victims: Vec<Victim>,
     #[serde(default, deserialize_with = "deserialize_keyword")]
     pub peer: Option<Victim>,
     /// The first session, if absent.

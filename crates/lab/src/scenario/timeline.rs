@@ -14,12 +14,15 @@ use trackmesh_protocol::units::HumanDuration;
 use trackmesh_protocol::validation::validate_range;
 
 use super::expansion::{convert_bitrate, convert_duration, validate_share};
-use super::{Overrides, Scenario, SessionSettings, TimedFault};
+use super::{Overrides, Scenario, SessionSettings, TimedEdit, TimedFault};
 use crate::fault::{Fault, FaultKind, Phase, StallSchedule, Victim};
 use crate::random::derive_random;
 use crate::workload::{
     Action, EditAction, EditTarget, ManifestChange, ScheduledEdit, Session, TimedAction, Workload,
 };
+
+/// Of one entry of `edits`.
+const MAX_EDIT_COUNT: u32 = 1_000_000;
 
 /// Converts the times of a scenario file to workload time.
 #[derive(Clone, Copy)]
@@ -97,24 +100,38 @@ impl Timeline {
             activity.changes.push((time_us, change.operations.clone()));
         }
         for edit in &settings.edits {
-            let scale_delay = |delay| self.scale.scale_duration("clear_after", delay);
-            let target = match (edit.lead_ms, edit.offset_ms) {
-                (None, None) => EditTarget::NextFrame,
-                (Some(lead_ms), None) => EditTarget::LeadUs(i64::from(lead_ms) * 1000),
-                (None, Some(offset_ms)) => EditTarget::OffsetUs(i64::from(offset_ms) * 1000),
-                (Some(lead_ms), Some(offset_ms)) => {
-                    bail!("lead_ms={lead_ms} excludes offset_ms={offset_ms}")
-                }
-            };
-            activity.edits.push(PlannedEdit {
-                time_us: self.scale.convert_time(edit.at).context("edits")?,
-                track: edit.track.clone(),
-                operation: edit.operation,
-                target,
-                clear_after_us: edit.clear_after.map(scale_delay).transpose()?,
-            });
+            activity.edits.extend(self.convert_edits(edit).context("edits")?);
         }
         Ok(activity)
+    }
+
+    fn convert_edits(&self, edit: &TimedEdit) -> Result<impl Iterator<Item = PlannedEdit>> {
+        let count = edit.count.unwrap_or(1);
+        validate_range("count", count, 1..=MAX_EDIT_COUNT)?;
+        if let (Some(lead_ms), Some(offset_ms)) = (edit.lead_ms, edit.offset_ms) {
+            bail!("lead_ms={lead_ms} excludes offset_ms={offset_ms}");
+        }
+        let step_ms = i64::from(edit.target_step_ms);
+        ensure!(
+            step_ms == 0 || edit.lead_ms.or(edit.offset_ms).is_some(),
+            "target_step_ms={step_ms} needs lead_ms or offset_ms"
+        );
+        let start_us = self.scale.convert_time(edit.at)?;
+        let interval_us = self.scale.scale_duration("interval", edit.interval)?;
+        let scale_delay = |delay| self.scale.scale_duration("clear_after", delay);
+        let clear_after_us = edit.clear_after.map(scale_delay).transpose()?;
+        Ok((0..i64::from(count)).map(move |index| {
+            let add_steps = |first_ms| (i64::from(first_ms) + index * step_ms) * 1000;
+            let lead = edit.lead_ms.map(add_steps).map(EditTarget::LeadUs);
+            let offset = edit.offset_ms.map(add_steps).map(EditTarget::OffsetUs);
+            PlannedEdit {
+                time_us: start_us + index * interval_us,
+                track: edit.track.clone(),
+                operation: edit.operation,
+                target: lead.or(offset).unwrap_or(EditTarget::NextFrame),
+                clear_after_us,
+            }
+        }))
     }
 
     /// Schedules `changes` and returns the change for `setup`. Each is applied to a manifest
@@ -130,6 +147,12 @@ impl Timeline {
         let mut previous = BTreeSet::new();
         let mut build_change = |operations: Vec<Operation>| -> Result<ManifestChange> {
             manifest = manifest.apply_operations(&operations)?;
+            let removed_names = operations.iter().filter_map(|operation| match operation {
+                Operation::RemoveHost { host } => Some(host),
+                _ => None,
+            });
+            let removed_hosts =
+                removed_names.filter_map(|name| session.hosts.get(name)).copied().collect();
             let current = list_subscriptions(session, &manifest)?;
             let effect = Change {
                 change: self.change_count,
@@ -140,7 +163,7 @@ impl Timeline {
             };
             self.change_count += 1;
             previous = current;
-            Ok(ManifestChange { operations, effect })
+            Ok(ManifestChange { operations, effect, removed_hosts })
         };
         let setup = build_change(setup)?;
         changes.sort_by_key(|(time_us, _)| *time_us);
@@ -187,8 +210,24 @@ impl Timeline {
         Ok(())
     }
 
-    /// Adds one fault, or with `host_share` one for each victim.
+    /// Adds one fault, or with `victims` or `host_share` one for each victim.
     pub fn add_faults(&mut self, workload: &Workload, settings: &TimedFault) -> Result<()> {
+        let TimedFault { kind, victims, .. } = settings;
+        if !victims.is_empty() {
+            ensure!(
+                settings.victim.is_none() && settings.host_share.is_none(),
+                "victims={victims:?} excludes victim and host_share"
+            );
+            let group = [Victim::Group(victims.clone())];
+            let victims = if *kind == FaultKind::Partition { &group[..] } else { victims };
+            return victims.iter().try_for_each(|victim| {
+                self.add_fault(
+                    workload,
+                    &TimedFault { victim: Some(victim.clone()), ..settings.clone() },
+                )
+            });
+        }
+        ensure!(*kind != FaultKind::Partition, "kind={kind} needs victims");
         let Some(share) = settings.host_share else { return self.add_fault(workload, settings) };
         ensure!(settings.victim.is_none(), "host_share={share} excludes victim");
         let prefix = settings.session.as_deref().unwrap_or_default();
@@ -214,8 +253,11 @@ impl Timeline {
             None => 0,
         };
         let kind = settings.kind;
-        let default_victim =
-            if kind.targets_director() { Victim::Leader } else { Victim::BusiestRelay };
+        let default_victim = match kind {
+            FaultKind::DirectorRestore => Victim::AllReplicas,
+            _ if kind.targets_director() => Victim::Leader,
+            _ => Victim::BusiestRelay,
+        };
         let victim = settings.victim.clone().unwrap_or(default_victim);
         let fault =
             Fault { index, kind, session: session as u32, victim, peer: settings.peer.clone() };
@@ -272,21 +314,26 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
         _ => {}
     }
     ensure!(fault.peer.is_none() || kind.accepts_peer(), "kind={kind} takes no peer");
-    for victim in std::iter::once(&fault.victim).chain(&fault.peer) {
-        let is_replica = match victim {
+    let victims = match &fault.victim {
+        Victim::Group(victims) => victims,
+        victim => std::slice::from_ref(victim),
+    };
+    for victim in victims.iter().chain(&fault.peer) {
+        match victim {
             Victim::Host(name) => {
-                workload.sessions[fault.session as usize].require_host(name).map(|_| false)?
+                workload.sessions[fault.session as usize].require_host(name)?;
             }
             Victim::Replica(replica) => {
-                validate_range("replica", *replica, 0..=workload.replica_count - 1)
-                    .map(|()| true)?
+                validate_range("replica", *replica, 0..=workload.replica_count - 1)?
             }
-            _ => matches!(victim, Victim::Leader | Victim::Follower | Victim::AllReplicas),
+            _ => {}
+        }
+        let is_applicable = match kind {
+            FaultKind::Partition => true,
+            FaultKind::DirectorRestore => *victim == Victim::AllReplicas,
+            _ => victim.is_replica() == kind.targets_director(),
         };
-        ensure!(
-            is_replica == kind.targets_director(),
-            "kind={kind} does not apply to victim={victim:?}"
-        );
+        ensure!(is_applicable, "kind={kind} does not apply to victim={victim:?}");
     }
     Ok(())
 }

@@ -71,6 +71,7 @@ fn create_request(world: &World, session: SessionIndex, idempotency_key: String)
 fn begin_change(world: &mut World, change: &ManifestChange) -> Action {
     let effect = &change.effect;
     world.record_event(Event::ChangeSubmitted(Box::new(effect.clone())));
+    world.removed_hosts.extend(&change.removed_hosts);
     Action::ChangeManifest {
         request: create_request(world, effect.session, format!("change-{}", effect.change)),
         operations: change.operations.as_slice().into(),
@@ -224,6 +225,13 @@ impl<'a> Crew<'a> {
         Ok(())
     }
 
+    /// Forgets what the directors reported before their state was replaced by a backup.
+    pub fn handle_restore(&mut self) {
+        self.pending_edits.clear();
+        self.edit_tracker.discard_edits();
+        self.sessions.iter_mut().for_each(|client| client.manifest_version = 0);
+    }
+
     /// Records the latest committed routes of `session`, and returns a view that holds only them.
     pub fn observe_routes(&self, world: &mut World, session: SessionIndex) -> ClusterView {
         let mut view = ClusterView::default();
@@ -252,4 +260,5 @@ fn record_manifest(world: &mut World, index: SessionIndex, session: &Session) {
     let read =
         ManifestRead { session: index, latency_us: 0, version: manifest.version, subscriptions };
     world.record_event(Event::ManifestRead(Box::new(read)));
+    world.record_manifest_digest(index, manifest);
 }

@@ -12,7 +12,8 @@ use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
 use super::group::GroupInput;
 use super::host::HostInput;
 use super::replica::ReplicaInput;
-use super::world::{Input, World};
+use super::world::{Input, MachineIndex, World};
+use crate::fault::ActiveFault;
 use crate::network::tcp;
 use crate::random::{Random, derive_random};
 
@@ -27,6 +28,7 @@ const DIRECTOR_SITE: usize = 0;
 pub(super) struct ConnectionId {
     pub host: HostIndex,
     pub replica: usize,
+    machine: MachineIndex,
     attempt: u32,
     started_at: MonotonicTime,
 }
@@ -51,21 +53,48 @@ impl ConnectionId {
         let network = &world.workload.network;
         let site = network.access_links[self.host as usize].site;
         let delay_us = network.site_delays_us[DIRECTOR_SITE][site];
-        schedule_input(world, self.host, delay_us, LinkInput::Connection(self, input));
+        let input = HostInput::Link(Box::new(LinkInput::Connection(self, input)));
+        self.send_input(world, delay_us, Input::Host(self.machine, input));
     }
 
     fn send_to_replica(self, world: &mut World, input: ReplicaInput) {
         let network = &world.workload.network;
         let site = network.access_links[self.host as usize].site;
-        world.schedule_after(
-            network.site_delays_us[site][DIRECTOR_SITE],
-            GroupInput::Connection(self, input),
-        );
+        let delay_us = network.site_delays_us[site][DIRECTOR_SITE];
+        self.send_input(world, delay_us, GroupInput::Connection(self, input).into());
+    }
+
+    fn send_input(self, world: &mut World, delay_us: i64, input: Input) {
+        let network = &mut world.control_network;
+        if network.faults.iter().any(|fault| fault.blocks_director_link(self.machine, self.replica))
+        {
+            network.held_inputs.push((self, delay_us, input));
+        } else {
+            world.schedule_after(delay_us, input);
+        }
     }
 }
 
-fn schedule_input(world: &mut World, host: HostIndex, delay_us: i64, input: LinkInput) {
-    world.schedule_after(delay_us, Input::Host(host, HostInput::Link(Box::new(input))));
+/// Holds the data of blocked connections, which TCP retransmits once they are unblocked.
+#[derive(Default)]
+pub(super) struct ControlNetwork {
+    /// Their targets are machines.
+    pub faults: Vec<ActiveFault>,
+    /// In the order of sending, each with its delay in microseconds.
+    held_inputs: Vec<(ConnectionId, i64, Input)>,
+}
+
+impl ControlNetwork {
+    pub fn end_fault(world: &mut World, index: u32) {
+        world.control_network.faults.retain(|fault| fault.index != index);
+        for (id, delay_us, input) in std::mem::take(&mut world.control_network.held_inputs) {
+            id.send_input(world, delay_us, input);
+        }
+    }
+}
+
+fn schedule_input(world: &mut World, machine: MachineIndex, delay_us: i64, input: LinkInput) {
+    world.schedule_after(delay_us, Input::Host(machine, HostInput::Link(Box::new(input))));
 }
 
 /// The policy runs on the simulation's clock.
@@ -76,6 +105,7 @@ fn create_policy(world: &World, random: &mut Random) -> ReconnectPolicy {
 
 pub(super) struct DirectorLink {
     host: HostIndex,
+    machine: MachineIndex,
     policy: ReconnectPolicy,
     connection: Option<ConnectionId>,
     pending_attempts: Vec<ConnectionId>,
@@ -90,10 +120,12 @@ pub(super) struct DirectorLink {
 }
 
 impl DirectorLink {
-    pub fn new(world: &World, host: HostIndex) -> Self {
-        let mut random = derive_random(world.workload.seed, "director link", host);
+    pub fn new(world: &World, machine: MachineIndex) -> Self {
+        let host = world.machine_hosts[machine as usize];
+        let mut random = derive_random(world.workload.seed, "director link", machine);
         Self {
             host,
+            machine,
             policy: create_policy(world, &mut random),
             connection: None,
             pending_attempts: Vec::new(),
@@ -146,7 +178,7 @@ impl DirectorLink {
             LinkInput::Connection(_, ConnectionInput::ConnectTimeout) => Some(input),
             LinkInput::Connection(..) => {
                 self.delayed_inputs.push_back((world.now_us, input));
-                schedule_input(world, self.host, self.delay_us, LinkInput::DelayTimeout);
+                schedule_input(world, self.machine, self.delay_us, LinkInput::DelayTimeout);
                 None
             }
             LinkInput::DelayTimeout => (self.delayed_inputs)
@@ -166,7 +198,7 @@ impl DirectorLink {
         self.delay_us += delay_us;
         for (arrival_us, _) in &self.delayed_inputs {
             let remaining_us = arrival_us + self.delay_us - world.now_us;
-            schedule_input(world, self.host, remaining_us, LinkInput::DelayTimeout);
+            schedule_input(world, self.machine, remaining_us, LinkInput::DelayTimeout);
         }
     }
 
@@ -204,11 +236,22 @@ impl DirectorLink {
         let started_at = MonotonicTime(world.now_us);
         let Some(replica) = self.policy.poll_attempt(started_at) else { return };
         self.attempt_count += 1;
-        let id = ConnectionId { host: self.host, replica, attempt: self.attempt_count, started_at };
+        let id = ConnectionId {
+            host: self.host,
+            replica,
+            machine: self.machine,
+            attempt: self.attempt_count,
+            started_at,
+        };
         self.pending_attempts.push(id);
         id.send_to_replica(world, ReplicaInput::Open);
         let input = LinkInput::Connection(id, ConnectionInput::ConnectTimeout);
-        schedule_input(world, self.host, to_microseconds(ReconnectPolicy::CONNECT_TIMEOUT), input);
+        schedule_input(
+            world,
+            self.machine,
+            to_microseconds(ReconnectPolicy::CONNECT_TIMEOUT),
+            input,
+        );
         self.set_retry_timer(world);
     }
 
@@ -231,6 +274,6 @@ impl DirectorLink {
 
     fn set_retry_timer(&self, world: &mut World) {
         let delay_us = self.policy.poll_timeout().0 - world.now_us;
-        schedule_input(world, self.host, delay_us, LinkInput::RetryTimeout);
+        schedule_input(world, self.machine, delay_us, LinkInput::RetryTimeout);
     }
 }

@@ -20,7 +20,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::crew::{CrewInput, RequestId};
 use super::director_link::ConnectionId;
 use super::replica::{Replica, ReplicaInput};
-use super::storage::{LogId, Term};
+use super::storage::{LogId, Storage, Term};
 use super::world::{World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::random::{Random, derive_random};
@@ -77,6 +77,7 @@ pub(super) struct DirectorGroup {
     current_replicas: Vec<usize>,
     election_us: Option<i64>,
     timer_us: i64,
+    backup_time_us: i64,
     random: Random,
     /// Removes the start-up floor, to show that the checker detects the resulting data loss.
     #[cfg(test)]
@@ -97,6 +98,7 @@ impl DirectorGroup {
             current_replicas: (0..replica_count).collect(),
             election_us: None,
             timer_us: i64::MIN,
+            backup_time_us: world.now_us,
             random: derive_random(world.workload.seed, "director group", 0),
             #[cfg(test)]
             skips_floor: false,
@@ -219,6 +221,7 @@ impl DirectorGroup {
 
     fn handle_heartbeat(&mut self, world: &mut World) -> Result<()> {
         if world.now_us <= 0 {
+            self.backup_time_us = world.now_us;
             self.replicas.iter_mut().for_each(Replica::back_up_storage);
         }
         if self.leader.is_none() {
@@ -252,6 +255,22 @@ impl DirectorGroup {
                 .clock
                 .observe_lower_bound(MonotonicTime(world.now_us), latest.unwrap_or_default());
         }
+    }
+
+    /// Call this before starting a fault of `kind` that replaces the storage of every replica.
+    pub fn prepare_restore(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
+        let state = self.replicas[0].backup.load_state()?;
+        let backup_age_us = world.now_us - self.backup_time_us;
+        for (settings, session) in world.workload.sessions.iter().zip(0..) {
+            let backup = state.find_session(&settings.name).expect("the setup precedes the backup");
+            let backup_version = backup.manifest.version;
+            world.record_event(Event::SessionRestored { session, backup_version, backup_age_us });
+        }
+        if kind == FaultKind::DirectorRestore {
+            let storage = Storage::restore_backup(state);
+            self.replicas.iter_mut().for_each(|replica| replica.backup = storage.clone());
+        }
+        Ok(())
     }
 
     pub fn start_fault(&mut self, world: &mut World, replicas: &[usize], kind: FaultKind) {

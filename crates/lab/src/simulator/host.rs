@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use rand::RngExt;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent};
+use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
@@ -15,7 +16,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 use super::SAMPLE_INTERVAL_US;
 use super::crew::derive_invitation;
 use super::director_link::{DirectorLink, LinkInput};
-use super::world::{Input, World, compute_timer_delay_us};
+use super::world::{Input, MachineIndex, World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::network::{Downlink, NetworkConfig, Uplink};
 use crate::random::{Random, derive_random};
@@ -46,7 +47,10 @@ pub(super) struct Datagram {
 pub(super) struct SimulatedHost {
     pub uplink: Uplink,
     pub downlink: Downlink,
+    /// Whether a replacement process has started on another machine.
+    pub is_superseded: bool,
     index: HostIndex,
+    machine: MachineIndex,
     address: SocketAddr,
     /// `None` while no process runs.
     core: Option<Box<HostCore>>,
@@ -66,15 +70,17 @@ pub(super) struct SimulatedHost {
 }
 
 impl SimulatedHost {
-    pub fn new(world: &mut World, index: HostIndex, network: &Arc<NetworkConfig>) -> Self {
+    pub fn new(world: &mut World, machine: MachineIndex, network: &Arc<NetworkConfig>) -> Self {
         let mut host = Self {
-            uplink: Uplink::new(network.clone(), index, world.workload.seed),
-            downlink: Downlink::new(network, index),
-            index,
-            address: (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + index), 1024).into(),
+            uplink: Uplink::new(network.clone(), machine, world.workload.seed),
+            downlink: Downlink::new(network, machine),
+            is_superseded: false,
+            index: world.machine_hosts[machine as usize],
+            machine,
+            address: (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + machine), 1024).into(),
             core: None,
-            director: DirectorLink::new(world, index),
-            random: derive_random(world.workload.seed, "host process", index),
+            director: DirectorLink::new(world, machine),
+            random: derive_random(world.workload.seed, "host process", machine),
             clock_offset_us: 0,
             timer_us: i64::MIN,
             pause_count: 0,
@@ -127,10 +133,22 @@ impl SimulatedHost {
 
     pub fn publish_frame(&mut self, world: &mut World, frame: CapturedFrame) -> Result<()> {
         let timestamp = self.get_session_timestamp(world);
-        world.record_event(frame.to_event(timestamp));
+        self.record_event(world, frame.to_event(timestamp));
         timestamp.map_or(Ok(()), |timestamp| {
             self.handle_input(world, HostInput::Frame(frame, timestamp))
         })
+    }
+
+    /// Of a superseded process, only frames are recorded, as its own kinds of event.
+    fn record_event(&self, world: &mut World, event: Event) {
+        let event = match event {
+            event if !self.is_superseded => event,
+            Event::FramePublished(frame) => Event::SupersededFramePublished(frame),
+            Event::FrameDelivered(frame) => Event::SupersededFrameDelivered(frame),
+            Event::HarnessError { .. } => event,
+            _ => return,
+        };
+        world.record_event(event);
     }
 
     pub fn handle_input(&mut self, world: &mut World, input: HostInput) -> Result<()> {
@@ -141,7 +159,7 @@ impl SimulatedHost {
                 let input = HostInput::Datagram(datagram);
                 match time_us {
                     Some(time_us) if time_us == world.now_us => self.handle_input(world, input)?,
-                    Some(time_us) => world.schedule_at(time_us, Input::Host(self.index, input)),
+                    Some(time_us) => world.schedule_at(time_us, Input::Host(self.machine, input)),
                     None => {}
                 }
             }
@@ -207,7 +225,7 @@ impl SimulatedHost {
                 let timer_us = world.now_us + compute_timer_delay_us(now.0, timeout.0);
                 if self.timer_us <= world.now_us || timer_us < self.timer_us {
                     self.timer_us = timer_us;
-                    world.schedule_at(timer_us, Input::Host(self.index, HostInput::Timer));
+                    world.schedule_at(timer_us, Input::Host(self.machine, HostInput::Timer));
                 }
                 return Ok(());
             }
@@ -249,7 +267,12 @@ impl SimulatedHost {
         match event {
             HostEvent::Joined { .. } => {}
             HostEvent::ManifestApplied(manifest) => {
-                world.record_event(Event::ManifestApplied { host, version: manifest.version });
+                self.record_event(
+                    world,
+                    Event::ManifestApplied { host, version: manifest.version },
+                );
+                world
+                    .record_manifest_digest(world.workload.hosts[host as usize].session, &manifest);
             }
             HostEvent::Frame(frame) => {
                 self.unread_frames.push_back(frame);
@@ -260,12 +283,21 @@ impl SimulatedHost {
                 world.keyframe_requests.extend(tracks.get(&format!("{name}/{track}")));
             }
             HostEvent::DirectorUnresponsive => self.director.disconnect(world),
+            HostEvent::Rejected(Rejection::Fenced(_)) if self.is_superseded => {
+                self.exit_process(world)
+            }
+            HostEvent::Rejected(Rejection::Removed | Rejection::Unauthorized(_))
+                if world.removed_hosts.contains(&host) =>
+            {
+                self.exit_process(world)
+            }
             HostEvent::Rejected(rejection) => {
                 let message = format!("host={name:?} was rejected: {rejection}");
                 world.record_event(Event::HarnessError { message });
                 self.exit_process(world);
             }
             HostEvent::Left => self.exit_process(world),
+            HostEvent::Trace(_) if self.is_superseded => {}
             HostEvent::Trace(event) => world.record_trace(host, event)?,
         }
         Ok(())
@@ -281,11 +313,9 @@ impl SimulatedHost {
                 self.skipped_tracks.insert(frame.metadata.track);
             } else {
                 frame.metadata.gap |= self.skipped_tracks.remove(&frame.metadata.track);
-                world.record_event(world.workload.describe_delivery(
-                    self.index,
-                    &frame.metadata,
-                    &frame.payload,
-                ));
+                let event =
+                    world.workload.describe_delivery(self.index, &frame.metadata, &frame.payload);
+                self.record_event(world, event);
             }
         }
     }
@@ -315,7 +345,10 @@ impl SimulatedHost {
 
     pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
         match kind {
-            FaultKind::Crash | FaultKind::Hang | FaultKind::Leave => self.start_process(world),
+            FaultKind::Crash | FaultKind::Hang | FaultKind::Leave if !self.is_superseded => {
+                self.start_process(world)
+            }
+            FaultKind::ReplaceProcess => self.exit_process(world),
             FaultKind::Pause => self.pause_count -= 1,
             FaultKind::StalledReader => {
                 self.reader_stall_count -= 1;
@@ -349,7 +382,7 @@ impl SimulatedHost {
         self.sent_byte_samples.push_back(total_bytes);
         if ip_bytes > 0 {
             let interval_us = SAMPLE_INTERVAL_US as u32;
-            world.record_event(Event::WireSent { host: self.index, interval_us, ip_bytes });
+            self.record_event(world, Event::WireSent { host: self.index, interval_us, ip_bytes });
         }
     }
 

@@ -66,7 +66,7 @@ pub(super) struct Replica {
     pub state: DirectorState,
     pub storage: Storage,
     /// What a rollback restores.
-    backup: Storage,
+    pub backup: Storage,
     stage: ProcessStage,
     floor: FloorState<usize, LogId>,
     pub leader_contact_us: i64,
@@ -283,7 +283,9 @@ impl Replica {
                 self.storage.drop_unsynced_entries();
             }
             FaultKind::DirectorDiskLoss => self.storage = Storage::default(),
-            FaultKind::DirectorDiskRollback => self.storage = self.backup.clone(),
+            FaultKind::DirectorDiskRollback | FaultKind::DirectorRestore => {
+                self.storage = self.backup.clone()
+            }
             _ => {}
         }
         self.faults.push(kind);
@@ -316,7 +318,7 @@ impl Replica {
 }
 
 fn prevents_start(kind: FaultKind) -> bool {
-    kind == FaultKind::DirectorCrash || kind.affects_disk()
+    matches!(kind, FaultKind::DirectorCrash | FaultKind::DirectorRestore) || kind.affects_disk()
 }
 
 fn record_measurement(world: &mut World, host: HostIndex, report: &HostReport) {

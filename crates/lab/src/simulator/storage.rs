@@ -38,6 +38,12 @@ pub(super) struct Storage {
 }
 
 impl Storage {
+    /// Returns the storage of a new group that `trackmesh director restore` creates from `state`.
+    pub fn restore_backup(mut state: DirectorState) -> Self {
+        state.expire_incarnations();
+        Self { snapshot: state, snapshot_id: Some(LogId { term: 0, index: 0 }), ..Self::default() }
+    }
+
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.entries.last().map(|entry| entry.id).or(self.snapshot_id)
     }

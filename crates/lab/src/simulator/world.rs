@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
-use trackmesh_checker::{Event, HostIndex, Recording, TrackIndex};
+use trackmesh_checker::{Event, HostIndex, Recording, SessionIndex, TrackIndex};
+use trackmesh_protocol::codec::encode_wire;
+use trackmesh_protocol::manifest::Manifest;
 
 use super::crew::CrewInput;
+use super::director_link::ControlNetwork;
 use super::event_queue::EventQueue;
 use super::group::GroupInput;
 use super::host::HostInput;
@@ -16,9 +19,12 @@ use crate::workload::Workload;
 /// The resolution of the real drivers' timers.
 const TIMER_RESOLUTION_US: i64 = 1000;
 
+/// The first machine of each host has the host's index. Each replacement process adds a machine.
+pub(super) type MachineIndex = u32;
+
 #[derive(derive_more::From)]
 pub(super) enum Input {
-    Host(HostIndex, HostInput),
+    Host(MachineIndex, HostInput),
     #[from(GroupInput)]
     Group(Box<GroupInput>),
     #[from(CrewInput)]
@@ -36,6 +42,11 @@ pub(super) struct World<'a> {
     pub recording: Recording,
     pub traces: TraceCollector,
     pub keyframe_requests: BTreeSet<TrackIndex>,
+    /// By machine index.
+    pub machine_hosts: Vec<HostIndex>,
+    /// The hosts whose removal was submitted.
+    pub removed_hosts: BTreeSet<HostIndex>,
+    pub control_network: ControlNetwork,
     /// The buffers of handled datagrams. The last ones are still in the CPU cache.
     pub free_payloads: Vec<Vec<u8>>,
     /// Each host is a node, and the directors with their client are the last one.
@@ -55,6 +66,9 @@ impl<'a> World<'a> {
             recording: Recording { records: workload.list_declarations() },
             traces: TraceCollector::new(workload, trace_directory)?,
             keyframe_requests: BTreeSet::new(),
+            machine_hosts: (0..workload.hosts.len() as HostIndex).collect(),
+            removed_hosts: BTreeSet::new(),
+            control_network: ControlNetwork::default(),
             free_payloads: Vec::new(),
             queue: EventQueue::new(
                 workload.hosts.len() + 1,
@@ -68,7 +82,7 @@ impl<'a> World<'a> {
     pub fn schedule_at(&mut self, time_us: i64, input: impl Into<Input>) {
         let input = input.into();
         let node = match input {
-            Input::Host(host, _) => Some(host as usize),
+            Input::Host(machine, _) => Some(self.machine_hosts[machine as usize] as usize),
             Input::Capture(track) => Some(self.workload.tracks[track as usize].publisher as usize),
             Input::Group(_) | Input::Crew(_) => Some(self.workload.hosts.len()),
             Input::Action(_) | Input::Sample => None,
@@ -95,6 +109,15 @@ impl<'a> World<'a> {
 
     pub fn record_event(&mut self, event: Event) {
         self.recording.push(self.now_us, event);
+    }
+
+    pub fn record_manifest_digest(&mut self, session: SessionIndex, manifest: &Manifest) {
+        let digest = crc32fast::hash(&encode_wire(manifest)).into();
+        self.record_event(Event::ManifestDigestObserved {
+            session,
+            version: manifest.version,
+            digest,
+        });
     }
 }
 

@@ -110,6 +110,13 @@ impl EditTracker {
         Some((operation, target))
     }
 
+    /// Cancels the `clear` of each edit so far, because a restore has discarded those edits.
+    pub fn discard_edits(&mut self) {
+        self.answers.clear();
+        self.deferred_clears.clear();
+        self.submitted_clears.clear();
+    }
+
     /// Returns the `clear` that waited for this verdict, or that repeats a refused one, with the
     /// delay in microseconds after which to pass it to `prepare_edit`.
     pub fn record_verdict(

@@ -1,5 +1,3 @@
-use trackmesh_checker::RouteEdge;
-
 use super::*;
 use crate::fault::FaultKind;
 use crate::scenario::{Overrides, Scenario};

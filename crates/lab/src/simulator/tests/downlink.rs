@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use trackmesh_checker::MediaKind;
+use trackmesh_checker::{Event, MediaKind};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
