@@ -144,6 +144,11 @@ pub enum Event {
         version: u64,
         digest: u64,
     },
+    /// With `ChangeSubmitted`, if the change removes `host` from its session.
+    HostRemoved {
+        change: u32,
+        host: HostIndex,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -168,6 +168,7 @@ impl<'a> Run<'a> {
                 FaultScope::Director | FaultScope::Network => true,
             },
             Event::HostReported { host, .. }
+            | Event::HostRemoved { host, .. }
             | Event::ManifestApplied { host, .. }
             | Event::RoutesReceived { host, .. }
             | Event::WireSent { host, .. } => has_host(host),

@@ -10,6 +10,7 @@ pub mod fault;
 pub mod machine;
 pub mod network;
 pub mod playback;
+pub mod population;
 pub mod process;
 mod random;
 pub mod recorder;

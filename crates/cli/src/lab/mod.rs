@@ -6,6 +6,7 @@ mod demo;
 mod distributed;
 mod explain;
 mod node;
+mod population;
 mod recording;
 mod run;
 mod start_time;
@@ -26,6 +27,8 @@ pub enum LabCommand {
     Run(run::RunArguments),
     /// Simulate random fault schedules; exit status 1 if one broke a promise or did not recover
     Campaign(campaign::CampaignArguments),
+    /// Simulate populations of scenarios; exit status 1 if a run failed or a metric got worse
+    Population(population::PopulationArguments),
     /// Check and score a recording from one or many machines
     Check(recording::CheckArguments),
     /// Rewrite a recording in place at about a tenth of its size, keeping every record
@@ -69,6 +72,7 @@ impl LabCommand {
                 Err(trackmesh_lab::cluster::execute_as_child(&argv, parent_pid).into())
             }
             Self::Campaign(arguments) => campaign::run_campaign(arguments),
+            Self::Population(arguments) => population::run_populations(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
             Self::Compact(arguments) => recording::compact_recording(arguments),
             Self::Distributed(command) => distributed::run_command(command),
