@@ -24,6 +24,7 @@ pub fn preview_change(
         manifest: &manifest,
         plan: &session.plan,
         measurements,
+        suspects: &session.list_suspects(measurements),
         retirable,
     });
     Ok((manifest, plan))

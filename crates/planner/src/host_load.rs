@@ -109,7 +109,7 @@ fn collect_copies(
         return;
     }
     let bitrate_bps = route.wire_bitrate_bps();
-    for node in route.nodes.iter().filter(|node| is_up(node.host)) {
+    for node in route.get_planned_nodes().iter().filter(|node| is_up(node.host)) {
         let suppliers =
             node.parent.iter().chain(&node.backup).map(|index| route.get_node(*index).host);
         let mut failed_host = None;

@@ -28,8 +28,18 @@ pub struct PlanInput<'a> {
     pub plan: &'a Plan,
     /// One entry for each host that is up.
     pub measurements: &'a BTreeMap<HostId, Arc<HostMeasurement>>,
+    /// The hosts that have joined but are not up. They keep dormant nodes for their subscriptions.
+    pub suspects: &'a BTreeSet<HostId>,
     /// Previous routes whose successor was adopted one deadline ago, or whose publisher is down.
     pub retirable: &'a BTreeSet<RouteId>,
+}
+
+impl PlanInput<'_> {
+    /// Returns whether `host` is in the manifest, and up or suspect.
+    fn is_joined(&self, host: HostId) -> bool {
+        self.manifest.hosts.contains_key(&host)
+            && (self.measurements.contains_key(&host) || self.suspects.contains(&host))
+    }
 }
 
 /// Returns the plan that results once all stages have run, if nothing else changes.

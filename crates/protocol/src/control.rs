@@ -101,8 +101,6 @@ pub enum DirectorMessage {
     ReportRequested,
     /// Asks a subscriber what it saw of an edit whose publisher does not answer.
     EditQuery(Edit),
-    /// Precedes the updates that withdraw the host's routes because it was declared down.
-    MarkedDown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

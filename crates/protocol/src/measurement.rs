@@ -25,9 +25,6 @@ pub struct HostMeasurement {
     /// By how much the host's session clock is certainly ahead of its replica's; negative if behind.
     #[serde(default)]
     pub clock_lead_us: i64,
-    /// Whether the host process recently stalled, so that a short silence is probably no failure.
-    #[serde(default)]
-    pub has_stalled: bool,
     /// The capacity of the downlink, if it has recently been a bottleneck.
     #[serde(default)]
     pub downlink_estimate_bps: Option<u64>,

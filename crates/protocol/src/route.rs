@@ -22,6 +22,10 @@ pub struct Route {
     /// The publisher first. Each other node follows its parent and its backup, so no
     /// combination of repairs forms a cycle. A route without subscribers has one node.
     pub nodes: Vec<RouteNode>,
+    /// How many of the last `nodes` are dormant: the plan holds no capacity for them, because their
+    /// publisher, subscriber or only supplier is suspect. They get the stream where uplink is spare.
+    #[serde(default)]
+    pub dormant_count: u8,
 }
 
 /// Serialized as a tuple, because field names would make up most of the replicated log.
@@ -57,6 +61,20 @@ impl Route {
         &self.nodes[usize::from(index)]
     }
 
+    /// Returns the publisher and the nodes for which the plan holds capacity.
+    pub fn get_planned_nodes(&self) -> &[RouteNode] {
+        &self.nodes[..self.nodes.len() - usize::from(self.dormant_count)]
+    }
+
+    /// Returns `None` if `host` is dormant or not in the route.
+    pub fn find_planned_index(&self, host: HostId) -> Option<u8> {
+        self.find_index(host).filter(|index| !self.is_dormant(*index))
+    }
+
+    pub fn is_dormant(&self, index: u8) -> bool {
+        usize::from(index) >= self.get_planned_nodes().len()
+    }
+
     /// Returns the uplink bitrate that one copy of the stream takes.
     pub fn wire_bitrate_bps(&self) -> u64 {
         estimate_wire_bitrate_bps(self.kind, self.bitrate_bps)
@@ -65,6 +83,7 @@ impl Route {
     /// Returns whether all indices refer to earlier nodes. Check this on every decoded route.
     pub fn is_well_formed(&self) -> bool {
         (1..=MAX_HOSTS_PER_SESSION).contains(&self.nodes.len())
+            && usize::from(self.dormant_count) < self.nodes.len()
             && self.nodes.iter().enumerate().all(|(index, node)| {
                 let precedes = |other: u8| usize::from(other) < index;
                 node.parent.map_or(index == 0, precedes) && node.backup.is_none_or(precedes)

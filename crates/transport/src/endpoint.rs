@@ -271,11 +271,6 @@ impl Endpoint {
         self.context.stalls.compute_lost_share(self.now)
     }
 
-    /// Returns whether this process stalled for 50 ms or more in the last 30 s.
-    pub fn has_stalled(&self) -> bool {
-        self.context.stalls.has_recent_long_stall(self.now)
-    }
-
     /// Returns the time needed to send all queued messages.
     pub fn queue_delay(&self) -> Duration {
         compute_send_time(self.scheduler.queued_bytes.get_total(), self.get_send_rate_bps())

@@ -15,27 +15,16 @@ use crate::send_history::PACKET_RETENTION;
 
 /// The backlog of a longer stall expires instead of competing for the uplink.
 const MAX_LOST_TIME: Duration = Duration::from_millis(200);
-/// After a stall of this length, peers are close to suspecting the host.
-const LONG_STALL_DURATION: Duration = Duration::from_millis(50);
-const LONG_STALL_RETENTION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct StallHistory {
     stalls: VecDeque<Range<MonotonicTime>>,
-    long_stall_ended_at: Option<MonotonicTime>,
 }
 
 impl StallHistory {
     pub fn record_stall(&mut self, stall: Range<MonotonicTime>) {
         self.stalls.retain(|other| stall.end - other.end < PACKET_RETENTION);
-        if stall.end - stall.start >= LONG_STALL_DURATION {
-            self.long_stall_ended_at = Some(stall.end);
-        }
         self.stalls.push_back(stall);
-    }
-
-    pub fn has_recent_long_stall(&self, now: MonotonicTime) -> bool {
-        self.long_stall_ended_at.is_some_and(|time| now - time < LONG_STALL_RETENTION)
     }
 
     /// Returns for how much of `period` the process was stalled.

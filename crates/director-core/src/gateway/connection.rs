@@ -30,8 +30,6 @@ pub struct HostConnection {
     /// The `Welcome`, and later a `Pong`.
     reply: Option<DirectorMessage>,
     is_report_requested: bool,
-    /// Whether the host was down at the latest poll.
-    was_down: bool,
     /// Each query with the revision that must precede it.
     unsent_queries: BTreeMap<EditId, (u64, Edit)>,
     /// At most one query per edit is in flight, so that its answer can be assigned its revision.
@@ -59,7 +57,6 @@ impl HostConnection {
             revision,
             reply: Some(DirectorMessage::Welcome { host, incarnation, timestamp }),
             is_report_requested: revision.is_some(),
-            was_down: false,
             unsent_queries: BTreeMap::new(),
             sent_query_revisions: BTreeMap::new(),
             is_closed: false,
@@ -126,10 +123,7 @@ impl HostConnection {
             return self.reply.take();
         }
         match self.check_membership(session) {
-            Ok(session) => self
-                .poll_status(session)
-                .or_else(|| self.poll_update(session))
-                .or_else(|| self.poll_notice(session.revision)),
+            Ok(session) => self.poll_update(session).or_else(|| self.poll_notice(session.revision)),
             Err(rejection) => {
                 self.is_closed = true;
                 Some(DirectorMessage::Rejected(rejection))
@@ -149,12 +143,6 @@ impl HostConnection {
             MemberStatus::Expired => Err(Rejection::Expired),
             MemberStatus::Revoked => Err(Rejection::Removed),
         }
-    }
-
-    fn poll_status(&mut self, session: &Session) -> Option<DirectorMessage> {
-        let is_down = session.members[&self.host].status == MemberStatus::Down;
-        let was_down = std::mem::replace(&mut self.was_down, is_down);
-        (is_down && !was_down).then_some(DirectorMessage::MarkedDown)
     }
 
     fn poll_update(&mut self, session: &Session) -> Option<DirectorMessage> {

@@ -6,8 +6,8 @@ use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::keys::Secret;
 
 use super::*;
+use crate::Action;
 use crate::test_harness::*;
-use crate::{Action, MemberChange, MemberStatus, MemberUpdate};
 
 fn create_resume(index: u32, revision: u64) -> Hello {
     Hello {
@@ -147,23 +147,4 @@ fn a_host_cannot_resume_on_a_restored_state() {
     replica.state.expire_incarnations();
     assert_eq!(replica.connect_host(&create_resume(0, 1)).unwrap_err(), Rejection::Expired);
     assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation, Incarnation(2));
-}
-
-#[test]
-fn host_is_told_once_for_each_time_that_it_is_marked_down() {
-    let mut replica = Replica::new(1);
-    let mut connection = replica.connect_host(&create_join(0, 1)).unwrap();
-    replica.drain_messages(&mut connection);
-    let HostConnection { session, host, incarnation, .. } = connection;
-    for (status, expected) in [
-        (MemberStatus::Down, vec![MarkedDown]),
-        (MemberStatus::Down, vec![]),
-        (MemberStatus::Up, vec![]),
-        (MemberStatus::Down, vec![MarkedDown]),
-    ] {
-        let updates =
-            vec![MemberUpdate { host, incarnation, change: MemberChange::Status(status) }];
-        replica.apply_action(Action::UpdateMembers { session, updates }).unwrap();
-        assert_eq!(replica.drain_messages(&mut connection), expected);
-    }
 }

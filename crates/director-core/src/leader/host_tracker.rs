@@ -18,10 +18,6 @@ const MIN_LINK_OUTAGE: Duration = Duration::from_millis(500);
 const MIN_ISOLATED_LINK_OUTAGE: Duration = Duration::from_millis(200);
 /// The same for a peer that several hosts have lost. If it has failed, it is declared down sooner.
 const MIN_PEER_OUTAGE: Duration = Duration::from_secs(1);
-/// Outages that end within this time were a pause of the host's network.
-const MAX_PAUSE_DURATION: Duration = Duration::from_millis(500);
-/// A pause predicts further ones for this long.
-const PAUSE_RETENTION: Duration = Duration::from_secs(30);
 
 /// The hosts that are up or down.
 pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
@@ -49,8 +45,6 @@ pub(super) struct HostTracker {
     adoptions: VecDeque<(RouteId, MonotonicTime)>,
     /// When each peer in `measurement` changed from reachable to unreachable.
     link_outages: BTreeMap<HostId, MonotonicTime>,
-    /// When the host last returned from a brief down status, or a brief outage of several links.
-    pause_ended_at: MonotonicTime,
 }
 
 impl HostTracker {
@@ -70,7 +64,6 @@ impl HostTracker {
             retirable_through: None,
             adoptions: VecDeque::new(),
             link_outages: BTreeMap::new(),
-            pause_ended_at: MonotonicTime::MIN,
         }
     }
 
@@ -80,9 +73,7 @@ impl HostTracker {
             Self { is_planned: self.is_planned, ..committed }
         } else if self.is_up != committed.is_up {
             let Self { is_up, is_connecting, status_since, .. } = committed;
-            let is_pause = is_up && status_since - self.status_since < MAX_PAUSE_DURATION;
-            let pause_ended_at = if is_pause { status_since } else { self.pause_ended_at };
-            Self { is_up, is_connecting, status_since, pause_ended_at, ..self }
+            Self { is_up, is_connecting, status_since, ..self }
         } else {
             self
         }
@@ -92,27 +83,11 @@ impl HostTracker {
         self.measurement.as_ref().filter(|_| now < self.measured_at + REPORT_TIMEOUT)
     }
 
-    pub fn iter_recent_outages(&self, now: MonotonicTime) -> impl Iterator<Item = HostId> {
-        let outages = self.link_outages.iter();
-        outages.filter(move |(_, since)| now - **since < MAX_PAUSE_DURATION).map(|(peer, _)| *peer)
-    }
-
-    /// Returns when the host reported that it no longer reaches `peer`.
-    pub fn get_outage_start(&self, peer: HostId) -> Option<MonotonicTime> {
-        self.link_outages.get(&peer).copied()
-    }
-
     /// Returns whether `peer` is the only outage of a host that still reaches another peer.
     fn has_lost_only(&self, now: MonotonicTime, peer: HostId) -> bool {
         self.link_outages.keys().eq([&peer])
             && (self.get_fresh_measurement(now))
                 .is_some_and(|measurement| measurement.links.values().any(|link| link.reachable))
-    }
-
-    /// Returns whether the process or its network has paused recently.
-    pub fn has_stalled(&self, now: MonotonicTime) -> bool {
-        now - self.pause_ended_at < PAUSE_RETENTION
-            || self.measurement.as_ref().is_some_and(|measurement| measurement.has_stalled)
     }
 
     pub fn is_reporting(&self, now: MonotonicTime) -> bool {
@@ -130,10 +105,6 @@ impl HostTracker {
     pub fn record_measurement(&mut self, now: MonotonicTime, measurement: HostMeasurement) {
         if !self.is_reporting(now) {
             self.reporting_since = now;
-        }
-        let has_recovered = |peer| measurement.links.get(&peer).is_some_and(|link| link.reachable);
-        if self.link_outages.len() > 1 && self.iter_recent_outages(now).any(has_recovered) {
-            self.pause_ended_at = now;
         }
         let lost_links = measurement.links.iter().filter(|(_, link)| !link.reachable);
         let outages = lost_links.filter_map(|(peer, _)| {

@@ -14,9 +14,6 @@ use crate::Session;
 /// The time for which one host must have been reporting before the absence of other hosts'
 /// reports is evidence. Hosts reconnect within it after a director outage.
 const RECONNECT_PERIOD: Duration = Duration::from_secs(3);
-/// A vote against a host that has stalled before counts only after this time. With detection and
-/// reporting, that covers each stall whose frames could still meet their deadline.
-const STALL_GRACE_PERIOD: Duration = Duration::from_millis(250);
 
 /// Returns the hosts whose status should change, each with whether it is now up.
 ///
@@ -43,17 +40,6 @@ pub(super) fn find_status_changes(
         evaluation.changes.insert(host, !hosts[&host].is_up);
     }
     evaluation.changes
-}
-
-/// Returns the next time at which a vote's `STALL_GRACE_PERIOD` ends.
-pub(super) fn find_grace_period_end(now: MonotonicTime, hosts: &HostTrackers) -> MonotonicTime {
-    let outage_starts = hosts.values().flat_map(|voter| {
-        (voter.iter_recent_outages(now))
-            .filter(|subject| hosts.get(subject).is_some_and(|host| host.has_stalled(now)))
-            .filter_map(|subject| voter.get_outage_start(subject))
-    });
-    let end_times = outage_starts.map(|start| start + STALL_GRACE_PERIOD);
-    end_times.filter(|time| *time > now).min().unwrap_or(MonotonicTime::MAX)
 }
 
 fn reaches_all_peers(now: MonotonicTime, host: &HostTracker) -> bool {
@@ -118,11 +104,6 @@ impl Evaluation<'_> {
 
     fn count_votes(&self, subject: HostId) -> VoteCount {
         let tracker = &self.hosts[&subject];
-        let is_new_outage = |voter: &HostTracker| {
-            voter
-                .get_outage_start(subject)
-                .is_some_and(|start| self.now - start < STALL_GRACE_PERIOD)
-        };
         let mut votes = VoteCount::default();
         let (mut neighbor_count, mut isolated_count) = (0, 0);
         for (id, voter) in self.hosts {
@@ -144,11 +125,6 @@ impl Evaluation<'_> {
                     votes.reachable += 1;
                     votes.has_relay_link |=
                         self.relays.contains(id) && !self.relays.contains(&subject);
-                }
-                Some(_)
-                    if tracker.is_up && tracker.has_stalled(self.now) && is_new_outage(voter) =>
-                {
-                    votes.outstanding += 1
                 }
                 Some(_) if measurement.links.values().any(|link| link.reachable) => {
                     votes.unreachable += 1

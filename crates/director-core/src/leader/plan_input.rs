@@ -132,7 +132,7 @@ fn estimate_measurement(
 fn find_planned_peers(plan: &Plan, host: HostId) -> BTreeSet<HostId> {
     let mut peers = BTreeSet::new();
     for route in plan.streams.values().map(|routes| &routes.current) {
-        for node in &route.nodes {
+        for node in route.get_planned_nodes() {
             for index in node.parent.into_iter().chain(node.backup) {
                 let edge = [route.get_node(index).host, node.host];
                 if edge.contains(&host) {
@@ -160,7 +160,7 @@ pub(super) fn estimate_drain_time(
     let routes = plan.iter_previous_routes().filter(|route| route.publisher() == publisher);
     let path_delays = routes.flat_map(|route| {
         let mut delays = Vec::with_capacity(route.nodes.len());
-        for node in &route.nodes {
+        for node in route.get_planned_nodes() {
             let path_delay = node.parent.into_iter().chain(node.backup).find_map(|supplier| {
                 let hop_delay = get_hop_delay(route.get_node(supplier).host, node.host)?;
                 Some(delays[usize::from(supplier)] + hop_delay)

@@ -72,6 +72,7 @@ impl PlanJob {
             manifest: &self.session.manifest,
             plan: &self.session.plan,
             measurements,
+            suspects: &self.session.list_suspects(measurements),
             retirable: &self.retirable,
         };
         let Some(delta) = plan_session(&input) else { return Ok(None) };

@@ -11,7 +11,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
-use super::liveness::{find_grace_period_end, find_status_changes};
+use super::liveness::find_status_changes;
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
     find_quality_change, has_additional_link, list_connected_hosts, list_retirable_routes,
@@ -153,8 +153,8 @@ impl SessionLeader {
             };
             self.hosts.insert(*id, tracker);
         }
-        let down_hosts = self.hosts.values().filter(|host| !host.is_up);
-        if down_hosts.chain(previous_hosts.values()).any(|host| host.is_planned) {
+        let has_ended_incarnation = !previous_hosts.is_empty();
+        if has_ended_incarnation || self.hosts.values().any(|host| !host.is_up && host.is_planned) {
             self.schedule.request_run(now, PlanCause::HostStatusChanged);
         }
         self.request_evaluation(now);
@@ -197,7 +197,6 @@ impl SessionLeader {
     fn evaluate_hosts(&mut self, now: MonotonicTime, outputs: &mut Outputs) {
         let has_reports = self.hosts.values().any(|host| host.is_reporting(now));
         self.evaluate_at = if has_reports { now + EVALUATION_INTERVAL } else { MonotonicTime::MAX };
-        self.evaluate_at = self.evaluate_at.min(find_grace_period_end(now, &self.hosts));
         self.admit_connected_hosts(now);
         let changes = find_status_changes(now, &self.session, &self.hosts).into_iter();
         let get_status = |is_up| if is_up { MemberStatus::Up } else { MemberStatus::Down };

@@ -9,6 +9,7 @@ use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
 use super::idempotency::Receipt;
 use super::{Audience, EditRecord, MemberStatus, Session};
+use crate::RulesVersion;
 use crate::command::{CommandError, EditTarget};
 
 /// A target further ahead than a day indicates a wrong unit or clock.
@@ -46,9 +47,16 @@ impl Session {
         self.validate_operation(track, &operation)?;
         let publisher = self.manifest.tracks[&track].publisher;
         let member = self.members.get(&publisher);
-        let is_up = member.is_some_and(|member| member.status == MemberStatus::Up);
-        let verdict =
-            if is_up { Verdict::Pending } else { Verdict::Refused(Refusal::PublisherUnavailable) };
+        // A publisher that is down keeps its routes, and may be sending.
+        let is_available = member.is_some_and(|member| {
+            member.status == MemberStatus::Up
+                || member.status.is_joined() && self.rules_version >= RulesVersion::V2
+        });
+        let verdict = if is_available {
+            Verdict::Pending
+        } else {
+            Verdict::Refused(Refusal::PublisherUnavailable)
+        };
         let incarnation = member.map(|member| member.peer.incarnation).unwrap_or_default();
         let id = self.edits.get_next_id();
         let edit = Edit { id, track, incarnation, target, operation, verdict };
@@ -61,7 +69,7 @@ impl Session {
         };
         self.edits.upsert(self.updated_at, record);
         self.saved_requests.record_request(self.updated_at, 0);
-        if is_up {
+        if is_available {
             self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
         }
         Ok(Receipt::Edit(id))

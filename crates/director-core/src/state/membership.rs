@@ -1,5 +1,6 @@
 //! Invitations, joins and the status of each joined host.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::{Audience, Session};
+use crate::Measurements;
 use crate::command::{
     CommandError, CommandResult, HostCredentials, MemberChange, MemberUpdate, Response,
 };
@@ -32,7 +34,8 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberStatus {
     Up,
-    /// Most neighbors do not reach the host. The incarnation continues when they do.
+    /// Most neighbors do not reach the host, so it is suspect: it relays nothing, and its own tracks
+    /// and subscriptions are dormant. The incarnation and its media continue when they reach it.
     Down,
     /// The host exited on purpose.
     Left,
@@ -74,6 +77,12 @@ impl Session {
     ) -> Option<&Member> {
         let member = self.members.get(&host)?;
         (member.peer.incarnation == incarnation && member.status.is_joined()).then_some(member)
+    }
+
+    /// Lists the joined hosts without an entry in `measurements`: those that are down or connecting.
+    pub(crate) fn list_suspects(&self, measurements: &Measurements) -> BTreeSet<HostId> {
+        let joined = self.members.iter().filter(|(_, member)| member.status.is_joined());
+        joined.map(|(id, _)| *id).filter(|id| !measurements.contains_key(id)).collect()
     }
 
     /// Returns `None` if the session has no such invitation.

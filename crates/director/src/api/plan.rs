@@ -2,6 +2,7 @@
 //!
 //! Until the next planner run a plan may refer to hosts and tracks that the manifest has lost.
 //! Such tracks are omitted. Such a host may still be another's parent, so it gets a placeholder.
+//! Dormant nodes are omitted too; their subscriptions are listed as degradations.
 
 use axum::Json;
 use axum::extract::State;
@@ -31,6 +32,9 @@ pub(super) async fn get_plan(
 pub fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
     let routes = (plan.streams.iter())
         .filter(|(stream, _)| manifest.tracks.contains_key(&stream.track))
+        .filter(|(_, routes)| {
+            routes.current.dormant_count == 0 || routes.current.get_planned_nodes().len() > 1
+        })
         .map(|(_, routes)| describe_route(manifest, &routes.current));
     let load = compute_host_loads(plan).into_iter().map(|(host, load)| HostLoadView {
         host: get_host_name(manifest, host),
@@ -73,7 +77,7 @@ pub(super) fn describe_degradations(manifest: &Manifest, plan: &Plan) -> Degrada
 
 fn describe_route(manifest: &Manifest, route: &Route) -> RouteView {
     let get_node_name = |index| get_host_name(manifest, route.get_node(index).host);
-    let nodes = route.nodes.iter().map(|node| RouteNodeView {
+    let nodes = route.get_planned_nodes().iter().map(|node| RouteNodeView {
         host: get_host_name(manifest, node.host),
         parent: node.parent.map(get_node_name),
         backup: node.backup.map(get_node_name),

@@ -91,6 +91,5 @@ fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
         || std::iter::zip(last.get_capacities_bps(), current.get_capacities_bps())
             .any(|(old_bps, new_bps)| old_bps.abs_diff(new_bps) > old_bps / ESTIMATE_CHANGE_DIVISOR)
         || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US
-        || last.has_stalled != current.has_stalled
         || last.tracks_over_bitrate != current.tracks_over_bitrate
 }

@@ -344,7 +344,6 @@ impl Member {
             refused_input: self.encoder_monitor.refused_input.clone(),
             clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),
-            has_stalled: self.endpoint.has_stalled(),
             ..self.measure_capacities()
         }
     }

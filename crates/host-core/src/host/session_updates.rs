@@ -40,11 +40,6 @@ impl Member {
                 outputs.director.record_round_trip(now - sent_at);
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
-            DirectorMessage::MarkedDown => {
-                // If the host has already recovered, its next routes arrive within this time.
-                let duration = 2 * outputs.director.round_trip.unwrap_or_default();
-                self.publisher.prolong_routes(now + duration);
-            }
             DirectorMessage::EditQuery(edit) => {
                 let verdict = self.relay.delivery.infer_verdict(edit.track, &edit.into());
                 outputs.director.send_report(HostReport::EditObserved { edit: edit.id, verdict });

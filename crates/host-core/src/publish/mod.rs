@@ -177,22 +177,9 @@ impl Publisher {
                 track.apply_route(now, route, routes);
             }
         }
-        let is_planned = routes.iter().any(|route| route.nodes.len() > 1);
         for stream in self.tracks.values_mut().flat_map(|track| &mut track.streams) {
-            stream.prolonged_route.take_if(|_| is_planned);
             if stream.route.take_if(|route| is_removed(route.stream)).is_some() {
                 stream.deferred = None;
-            }
-        }
-    }
-
-    /// Keeps publishing on the current routes although the director withdraws them, because that news
-    /// may be older than this host's recovery. It ends at `expires_at`, with the next route that has a
-    /// receiver, or for one route when a host in it unsubscribes.
-    pub fn prolong_routes(&mut self, expires_at: MonotonicTime) {
-        for stream in self.tracks.values_mut().flat_map(|track| &mut track.streams) {
-            if let Some(route) = stream.route.as_ref().filter(|route| route.nodes.len() > 1) {
-                stream.prolonged_route = Some((route.clone(), expires_at));
             }
         }
     }

@@ -48,8 +48,6 @@ pub(super) struct DeferredRoute {
 pub(super) struct PublishedStream {
     pub route: Option<Arc<Route>>,
     pub deferred: Option<DeferredRoute>,
-    /// Replaces `route` until the given time; see `Publisher::prolong_routes`.
-    pub prolonged_route: Option<(Arc<Route>, MonotonicTime)>,
     pub meter: BitrateMeter,
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
@@ -64,7 +62,7 @@ pub(super) struct PublishedStream {
 impl PublishedStream {
     /// Refuses a frame that would occupy the uplink until its deadline and then be dropped.
     pub fn validate_size(&self, payload_bytes: usize, uplink_bps: u64) -> Result<(), PublishError> {
-        let nodes = self.route.iter().flat_map(|route| &route.nodes);
+        let nodes = self.route.iter().flat_map(|route| route.get_planned_nodes());
         let copy_count = nodes.filter(|node| node.parent == Some(0)).count();
         let uplink_bytes = compute_transfer_bytes(uplink_bps, FRAME_LIFETIME);
         match uplink_bytes.checked_div(copy_count) {
@@ -78,9 +76,7 @@ impl PublishedStream {
     /// Passes `frame` to the relay, if the stream has a route.
     pub fn send_frame(&mut self, links: &mut Links, relay: &mut Relay, frame: &OutgoingFrame) {
         let now = links.now;
-        self.prolonged_route.take_if(|(_, expires_at)| *expires_at <= now);
-        let prolonged_route = self.prolonged_route.as_ref().map(|(route, _)| route);
-        let Some(route) = prolonged_route.or(self.route.as_ref()) else { return };
+        let Some(route) = &self.route else { return };
         links.events.push_trace(|| TraceEvent::Published {
             stream: route.stream,
             track: route.track_name.clone(),

@@ -48,12 +48,6 @@ impl PublishedTrack {
             self.next_sequence += 1;
             self.recent_frames.clear();
         }
-        let is_unsubscribed = |host: &HostId| !descriptor.subscriptions.contains_key(host);
-        for stream in &mut self.streams {
-            stream
-                .prolonged_route
-                .take_if(|(route, _)| list_subscribers(route).iter().any(is_unsubscribed));
-        }
         self.descriptor.clone_from(descriptor);
     }
 

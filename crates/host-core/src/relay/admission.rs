@@ -51,6 +51,8 @@ enum Tier {
     Planned,
     /// Such a lease displaces no planned copy, whose receiver may have no other supplier.
     Unplanned,
+    /// The receiver is dormant. The plan may have given its capacity to any other copy.
+    Dormant,
     /// An offload whose receiver still has its previous supplier.
     Trial,
     /// A child that has found another supplier on request.
@@ -94,6 +96,7 @@ struct Candidate {
     host: HostId,
     bitrate_bps: u64,
     is_starved: bool,
+    is_dormant: bool,
 }
 
 /// Decides which outputs send, and declines the others. Returns the hosts that need fast heartbeats.
@@ -185,6 +188,7 @@ fn find_copies_over_budget(
             } else {
                 rank_output(links, position, output_index, output)
             };
+            let is_dormant = position.is_dormant(output.host);
             Candidate {
                 tier: match precedence {
                     _ if links.now < output.released_until => Tier::Released,
@@ -192,6 +196,7 @@ fn find_copies_over_budget(
                         is_starved: Reverse(false),
                         cause: Reverse(RepairCause::Offload),
                     } => Tier::Trial,
+                    _ if is_dormant => Tier::Dormant,
                     Precedence::OtherLease { .. } | Precedence::UnrequestedLease => Tier::Unplanned,
                     _ => Tier::Planned,
                 },
@@ -203,6 +208,7 @@ fn find_copies_over_budget(
                 host: output.host,
                 bitrate_bps: position.route.wire_bitrate_bps(),
                 is_starved: output.is_starved(),
+                is_dormant,
             }
         }));
     }
@@ -221,10 +227,12 @@ fn find_copies_over_budget(
                 Precedence::OtherLease { is_starved: Reverse(false), .. }
             );
         let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
-        // The trial would take the capacity that this host has freed for a starved one.
-        let is_refused = candidate.tier == Tier::Trial
-            && candidate.kind == TrackKind::Video
-            && offloader.has_shortfall();
+        let is_refused = match candidate.tier {
+            // The trial would take the capacity that this host has freed for a starved one.
+            Tier::Trial => candidate.kind == TrackKind::Video && offloader.has_shortfall(),
+            Tier::Released => candidate.is_dormant,
+            _ => false,
+        };
         let restriction =
             if !is_refused && candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
                 remaining_bps -= candidate.bitrate_bps;

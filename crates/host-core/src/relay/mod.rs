@@ -279,7 +279,10 @@ impl Relay {
         }
         if now >= self.next_advertisement_at {
             self.next_advertisement_at = now + ADVERTISEMENT_INTERVAL;
-            self.streams.values().for_each(|stream| stream.send_advertisements(links));
+            for stream in self.streams.values() {
+                stream.send_advertisements(links);
+                stream.release_unused_copy(links);
+            }
         }
         for stream_id in self.delivery.take_keyframe_requests() {
             self.send_keyframe_request(links, stream_id);

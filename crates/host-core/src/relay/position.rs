@@ -94,7 +94,9 @@ impl RoutePosition {
     /// Returns `None` if `host` is not in `route`.
     pub fn new(route: &Arc<Route>, host: HostId) -> Option<Self> {
         let index = route.find_index(host)?;
-        let nodes = route.nodes.iter().zip(measure_subtrees(&route.nodes));
+        let mut subtrees = measure_subtrees(route.get_planned_nodes());
+        subtrees.resize(route.nodes.len(), Subtree::default());
+        let nodes = route.nodes.iter().zip(subtrees);
         let children = nodes.filter(|(node, _)| node.parent == Some(index));
         let mut outputs = Vec::from_iter(
             children.map(|(node, subtree)| Output { subtree, ..Output::new(node.host, None) }),
@@ -131,6 +133,7 @@ impl RoutePosition {
     /// Gives the outputs their measurements before the first admission.
     pub fn initialize_outputs(&mut self, links: &Links, previous: Option<&Self>) {
         for output in &mut self.outputs {
+            output.sending = !links.is_absent(output.host);
             output.one_way_delay = links.get_round_trip(output.host) / 2;
             let mut previous_outputs = previous.iter().flat_map(|previous| &previous.outputs);
             if let Some(other) = previous_outputs.find(|other| other.host == output.host) {
@@ -141,6 +144,19 @@ impl RoutePosition {
 
     pub fn is_subscriber(&self) -> bool {
         self.is_subscriber
+    }
+
+    pub fn is_dormant(&self, host: HostId) -> bool {
+        self.route.dormant_count > 0 && self.route.find_planned_index(host).is_none()
+    }
+
+    /// Returns whether this host is a dormant relay node that supplies nobody. The plan holds no
+    /// capacity for its copy, so it releases that until a receiver returns.
+    pub fn is_unused(&self, links: &Links) -> bool {
+        !self.is_subscriber
+            && self.route.is_dormant(self.index)
+            && (self.outputs.iter())
+                .all(|output| links.is_absent(output.host) || links.now < output.released_until)
     }
 
     /// Returns the outputs that get a message received from `source`.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::time::MonotonicTime;
 
 use super::backlog::compute_backfill_limit_bytes;
 use super::position::{Lease, Output, compute_provisional_expiry};
@@ -47,7 +48,21 @@ impl Stream {
             Signal::Advertisement { incarnation: self.incarnation, segment: newest.segment, frame };
         let body = encode_signal(self.id, &signal);
         for host in position.iter_protected_hosts() {
-            links.send_advertisement(host, newest.captured_at, &body);
+            if !links.is_absent(host) {
+                links.send_advertisement(host, newest.captured_at, &body);
+            }
+        }
+    }
+
+    /// Renews the release of the parent's copy while `RoutePosition::is_unused` holds.
+    pub fn release_unused_copy(&self, links: &mut Links) {
+        if let Some(position) =
+            self.get_current_position().filter(|position| position.is_unused(links))
+            && let Some(upstream) = &position.upstream
+            && links.is_reachable(upstream.parent)
+        {
+            let signal = Signal::RepairRelease { route: position.route.id };
+            links.send_signal(upstream.parent, self.id, &signal);
         }
     }
 
@@ -62,6 +77,9 @@ impl Stream {
         let mut actions = Vec::new();
         for (route_id, position) in self.positions.range_mut(first_route..) {
             let missing = missing.take();
+            // An unused position requests nothing, as if the stream were idle.
+            let newest_capture_time =
+                if position.is_unused(links) { MonotonicTime::MIN } else { newest_capture_time };
             let Some(upstream) = &mut position.upstream else { continue };
             let may_form_cycle = |supplier| {
                 position.route.find_index(supplier) > Some(position.index)

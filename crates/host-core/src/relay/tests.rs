@@ -79,6 +79,7 @@ fn build_segment() -> Segment {
         kind: TrackKind::Video,
         bitrate_bps: 1_500_000,
         nodes: nodes.into(),
+        dormant_count: 0,
     };
     Segment {
         route: Arc::new(route),

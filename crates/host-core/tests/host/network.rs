@@ -178,6 +178,7 @@ impl Network {
             kind: TrackKind::Video,
             bitrate_bps: 1_500_000,
             nodes,
+            dormant_count: 0,
         })
     }
 

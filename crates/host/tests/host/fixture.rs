@@ -132,6 +132,7 @@ pub fn build_snapshot(connections: &[&ControlConnection]) -> HostSnapshot {
         kind: TrackKind::Video,
         bitrate_bps,
         nodes: nodes.into(),
+        dormant_count: 0,
     };
     let peers = connections.iter().map(|ControlConnection { hello, .. }| {
         let HelloIntent::Join { addresses, .. } = hello.intent.clone() else { panic!("{hello:?}") };

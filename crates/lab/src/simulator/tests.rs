@@ -183,12 +183,11 @@ fn new_subscriptions_start_in_time_while_a_follower_is_unreachable() {
 }
 
 #[test]
-fn a_host_whose_network_pauses_again_keeps_its_routes_through_a_director_outage() {
+fn a_host_that_pauses_before_a_director_outage_resumes_without_the_directors() {
     let text = r#"
         duration = "12s"
         sessions = [{ generator = { host_count = 8, change_interval = "0s", edit_interval = "0s" } }]
         faults = [
-            { at = "2s", duration = "200ms", kind = "cut", victim.host = "host-07" },
             { at = "5s", duration = "280ms", kind = "cut", victim.host = "host-07" },
             { at = "5300ms", duration = "5s", kind = "director_crash", victim = "all_replicas" },
         ]

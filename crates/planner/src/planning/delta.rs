@@ -16,21 +16,7 @@ impl Draft<'_> {
         let empty =
             PlanDelta { base_version: plan.version, manifest_version, ..Default::default() };
         let mut delta = empty.clone();
-        for stream in &self.streams {
-            self.collect_degradations(stream, &mut degradations);
-            let needs_new_route = self.needs_new_route(stream);
-            if needs_new_route {
-                let id = RouteId(plan.next_route_id.0 + delta.routes.len() as u32);
-                delta.routes.push(Arc::new(self.build_route(stream, id)));
-            }
-            let Some(routes) = stream.routes else { continue };
-            if routes.current.nodes.len() == 1 && !needs_new_route && !stream.is_in_transition {
-                delta.removed.push(stream.id);
-            } else {
-                let ids = routes.previous.iter().map(|route| (stream.id, route.id));
-                delta.retired.extend(ids.filter(|(_, id)| self.input.retirable.contains(id)));
-            }
-        }
+        self.streams.iter().for_each(|stream| self.collect_degradations(stream, &mut degradations));
         let has_transition = self.has_transition();
         for entry in &mut degradations {
             // `prepare_insertion` succeeded. Its next step needs a retirement.
@@ -45,6 +31,19 @@ impl Draft<'_> {
             }
         }
         degradations.sort_unstable();
+        for stream in &self.streams {
+            let id = RouteId(plan.next_route_id.0 + delta.routes.len() as u32);
+            let route = self.build_changed_route(stream, &degradations, id);
+            let is_unchanged = route.is_none();
+            delta.routes.extend(route.map(Arc::new));
+            let Some(routes) = stream.routes else { continue };
+            if routes.current.nodes.len() == 1 && is_unchanged && !stream.is_in_transition {
+                delta.removed.push(stream.id);
+            } else {
+                let ids = routes.previous.iter().map(|route| (stream.id, route.id));
+                delta.retired.extend(ids.filter(|(_, id)| self.input.retirable.contains(id)));
+            }
+        }
         delta.degradations = (degradations != plan.degradations).then_some(degradations);
         (delta != empty).then_some(delta)
     }
@@ -56,12 +55,12 @@ impl Draft<'_> {
         })
     }
 
-    /// Returns whether the draft differs from the current route in more than its node order.
+    /// Returns whether the draft differs from the current route's planned nodes in more than their order.
     pub fn needs_new_route(&self, stream: &Stream) -> bool {
         let node_count = stream.tree.nodes().iter().filter(|node| !node.is_staged).count().max(1);
         let Some(routes) = stream.routes else { return node_count > 1 };
         let route = &routes.current;
-        node_count != route.nodes.len()
+        node_count != route.get_planned_nodes().len()
             || (node_count > 1
                 && (node_count != stream.committed_nodes.len()
                     || (stream.bitrate_bps, stream.track_name)
@@ -70,7 +69,39 @@ impl Draft<'_> {
                         .any(|node| stream.tree.find_node(node.host) != Some(*node))))
     }
 
-    fn build_route(&self, stream: &Stream, id: RouteId) -> Route {
+    /// Returns `None` if neither the planned nor the dormant nodes of `stream` change.
+    fn build_changed_route(
+        &self,
+        stream: &Stream,
+        degradations: &[Degradation],
+        id: RouteId,
+    ) -> Option<Route> {
+        let needs_new_route = self.needs_new_route(stream);
+        let kept_route = stream.routes.map(|routes| &*routes.current).filter(|_| !needs_new_route);
+        let nodes = match kept_route {
+            Some(route) if route.dormant_count > 0 => route.get_planned_nodes().to_vec(),
+            _ if needs_new_route => self.build_planned_nodes(stream),
+            _ => return None,
+        };
+        let mut route = Route {
+            id,
+            stream: stream.id,
+            manifest_version: self.input.manifest.version,
+            track_name: stream.track_name.to_owned(),
+            kind: stream.kind,
+            bitrate_bps: stream.bitrate_bps,
+            nodes,
+            dormant_count: 0,
+        };
+        self.append_dormant_nodes(stream, degradations, &mut route);
+        let is_unchanged = kept_route.is_some_and(|old| {
+            (&old.nodes, &old.track_name, old.bitrate_bps)
+                == (&route.nodes, &route.track_name, route.bitrate_bps)
+        });
+        (!is_unchanged).then_some(route)
+    }
+
+    fn build_planned_nodes(&self, stream: &Stream) -> Vec<RouteNode> {
         let publisher = (stream.track.map(|track| track.publisher))
             .or(stream.routes.map(|routes| routes.current.publisher()))
             .expect("stream must be in the manifest or the plan");
@@ -86,15 +117,7 @@ impl Draft<'_> {
                 subscriber: node.is_subscriber,
             });
         }
-        Route {
-            id,
-            stream: stream.id,
-            manifest_version: self.input.manifest.version,
-            track_name: stream.track_name.to_owned(),
-            kind: stream.kind,
-            bitrate_bps: stream.bitrate_bps,
-            nodes,
-        }
+        nodes
     }
 
     fn collect_degradations(&self, stream: &Stream, degradations: &mut Vec<Degradation>) {

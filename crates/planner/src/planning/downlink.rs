@@ -86,7 +86,7 @@ fn list_tracks_by_rank<'a>(input: &PlanInput<'a>, host: HostId) -> Vec<(TrackId,
         let subscription = &track.subscriptions[&host];
         let renditions = StreamId::primary(id)..=StreamId { track: id, rendition: u8::MAX };
         let is_running = (input.plan.streams.range(renditions))
-            .any(|(_, routes)| routes.current.find_index(host).is_some());
+            .any(|(_, routes)| routes.current.find_planned_index(host).is_some());
         (Reverse(Rank::new(track.kind, subscription)), !is_running, subscription.since_version)
     });
     tracks

@@ -100,15 +100,16 @@ fn get_bitrate_bps(track: &Track, rendition: u8) -> u64 {
     }
 }
 
-/// Returns the nodes of `route` after local repair around the hosts that are down.
+/// Returns the planned nodes of `route` after local repair around the hosts that are down.
 fn convert_route(network: &Network, route: &Route) -> Vec<Node> {
-    let hosts: Vec<_> = route.nodes.iter().map(|node| network.find_host(node.host)).collect();
+    let planned_nodes = route.get_planned_nodes();
+    let hosts: Vec<_> = planned_nodes.iter().map(|node| network.find_host(node.host)).collect();
     if hosts[0].is_none() {
         return Vec::new();
     }
     let find_host = |index: Option<u8>| hosts[usize::from(index?)];
     let mut nodes = Vec::with_capacity(hosts.len());
-    nodes.extend(route.nodes.iter().zip(&hosts).filter_map(|(node, host)| {
+    nodes.extend(planned_nodes.iter().zip(&hosts).filter_map(|(node, host)| {
         let (parent, backup) = match (find_host(node.parent), find_host(node.backup)) {
             (None, backup) => (backup, None),
             suppliers => suppliers,

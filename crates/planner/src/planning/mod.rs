@@ -5,6 +5,7 @@ mod broken_links;
 mod cost;
 mod delta;
 mod demand;
+mod dormant;
 mod downlink;
 mod draft;
 mod handover;

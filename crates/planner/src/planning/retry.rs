@@ -95,5 +95,5 @@ fn is_interrupted(plan: &Plan, &Degradation { track, host, state, .. }: &Degrada
         && plan
             .streams
             .range(renditions)
-            .any(|(_, routes)| routes.current.find_index(host).is_some())
+            .any(|(_, routes)| routes.current.find_planned_index(host).is_some())
 }

@@ -94,7 +94,8 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
                 let index = route.find_index(host)?;
                 route.get_node(index).subscriber.then_some((route, index))
             });
-            let delivery = deliveries.next();
+            let first = deliveries.next();
+            let delivery = first.filter(|(route, index)| !route.is_dormant(*index));
             let rendition = delivery.map(|(route, _)| route.stream.rendition);
             let report = crate::find_degradation(plan, track, host);
             let is_protected =
@@ -113,7 +114,8 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
                 // An edge on a broken link stays in the route, so that it resumes with the link.
                 Some((DegradationState::Shed, DegradationCause::NoLink)) => delivery
                     .is_none_or(|(route, index)| routes::has_unconfirmed_link(input, route, index)),
-                Some((DegradationState::Staged | DegradationState::Shed, _)) => rendition.is_none(),
+                Some((DegradationState::Staged, _)) => delivery.is_none(),
+                Some((DegradationState::Shed, _)) => first.is_none(),
             };
             if !is_consistent || deliveries.next().is_some() {
                 let state = report.map(|report| report.state);

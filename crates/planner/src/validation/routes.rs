@@ -25,11 +25,19 @@ pub fn check_route(input: &PlanInput, route: &Route) -> Result<(), PlanViolation
     if route.nodes.len() > 1 && !matches_track(input, route) {
         return Err(PlanViolation::DescriptorMismatch(route.id));
     }
-    for node in &route.nodes[1..] {
-        if !(is_host_up(input, node.host) && may_receive(input, route, node)) {
+    for (index, node) in (0..).zip(&route.nodes).skip(1) {
+        // A dormant node continues a node of the old route, and its links cannot be confirmed.
+        let is_dormant = route.is_dormant(index);
+        let is_available = if is_dormant {
+            input.is_joined(node.host)
+                && old_route.is_some_and(|old| old.find_index(node.host).is_some())
+        } else {
+            is_host_up(input, node.host)
+        };
+        if !(is_available && may_receive(input, route, node)) {
             return Err(PlanViolation::IneligibleHost { route: route.id, host: node.host });
         }
-        check_links(input, route, node.host, old_route)?;
+        check_links(input, route, node.host, is_dormant, old_route)?;
     }
     let delay_us = compute_worst_delay_us(input, route);
     if delay_us > DELAY_LIMIT_US
@@ -62,18 +70,21 @@ fn may_receive(input: &PlanInput, route: &Route, node: &RouteNode) -> bool {
     }
 }
 
-/// Checks that the links of `host` are permitted, and confirmed unless `old_route` has them too.
+/// Checks that the links of `host` are permitted. Unless it is dormant, they must also be confirmed
+/// or in `old_route`.
 fn check_links(
     input: &PlanInput,
     route: &Route,
     host: HostId,
+    is_dormant: bool,
     old_route: Option<&Route>,
 ) -> Result<(), PlanViolation> {
     for peer in list_suppliers(route, host) {
         let is_old = |old| list_suppliers(old, host).any(|supplier| supplier == peer);
-        if !(may_link(input, host, peer)
-            && (is_confirmed(input, host, peer) || old_route.is_some_and(is_old)))
-        {
+        let is_usable = is_dormant
+            || is_host_up(input, peer)
+                && (is_confirmed(input, host, peer) || old_route.is_some_and(is_old));
+        if !(may_link(input, host, peer) && is_usable) {
             return Err(PlanViolation::UnusableLink { route: route.id, host, peer });
         }
     }
@@ -95,8 +106,8 @@ pub fn is_host_up(input: &PlanInput, host: HostId) -> bool {
 }
 
 fn may_link(input: &PlanInput, host: HostId, peer: HostId) -> bool {
-    is_host_up(input, host)
-        && is_host_up(input, peer)
+    input.is_joined(host)
+        && input.is_joined(peer)
         && input.manifest.hosts[&host].may_link_to(&input.manifest.hosts[&peer])
 }
 
@@ -117,8 +128,9 @@ fn list_suppliers(route: &Route, host: HostId) -> impl Iterator<Item = HostId> {
     indices.map(|index| route.get_node(index).host)
 }
 
+/// Returns `None` for a dormant node.
 pub fn find_parent(route: &Route, host: HostId) -> Option<HostId> {
-    list_suppliers(route, host).next()
+    route.find_planned_index(host).and(list_suppliers(route, host).next())
 }
 
 /// Returns whether node `index` stays connected after the failure of each of its ancestors other
@@ -138,21 +150,22 @@ fn trace_path(route: &Route, index: u8, failed: Option<u8>) -> impl Iterator<Ite
 }
 
 fn compute_worst_delay_us(input: &PlanInput, route: &Route) -> u64 {
+    let nodes = route.get_planned_nodes();
     // The publisher's own entry, `None`, is the case without a failure.
-    let mut failures: BTreeSet<_> = route.nodes.iter().map(|node| node.parent).collect();
+    let mut failures: BTreeSet<_> = nodes.iter().map(|node| node.parent).collect();
     failures.remove(&Some(0));
     let get_link_delay_us = |node: &RouteNode, supplier: Option<u8>| {
         let reports = list_reports(input, node.host, route.get_node(supplier?).host);
         reports.map(|link| u64::from(link.round_trip_us) / 2).min()
     };
-    let link_delays_us: Vec<_> = (route.nodes.iter())
+    let link_delays_us: Vec<_> = (nodes.iter())
         .map(|node| {
             [node.parent, node.backup].map(|index| get_link_delay_us(node, index).unwrap_or(0))
         })
         .collect();
     let compute_delay_us = |failed| {
-        let mut delays_us = vec![Some(0); route.nodes.len()];
-        for (index, node) in route.nodes.iter().enumerate().skip(1) {
+        let mut delays_us = vec![Some(0); nodes.len()];
+        for (index, node) in nodes.iter().enumerate().skip(1) {
             let link_delay_us = link_delays_us[index][usize::from(node.parent == failed)];
             let supplier_delay_us =
                 select_supplier(node, failed).and_then(|supplier| delays_us[usize::from(supplier)]);

@@ -24,7 +24,7 @@ pub fn assert_capacity_rule(session: &Session) {
     let mut effects = BTreeMap::<(HostId, HostId), FailureEffect>::new();
     for route in session.plan.streams.values().map(|routes| &routes.current) {
         let copy_bps = route.wire_bitrate_bps();
-        for (index, node) in (0..).zip(&route.nodes).skip(1) {
+        for (index, node) in (0..).zip(route.get_planned_nodes()).skip(1) {
             let parent = route.get_node(node.parent.unwrap()).host;
             *loads_bps.entry(parent).or_default() += copy_bps;
             if let Some(backup) = node.backup {
@@ -33,7 +33,7 @@ pub fn assert_capacity_rule(session: &Session) {
             }
             if (route.kind, node.parent) == (TrackKind::Video, Some(0))
                 && route
-                    .nodes
+                    .get_planned_nodes()
                     .iter()
                     .any(|orphan| (orphan.parent, orphan.backup) == (Some(index), Some(0)))
             {

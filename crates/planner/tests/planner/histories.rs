@@ -41,8 +41,15 @@ fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<Host
     let measurement = session.measurements.get_mut(&host).map(Arc::make_mut);
     match (random.random_range(0..20), measurement, session.manifest.tracks.get_mut(&track_id)) {
         (0, ..) => session.change_scene(random.random_range(1..4)),
-        (1, ..) => drop(session.measurements.remove(&host)),
-        (2 | 3, ..) => drop(session.measurements.insert(host, initial[&host].clone())),
+        (1, ..) => {
+            session.measurements.remove(&host);
+            session.suspects.insert(host);
+            session.suspects.retain(|_| random.random_bool(0.8));
+        }
+        (2 | 3, ..) => {
+            session.measurements.insert(host, initial[&host].clone());
+            session.suspects.remove(&host);
+        }
         (4 | 5, Some(measurement), _) => {
             measurement.uplink_estimate_bps = random.random_range(0..25_000_000)
         }
@@ -82,9 +89,11 @@ fn assert_settled(session: &Session) {
     for (stream, routes) in &session.plan.streams {
         assert_eq!(routes.previous, []);
         assert!(routes.current.nodes.iter().any(|node| node.subscriber), "{routes:?}");
-        for node in &routes.current.nodes[1..] {
+        for (index, node) in (0..).zip(&routes.current.nodes).skip(1) {
             let subscriptions = &session.manifest.tracks[&stream.track].subscriptions;
-            assert!(session.measurements.contains_key(&node.host));
+            let is_suspect =
+                session.suspects.contains(&node.host) && routes.current.is_dormant(index);
+            assert!(session.measurements.contains_key(&node.host) || is_suspect);
             assert_eq!(node.subscriber, subscriptions.contains_key(&node.host));
             assert!(node.subscriber || session.manifest.hosts[&node.host].role == HostRole::Relay);
         }

@@ -184,6 +184,7 @@ fn add_route(session: &mut Session, track: TrackId, edges: &[Edge]) {
         kind,
         bitrate_bps,
         nodes: vec![root],
+        dormant_count: 0,
     };
     for &(host, parent, backup) in edges {
         session.add_subscription(HostId(host), track, 0);

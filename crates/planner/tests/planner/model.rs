@@ -55,6 +55,7 @@ pub struct Session {
     pub manifest: Manifest,
     pub plan: Plan,
     pub measurements: BTreeMap<HostId, Arc<HostMeasurement>>,
+    pub suspects: BTreeSet<HostId>,
     pub retirable: BTreeSet<RouteId>,
     pub random: ChaCha8Rng,
     /// Tracks by decreasing popularity.
@@ -70,6 +71,7 @@ impl Session {
             manifest: Manifest::default(),
             plan: Plan::default(),
             measurements: BTreeMap::new(),
+            suspects: BTreeSet::new(),
             retirable: BTreeSet::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             ranking: Vec::new(),
@@ -198,8 +200,8 @@ impl Session {
     }
 
     pub fn get_input(&self) -> PlanInput<'_> {
-        let Self { manifest, plan, measurements, retirable, .. } = self;
-        PlanInput { manifest, plan, measurements, retirable }
+        let Self { manifest, plan, measurements, suspects, retirable, .. } = self;
+        PlanInput { manifest, plan, measurements, suspects, retirable }
     }
 
     /// Runs the planner once, and validates and applies its delta.

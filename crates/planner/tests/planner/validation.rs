@@ -55,6 +55,7 @@ fn create_delta(session: &Session, edges: Edges) -> PlanDelta {
         kind: track.kind,
         bitrate_bps: track.bitrate_bps,
         nodes,
+        dormant_count: 0,
     };
     PlanDelta {
         base_version: session.plan.version,

@@ -72,26 +72,19 @@ fn session_recovers_when_some_hosts_restart_after_all_crashed() {
 }
 
 #[test]
-fn host_that_has_stalled_goes_down_only_after_a_longer_silence() {
-    let mut cluster = Cluster::new(4);
-    cluster.get_host(1).has_stalled = true;
-    cluster.advance_ms(2000);
-    cluster.crash_host(1);
-    cluster.advance_ms(200);
-    assert_eq!(cluster.list_hosts(Up), [0, 1, 2, 3]);
-    cluster.advance_ms(100);
-    assert_eq!(cluster.list_hosts(Down), [1]);
-}
-
-#[test]
-fn host_whose_network_has_paused_stays_up_through_further_pauses() {
-    let mut cluster = Cluster::new(4);
-    // The last pause follows 30 s without one.
-    for (gap_ms, expected_count) in [(2000, 1), (2000, 0), (20_000, 0), (20_000, 0), (31_000, 1)] {
-        cluster.advance_ms(gap_ms);
-        cluster.get_host(1).partition = None;
-        cluster.advance_ms(200);
-        assert_eq!(cluster.list_hosts(Down).len(), expected_count, "gap_ms={gap_ms}");
-        cluster.get_host(1).partition = Some(0);
+fn routes_of_a_down_host_stay_dormant_until_its_incarnation_ends() {
+    for (index, expected_count) in [(0, 7), (1, 1)] {
+        let mut cluster = Cluster::new(8);
+        let count_nodes = |cluster: &Cluster| {
+            let routes = cluster.replica.get_session().plan.streams.values().next();
+            routes
+                .map_or((1, 0), |routes| (routes.current.nodes.len(), routes.current.dormant_count))
+        };
+        cluster.crash_host(index);
+        cluster.advance_ms(60_000);
+        assert_eq!(count_nodes(&cluster), (8, expected_count));
+        cluster.send_report(index, HostReport::Left);
+        cluster.advance_ms(100);
+        assert_eq!(count_nodes(&cluster), (8 - usize::from(expected_count), 0));
     }
 }

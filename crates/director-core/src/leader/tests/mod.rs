@@ -22,7 +22,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 struct ScriptedHost {
     connection: HostConnection,
     has_director_link: bool,
-    has_stalled: bool,
     uplink_estimate_bps: u64,
     unconfirmed_uplink_bps: Option<u64>,
     /// Hosts reach each other if they are in the same partition.
@@ -79,7 +78,6 @@ impl ScriptedHost {
             uplink_estimate_bps: self.uplink_estimate_bps,
             unconfirmed_uplink_bps: self.unconfirmed_uplink_bps,
             links: self.links.clone(),
-            has_stalled: self.has_stalled,
             ..HostMeasurement::default()
         });
         self.adopted
@@ -122,7 +120,6 @@ impl Cluster {
         let host = ScriptedHost {
             connection: self.replica.connect_host(&create_join(index, self.now.0 as u64)).unwrap(),
             has_director_link: true,
-            has_stalled: false,
             uplink_estimate_bps: 10_000_000,
             unconfirmed_uplink_bps: None,
             partition: Some(0),
@@ -154,7 +151,10 @@ impl Cluster {
 
     fn count_served_subscriptions(&self) -> usize {
         let streams = self.replica.get_session().plan.streams.values();
-        streams.flat_map(|routes| &routes.current.nodes).filter(|node| node.subscriber).count()
+        streams
+            .flat_map(|routes| routes.current.get_planned_nodes())
+            .filter(|node| node.subscriber)
+            .count()
     }
 
     fn send_report(&mut self, index: u32, report: HostReport) {

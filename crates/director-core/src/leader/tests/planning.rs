@@ -75,7 +75,7 @@ fn a_down_host_does_not_delay_the_retirement_of_its_routes() {
                 .get_session()
                 .plan
                 .iter_previous_routes()
-                .any(|route| route.nodes.len() == 8)
+                .any(|route| route.get_planned_nodes().len() == 8)
         });
         let transition_ms = transition_steps.count() as u64 * STEP_MS;
         assert!((1..400).contains(&transition_ms), "index={index}: transition_ms={transition_ms}");

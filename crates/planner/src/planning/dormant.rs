@@ -1,0 +1,129 @@
+//! Keeps the subscriptions from and to suspect hosts in their routes, so that they resume without
+//! a director. See `journal/host-liveness.md`.
+//!
+//! These dormant nodes are appended to the finished trees. They hold no capacity, and no planned
+//! node depends on them.
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
+use trackmesh_protocol::route::{Route, RouteNode};
+
+use super::draft::{Draft, Stream};
+
+impl Draft<'_> {
+    /// Appends to `route`, which has the planned nodes of `stream`, the nodes of the committed route
+    /// that only a suspect host keeps from being planned. `degradations` must be sorted.
+    pub fn append_dormant_nodes(
+        &self,
+        stream: &Stream,
+        degradations: &[Degradation],
+        route: &mut Route,
+    ) {
+        let Some(old_route) = stream.routes.map(|routes| &*routes.current) else { return };
+        if stream.track.is_none() || !self.input.is_joined(route.publisher()) {
+            return;
+        }
+        let planned_count = route.nodes.len();
+        for (index, node) in (0..).zip(&old_route.nodes).skip(1) {
+            if !self.input.is_joined(node.host) || route.find_index(node.host).is_some() {
+                continue;
+            }
+            let subscriber = node.subscriber
+                && self.awaits_service(
+                    stream,
+                    degradations,
+                    node.host,
+                    old_route.is_dormant(index),
+                );
+            if subscriber || self.input.manifest.hosts[&node.host].role == HostRole::Relay {
+                let old_suppliers = [node.parent, node.backup]
+                    .map(|index| route.find_index(old_route.get_node(index?).host));
+                if let [parent @ Some(_), backup] =
+                    self.select_dormant_suppliers(route, node.host, old_suppliers)
+                {
+                    route.nodes.push(RouteNode { host: node.host, parent, backup, subscriber });
+                }
+            }
+        }
+        remove_unused_relays(&mut route.nodes, planned_count);
+        route.dormant_count = (route.nodes.len() - planned_count) as u8;
+    }
+
+    /// Returns whether the subscription of `host` lacks a planned node for another reason than
+    /// capacity. A dormant subscription also continues while it is staged after a host's return.
+    fn awaits_service(
+        &self,
+        stream: &Stream,
+        degradations: &[Degradation],
+        host: HostId,
+        was_dormant: bool,
+    ) -> bool {
+        let key = (stream.id.track, host);
+        let Ok(index) = degradations.binary_search_by_key(&key, |entry| (entry.track, entry.host))
+        else {
+            return false;
+        };
+        match (degradations[index].state, degradations[index].cause) {
+            (DegradationState::Inactive, _) => true,
+            (DegradationState::Staged, _) => was_dormant,
+            // The only linked supplier may be suspect.
+            (DegradationState::Shed, DegradationCause::NoLink) => {
+                let host = self.network.find_host(host);
+                let mut renditions = self.streams.iter().filter(|other| other.id.track == key.0);
+                host.is_some_and(|host| {
+                    renditions.all(|other| other.tree.find_node(host).is_none())
+                })
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns the parent and backup of `host` as indices in `route`. Keeps `old_suppliers` where
+    /// possible, and takes a suspect one only if no other node has a link to `host`.
+    fn select_dormant_suppliers(
+        &self,
+        route: &Route,
+        host: HostId,
+        old_suppliers: [Option<u8>; 2],
+    ) -> [Option<u8>; 2] {
+        let (hosts, measurements) = (&self.input.manifest.hosts, self.input.measurements);
+        let get_host = |index: &u8| route.get_node(*index).host;
+        let permitted = (old_suppliers.into_iter().flatten())
+            .filter(|index| hosts[&host].may_link_to(&hosts[&get_host(index)]));
+        let mut kept = (permitted.clone())
+            .filter(|index| *index == 0 || measurements.contains_key(&get_host(index)));
+        if let Some(parent) = kept.next() {
+            return [Some(parent), kept.next()];
+        }
+        let has_link = |index: &u8| {
+            let supplier = get_host(index);
+            let link = measurements.get(&supplier).and_then(|report| report.links.get(&host));
+            hosts[&host].may_link_to(&hosts[&supplier])
+                && link.is_some_and(|link| link.reachable || !measurements.contains_key(&host))
+        };
+        let lacks_headroom = |index: &u8| {
+            self.network.find_host(get_host(index)).is_none_or(|supplier| {
+                self.get_headroom_bps(supplier) < route.wire_bitrate_bps() as i64
+            })
+        };
+        // Earlier nodes tend to be nearer to the publisher.
+        let linked = (0..route.nodes.len() as u8).filter(has_link).min_by_key(lacks_headroom);
+        let publisher = hosts[&host].may_link_to(&hosts[&route.publisher()]).then_some(0);
+        [linked.or(permitted.into_iter().next()).or(publisher), None]
+    }
+}
+
+/// Removes each relay node from `first_index` on that is neither a parent nor a backup.
+fn remove_unused_relays(nodes: &mut Vec<RouteNode>, first_index: usize) {
+    for index in (first_index as u8..nodes.len() as u8).rev() {
+        let is_used = nodes.iter().any(|node| [node.parent, node.backup].contains(&Some(index)));
+        if is_used || nodes[usize::from(index)].subscriber {
+            continue;
+        }
+        nodes.remove(index.into());
+        for supplier in nodes.iter_mut().flat_map(|node| [&mut node.parent, &mut node.backup]) {
+            *supplier = supplier.map(|other| other - u8::from(other > index));
+        }
+    }
+}
