@@ -10,6 +10,7 @@ use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::keys::{PublicKey, SecretHash};
+use trackmesh_protocol::limits::MAX_NAME_BYTES;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::PlanDelta;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -125,7 +126,8 @@ impl Action {
             return None;
         };
         let session = state.find_session(&request.session)?;
-        Some((session.id, session.manifest.tracks[&session.manifest.find_track(track)?].publisher))
+        let track = session.manifest.find_track(&session.manifest.spell_track(track))?;
+        Some((session.id, session.manifest.tracks[&track].publisher))
     }
 
     /// Makes an edit's offset count from the current time on the clock of `publisher`.
@@ -221,8 +223,11 @@ pub enum CommandError {
     VersionConflict { expected: u64, current: u64 },
     #[error("idempotency_key={0:?} was already used with a different request body")]
     IdempotencyConflict(String),
+    #[error("the request was saved as edit_id={0}, whose record is no longer retained")]
+    EditExpired(EditId),
     #[error(
-        "session={session:?} exceeds the limit of {limit_per_second} changes and edits per second"
+        "session={session:?} exceeds the limit of {limit_per_second} changes and edits per second; \
+         repeat the request with the same idempotency key"
     )]
     RateLimited { session: String, limit_per_second: u32 },
     #[error("plan delta has base_version={base_version}, expected {current}")]
@@ -232,8 +237,11 @@ pub enum CommandError {
 }
 
 impl CommandError {
+    /// Truncates `value`, because the error is stored with an idempotency key.
     pub fn not_found(parameter: &str, value: impl ToString) -> Self {
-        Self::NotFound { parameter: parameter.to_owned(), value: value.to_string() }
+        let value = value.to_string();
+        let value = value[..value.floor_char_boundary(2 * MAX_NAME_BYTES)].to_owned();
+        Self::NotFound { parameter: parameter.to_owned(), value }
     }
 
     pub(crate) fn already_exists(parameter: &str, value: &str) -> Self {

@@ -7,7 +7,7 @@ use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::Plan;
 
-use crate::{CommandError, Measurements, Session};
+use crate::{CommandError, Measurements, Session, prepare_operations, validate_growth};
 
 /// Returns the manifest that the change would save, and the plan on which the session would settle.
 ///
@@ -18,7 +18,9 @@ pub fn preview_change(
     operations: &[Operation],
     expected_version: Option<u64>,
 ) -> Result<(Manifest, Plan), CommandError> {
-    let manifest = session.derive_manifest(operations, expected_version)?;
+    let operations = prepare_operations(&session.manifest, operations)?;
+    let manifest = session.derive_manifest(&operations, expected_version)?;
+    validate_growth(&session.manifest, &manifest)?;
     let retirable = &BTreeSet::new();
     let plan = preview_plan(&PlanInput {
         manifest: &manifest,

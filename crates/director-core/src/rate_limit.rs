@@ -6,7 +6,6 @@ use std::time::Duration;
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
-use trackmesh_protocol::validation::InvalidValue;
 
 use crate::{Action, CommandError, DirectorState, Session, SessionId};
 
@@ -14,9 +13,6 @@ const REQUESTS_PER_SECOND: u32 = 200;
 const BURST_REQUESTS: u32 = 2000;
 /// A change counts as one more request for each such number of operations.
 const OPERATIONS_PER_REQUEST: usize = 25;
-/// Bounds the time for which one change blocks the state machine. Admits storing and taking scenes
-/// of the greatest total size.
-const MAX_CHANGE_COST: usize = 250_000;
 const JOINS_PER_SECOND: u32 = 1;
 const BURST_JOINS: u32 = 20;
 
@@ -94,6 +90,9 @@ pub struct RateLimiter {
 
 impl RateLimiter {
     /// Admits all actions other than changes, edits and joins. A join must be authenticated.
+    ///
+    /// A refusal before the log cannot be the outcome of an idempotency key, because another
+    /// replica may admit the same request. So the only refusal here is one that clients retry.
     pub fn admit_action(
         &mut self,
         now: SessionTimestamp,
@@ -120,12 +119,6 @@ impl RateLimiter {
         };
         limits.check_request(now, session)?;
         limits.submitted_requests.record_request(now, cost);
-        if cost > MAX_CHANGE_COST {
-            let reason = format!(
-                "exceeds {MAX_CHANGE_COST}, with each scene counted by its entries; split the change"
-            );
-            return Err(InvalidValue::new("operations.cost", cost, reason).into());
-        }
         Ok(())
     }
 

@@ -16,6 +16,7 @@ pub mod layout;
 pub mod limits;
 pub mod manifest;
 pub mod measurement;
+pub mod name;
 pub mod operation;
 pub mod plan;
 pub mod route;

@@ -39,6 +39,9 @@ pub struct Host {
     /// A private host has links to relay nodes only.
     pub private: bool,
     pub layout: Layout,
+    /// The uplink limit that the crew has stated. Only dry runs use it.
+    #[serde(default)]
+    pub uplink_bps: Option<u64>,
 }
 
 impl Host {

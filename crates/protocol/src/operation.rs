@@ -17,6 +17,17 @@ pub enum Operation {
         #[serde(default)]
         private: bool,
     },
+    /// Changes only the fields that are present. A host whose role or privacy changes joins again.
+    UpdateHost {
+        host: String,
+        #[serde(default)]
+        role: Option<HostRole>,
+        #[serde(default)]
+        private: Option<bool>,
+        /// The uplink limit that dry runs assume while the host is not up; 0 removes it.
+        #[serde(default)]
+        uplink_bps: Option<u64>,
+    },
     /// Also removes the host's tracks and subscriptions, and revokes its invitation.
     RemoveHost {
         host: String,

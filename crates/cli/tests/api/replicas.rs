@@ -83,6 +83,29 @@ async fn each_kind_of_write_takes_effect_once_per_key() {
     }
 }
 
+#[tokio::test]
+async fn a_write_that_one_replica_refused_is_refused_by_all_once_it_would_be_valid() {
+    let (_directory, _group, clients) = start_group().await;
+    let change = ChangeRequest::from(vec![Operation::RemoveHost { host: "aoi".into() }]);
+    let invitation = InvitationRequest { host: "aoi".into(), expires_in_seconds: None };
+    let submit_writes = async |client: &DirectorClient| {
+        let with_key = |key| client.clone().with_idempotency_key(key);
+        let errors = [
+            with_key("invite").create_invitation("show", &invitation).await.unwrap_err(),
+            with_key("change").submit_change("show", &change).await.unwrap_err(),
+            with_key("early").submit_change("later", &build_change("aoi")).await.unwrap_err(),
+            with_key("end").end_session("later").await.unwrap_err(),
+        ];
+        errors.map(|error| error.to_string())
+    };
+    let expected = submit_writes(&clients[0]).await;
+    clients[0].submit_change("show", &build_change("aoi")).await.unwrap();
+    clients[0].create_session("later").await.unwrap();
+    for client in &clients {
+        assert_eq!(submit_writes(client).await, expected);
+    }
+}
+
 #[cfg(unix)]
 #[tokio::test]
 async fn the_client_passes_a_hung_replica_which_serves_no_stale_read_afterwards() {

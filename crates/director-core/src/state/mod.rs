@@ -4,11 +4,14 @@
 //! or snapshot that holds one does not delay later commands.
 
 mod bounded_log;
+mod changes;
 mod edit_store;
 mod edits;
 mod idempotency;
 mod membership;
 mod packed_operations;
+#[cfg(test)]
+mod request_tests;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -20,11 +23,15 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::name::{fold_name, validate_visible_name};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{validate_name, validate_range};
 
 pub use self::bounded_log::BoundedLog;
+pub(crate) use self::changes::{prepare_operations, validate_growth};
 pub use self::edit_store::{EditRecord, EditStore};
+use self::idempotency::RequestKey;
 pub use self::membership::{Member, MemberStatus, Uplink};
 pub use self::packed_operations::PackedOperations;
 pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
@@ -48,6 +55,8 @@ pub struct DirectorState {
     tokens: OrdMap<SecretHash, CrewToken>,
     /// The nonce of each `Action::ApplyOnce`.
     idempotency: idempotency::IdempotencyTable<[u64; 2]>,
+    #[serde(default)]
+    detached_keys: idempotency::DetachedKeys,
     clock_floor: SessionTimestamp,
 }
 
@@ -94,7 +103,7 @@ impl DirectorState {
     }
 
     /// Returns the result and the session that the command created, changed or ended.
-    /// An error changes nothing but the clock floor and the rules version.
+    /// An error changes nothing but the clock floor, the rules version and an idempotency key.
     pub fn apply_command(&mut self, command: &Command) -> (CommandResult, Option<SessionId>) {
         self.clock_floor = self.clock_floor.max(command.timestamp);
         self.rules_version = self.rules_version.max(command.rules_version);
@@ -115,44 +124,44 @@ impl DirectorState {
     fn apply_action(&mut self, now: SessionTimestamp, command: &Command) -> Outcome {
         self.check_token(command.token_hash)?;
         match &command.action {
-            Action::CreateSession { session } => self.create_session(now, session),
-            Action::EndSession { session } => self.end_session(session),
-            Action::CreateToken { hash, token } => self.create_token(*hash, token),
+            Action::CreateSession { session } => {
+                let names = self.session_ids.keys().map(|name| &**name);
+                validate_new_name(command, "session", session, names)?;
+                self.create_session(now, session)
+            }
+            Action::EndSession { session } => self.end_session(command, session),
+            Action::CreateToken { hash, token } => {
+                let names = self.list_tokens().map(|token| &*token.name);
+                validate_new_name(command, "token", &token.name, names)?;
+                self.create_token(*hash, token)
+            }
             Action::RevokeToken { name } => self.revoke_token(name),
             Action::CreateInvitation { session, host, hash, expires_at } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
-                    session.create_invitation(host, *hash, *expires_at)
+                    let host = session.spell_name(Manifest::spell_host, host);
+                    session.create_invitation(&host, *hash, *expires_at)
                 })
             }
             Action::RevokeInvitation { session, host } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
-                    session.revoke_invitation(host)
+                    session.revoke_invitation(&session.spell_name(Manifest::spell_host, host))
                 })
             }
             Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
-                let command = Command { token_hash: None, action: (**action).clone(), ..*command };
-                let (mut table, mut session) = (self.idempotency.clone(), None);
-                let nonce = table.get_or_insert(now, idempotency_key, request_hash, || {
-                    (_, session) = self.apply_action(now, &command)?;
-                    Ok(*nonce)
-                })?;
-                self.idempotency = table;
-                Ok((Response::AppliedOnce { nonce }, session))
+                let key = RequestKey::new(idempotency_key, request_hash)?;
+                self.apply_action_once(command, &key, *nonce, action)
             }
             Action::ChangeManifest { request, operations, expected_version } => self
-                .update_session(command, self.resolve_session(&request.session)?, |session| {
-                    session.apply_once(request, &(operations, expected_version), |session| {
-                        session.change_manifest(&request.author, operations, *expected_version)
-                    })
+                .apply_request_once(command, request, &(operations, expected_version), |session| {
+                    session.save_change(&request.author, operations, *expected_version)
                 }),
             Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us } => {
-                self.update_session(command, self.resolve_session(&request.session)?, |session| {
-                    session.apply_once(request, &(track, target, operation), |session| {
-                        let now_us =
-                            command.timestamp.0.saturating_add_signed(*publisher_clock_lead_us);
-                        let target = edits::resolve_target(*target, SessionTimestamp(now_us))?;
-                        session.submit_edit(&request.author, track, target, *operation)
-                    })
+                self.apply_request_once(command, request, &(track, target, operation), |session| {
+                    let now_us =
+                        command.timestamp.0.saturating_add_signed(*publisher_clock_lead_us);
+                    let target = edits::resolve_target(*target, SessionTimestamp(now_us))?;
+                    let track = session.spell_name(Manifest::spell_track, track);
+                    session.submit_edit(&request.author, &track, target, *operation)
                 })
             }
             Action::Join { session, credentials, nonce, addresses } => {
@@ -222,8 +231,12 @@ impl DirectorState {
         Ok((Response::Done, Some(id)))
     }
 
-    fn end_session(&mut self, name: &str) -> Outcome {
+    fn end_session(&mut self, command: &Command, name: &str) -> Outcome {
         let id = self.resolve_session(name)?;
+        if command.rules_version >= RulesVersion::V2 {
+            let table = self.sessions[&id].idempotency.clone();
+            self.detached_keys.insert_table(self.clock_floor, name, table);
+        }
         self.session_ids.remove(name);
         self.sessions.remove(&id);
         self.remove_tokens(|token| token.role.get_session() == Some(name));
@@ -257,5 +270,23 @@ impl DirectorState {
             self.tokens.remove(hash);
         }
         tokens.len() - self.tokens.len()
+    }
+}
+
+/// Fails if `name` is invisible, or looks like one of `existing_names`.
+fn validate_new_name<'a>(
+    command: &Command,
+    parameter: &str,
+    name: &str,
+    mut existing_names: impl Iterator<Item = &'a str>,
+) -> Result<(), CommandError> {
+    if command.rules_version < RulesVersion::V2 {
+        return Ok(());
+    }
+    validate_visible_name(parameter, name)?;
+    let folded_name = fold_name(name);
+    match existing_names.find(|other| fold_name(other) == folded_name) {
+        Some(other) => Err(CommandError::already_exists(parameter, other)),
+        None => Ok(()),
     }
 }

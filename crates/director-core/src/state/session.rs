@@ -190,7 +190,8 @@ impl Session {
             author: author.to_owned(),
             operations: operations.into(),
         };
-        self.history.push(version, record, 1 + operations.len());
+        let weight = 1 + operations.len() + record.operations.count_size_weight(self.rules_version);
+        self.history.push(version, record, weight);
         let update = SessionUpdate::ManifestChanged { version, operations: operations.clone() };
         self.log_update(Audience::All, update);
         Ok(Receipt::Change { version })

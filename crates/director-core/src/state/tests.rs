@@ -51,8 +51,8 @@ fn refused_commands_change_nothing() {
     let remove_host = json!({"op": "remove_host", "host": "h0"});
     let delta = PlanDelta { base_version: 7, ..PlanDelta::default() };
     let cases = [
-        (create_change(Some("key"), Some(1), json!([remove_host])), "expected_version=1"),
-        (create_change(Some("key"), None, json!([remove_host, remove_host])), "operations[1]"),
+        (create_change(None, Some(1), json!([remove_host])), "expected_version=1"),
+        (create_change(None, None, json!([remove_host, remove_host])), "operations[1]"),
         (Action::CreateSession { session: SESSION_NAME.into() }, "already exists"),
         (Action::CommitPlan { session: SESSION_ID, delta, uplinks: [].into() }, "base_version=7"),
     ];
@@ -194,8 +194,7 @@ fn rate_limiter_counts_a_scene_by_its_entries() {
         (0..5000).map(|_| limiter.admit_action(replica.timestamp, &replica.state, &change));
     assert_eq!(results.flatten().count(), 2000_usize.div_ceil(3));
 
-    let result =
-        RateLimiter::default().admit_action(replica.timestamp, &replica.state, &create_takes(6000));
+    let result = replica.apply_action(create_takes(6000));
     assert!(result.unwrap_err().to_string().contains("exceeds 250000"));
 }
 

@@ -15,6 +15,7 @@ pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
         CommandError::NotFound { .. } => (404, "not_found"),
         CommandError::AlreadyExists { .. } => (409, "already_exists"),
         CommandError::VersionConflict { .. } => (409, "version_conflict"),
+        CommandError::EditExpired(_) => (410, "edit_expired"),
         CommandError::InvalidValue(_) => (422, "invalid_value"),
         CommandError::InvalidChange(_) => (422, "invalid_change"),
         CommandError::IdempotencyConflict(_) => (422, "idempotency_key_reused"),

@@ -95,7 +95,13 @@ impl Session {
         let private = id.0 < self.parameters.private_count;
         self.manifest.hosts.insert(
             id,
-            Host { name: format!("host{id}"), role, private, layout: Default::default() },
+            Host {
+                name: format!("host{id}"),
+                role,
+                private,
+                layout: Default::default(),
+                uplink_bps: None,
+            },
         );
         let measurement = HostMeasurement {
             uplink_limit_bps: uplink_bps,

@@ -30,6 +30,9 @@ pub struct HostView {
     pub role: HostRole,
     pub private: bool,
     pub layout: Layout,
+    /// The uplink limit that dry runs assume while the host is not up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_bps: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -58,6 +61,7 @@ impl From<&Manifest> for ManifestView {
             role: host.role,
             private: host.private,
             layout: host.layout.clone(),
+            uplink_bps: host.uplink_bps,
         });
         let tracks = manifest.tracks.values().map(|track| TrackView {
             track: track.name.clone(),

@@ -26,7 +26,9 @@ impl Manifest {
             }
             Operation::TakeScene { name } => scene_sizes.get(name).copied().unwrap_or(1),
             Operation::SetLayout { layout, .. } => 1 + layout.slots.len(),
-            Operation::RemoveHost { .. } | Operation::RemoveTrack { .. } => 1 + scan_cost,
+            Operation::UpdateHost { role: Some(_), .. }
+            | Operation::RemoveHost { .. }
+            | Operation::RemoveTrack { .. } => 1 + scan_cost,
             _ => 1,
         });
         scan_cost + costs.sum::<usize>()

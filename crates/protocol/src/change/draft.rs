@@ -10,6 +10,7 @@ use crate::operation::Operation;
 use crate::validation::{InvalidValue, validate_name, validate_range};
 
 const MAX_BITRATE_BPS: u64 = 1_000_000_000;
+const MAX_UPLINK_BPS: u64 = 1_000_000_000_000;
 
 pub(super) type Result<T = ()> = std::result::Result<T, InvalidValue>;
 
@@ -32,6 +33,9 @@ impl<'a> Draft<'a> {
     pub fn apply_operation(&mut self, operation: &'a Operation) -> Result {
         match operation {
             Operation::AddHost { host, role, private } => self.add_host(host, *role, *private),
+            Operation::UpdateHost { host, role, private, uplink_bps } => {
+                self.update_host(host, *role, *private, *uplink_bps)
+            }
             Operation::RemoveHost { host } => self.remove_host(host),
             Operation::AddTrack { track, kind, bitrate_bps, renditions } => {
                 self.add_track(track, *kind)?;
@@ -106,9 +110,45 @@ impl<'a> Draft<'a> {
         }
         validate_range("host_id", id.0, 0..=u32::MAX - 1)?;
         self.manifest.next_host_id.0 += 1;
-        let host = Host { name: name.to_owned(), role, private, layout: Layout::default() };
+        let host = Host {
+            name: name.to_owned(),
+            role,
+            private,
+            layout: Layout::default(),
+            uplink_bps: None,
+        };
         self.manifest.hosts.insert(id, host);
         Ok(())
+    }
+
+    fn update_host(
+        &mut self,
+        name: &str,
+        role: Option<HostRole>,
+        private: Option<bool>,
+        uplink_bps: Option<u64>,
+    ) -> Result {
+        let id = self.resolve_host(name)?;
+        if role == Some(HostRole::Relay) && self.has_media(id, name) {
+            let reason =
+                "has tracks or subscriptions, now or in a scene, which a relay node cannot";
+            return Err(InvalidValue::new("host", name, reason));
+        }
+        let host = self.manifest.hosts.get_mut(&id).expect("host_ids lists existing hosts only");
+        host.role = role.unwrap_or(host.role);
+        host.private = private.unwrap_or(host.private);
+        if let Some(uplink_bps) = uplink_bps {
+            validate_range("uplink_bps", uplink_bps, 0..=MAX_UPLINK_BPS)?;
+            host.uplink_bps = (uplink_bps > 0).then_some(uplink_bps);
+        }
+        Ok(())
+    }
+
+    fn has_media(&self, id: HostId, name: &str) -> bool {
+        let Manifest { tracks, scenes, .. } = &self.manifest;
+        let mut scene_hosts = scenes.values().filter_map(|scene| scene.hosts.get(name));
+        tracks.values().any(|track| track.publisher == id || track.subscriptions.contains_key(&id))
+            || scene_hosts.any(|host| !host.subscriptions.is_empty())
     }
 
     fn remove_host(&mut self, name: &str) -> Result {

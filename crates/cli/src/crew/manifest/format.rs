@@ -93,6 +93,15 @@ pub(super) fn format_operation(operation: &Operation) -> String {
         Operation::AddHost { host, role, private } => {
             format!("add {}{} {host}", if *private { "private " } else { "" }, format_scalar(role))
         }
+        Operation::UpdateHost { host, role, private, uplink_bps } => {
+            let settings = [
+                role.map(|role| format!("role={}", format_scalar(role))),
+                private.map(|private| format!("private={private}")),
+                uplink_bps.map(|bps| format!("uplink={}", Bitrate(bps))),
+            ];
+            let settings = Vec::from_iter(settings.into_iter().flatten());
+            format!("set host {host} to {}", settings.join(", "))
+        }
         Operation::RemoveHost { host } => format!("remove host {host}"),
         Operation::AddTrack { track, kind, bitrate_bps, renditions } => {
             let bitrates = format_bitrates(*bitrate_bps, renditions);

@@ -1,0 +1,167 @@
+//! Idempotency keys, names and size limits of crew requests.
+
+use serde_json::{Value, json};
+use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::edit::EditOperation;
+
+use super::*;
+use crate::test_harness::*;
+
+fn create_session_action(session: &str) -> Action {
+    Action::CreateSession { session: session.into() }
+}
+
+fn try_change(replica: &mut Replica, operations: Value) -> Result<Response, String> {
+    replica.apply_action(create_change(None, None, operations)).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_refusal_is_the_result_of_its_key_also_after_a_snapshot() {
+    let mut replica = Replica::new(2);
+    let invitation = Action::RevokeInvitation { session: SESSION_NAME.into(), host: "new".into() };
+    let actions = [
+        create_change(Some("invalid"), None, json!([{"op": "remove_host", "host": "new"}])),
+        create_change(Some("conflict"), Some(3), create_subscribe_operations()),
+        Action::ApplyOnce {
+            idempotency_key: "invitation".into(),
+            request_hash: SecretHash([0; 32]),
+            nonce: [0; 2],
+            action: Box::new(invitation),
+        },
+    ];
+    let submit_requests = |replica: &mut Replica| {
+        let errors = actions.clone().map(|action| replica.apply_action(action).unwrap_err());
+        (errors, replica.submit_edit(Some("edit"), "new/voice", EditOperation::Mute).unwrap_err())
+    };
+    let expected = submit_requests(&mut replica);
+    replica.change_manifest(json!([{"op": "add_host", "host": "new"},
+        {"op": "add_track", "track": "new/voice", "kind": "audio", "bitrate_bps": 64_000}]));
+    replica.state = decode(&encode_stored(&replica.state)).unwrap();
+
+    assert_eq!(submit_requests(&mut replica), expected);
+    let corrected = create_change(Some("conflict"), None, create_subscribe_operations());
+    assert_eq!(
+        replica.apply_action(corrected),
+        Err(CommandError::IdempotencyConflict("conflict".into()))
+    );
+    assert_eq!(replica.get_session().manifest.version, 3);
+}
+
+#[test]
+fn a_delayed_attempt_does_not_change_a_later_session_of_the_same_name() {
+    let mut replica = Replica::new(0);
+    let add_host =
+        |key, host| create_change(Some(key), None, json!([{"op": "add_host", "host": host}]));
+    let saved = replica.apply_action(add_host("saved", "aoi"));
+    replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+    let refused = replica.apply_action(add_host("refused", "ren"));
+    assert_eq!(refused, Err(CommandError::not_found("session", SESSION_NAME)));
+    replica.apply_action(create_session_action(SESSION_NAME)).unwrap();
+
+    assert_eq!(replica.apply_action(add_host("saved", "aoi")), saved);
+    assert_eq!(replica.apply_action(add_host("refused", "ren")), refused);
+    assert_eq!(replica.state.find_session(SESSION_NAME).unwrap().manifest.version, 0);
+    assert_eq!(
+        replica.apply_action(add_host("saved", "mio")),
+        Ok(Response::Changed { version: 1 })
+    );
+}
+
+#[test]
+fn another_spelling_names_the_same_host_track_or_scene() {
+    let mut replica = Replica::new(1);
+    let [stored, other] = ["ガク", "カ\u{3099}ク"];
+    let layout = json!({"slots": [{"name": "main", "source": format!("{other}/{other}")}]});
+    replica.change_manifest(json!([
+        {"op": "add_host", "host": stored},
+        {"op": "add_track", "track": format!("{other}/{stored}"), "kind": "video", "bitrate_bps": 1},
+        {"op": "set_scene", "name": stored, "scene": {"hosts": {"h0": {"layout": layout}}}},
+        {"op": "take_scene", "name": other},
+    ]));
+    let edit = replica.submit_edit(None, &format!("{other}/{other}"), EditOperation::Blank);
+    let manifest = replica.get_session().manifest.clone();
+    assert_eq!(manifest.tracks[&edit.unwrap().track].name, "ガク/ガク");
+    let slots = &manifest.hosts.values().next().unwrap().layout.slots;
+    assert_eq!(slots[0].source.as_deref(), Some("ガク/ガク"));
+
+    let slots = json!([{"name": stored}, {"name": other}]);
+    for (operation, expected) in [
+        (json!({"op": "add_host", "host": other}), "host=\"ガク\" already exists"),
+        (json!({"op": "add_host", "host": "h0\u{200b}"}), "host=\"h0\" already exists"),
+        (json!({"op": "add_host", "host": "\u{200b}"}), "visible character"),
+        (
+            json!({"op": "add_track", "track": "h0/\u{3164}", "kind": "audio", "bitrate_bps": 1}),
+            "visible",
+        ),
+        (json!({"op": "set_scene", "name": "\u{feff}", "scene": {"hosts": {}}}), "visible"),
+        (json!({"op": "set_layout", "host": "h0", "layout": {"slots": slots}}), "looks like"),
+    ] {
+        let message = try_change(&mut replica, json!([operation])).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+    for (session, expected) in [("ｓhow", "already exists"), ("\u{200b}", "visible character")] {
+        let message = replica.apply_action(create_session_action(session)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn two_spellings_that_the_first_rules_stored_stay_two_hosts() {
+    let mut replica = Replica::new(0);
+    let names = ["é", "e\u{301}", "\u{200b}"];
+    let action =
+        create_change(None, None, json!(names.map(|host| json!({"op": "add_host", "host": host}))));
+    let command =
+        Command { rules_version: RulesVersion::V1, ..Command::new(replica.timestamp, action) };
+    replica.state.apply_command(&command).0.unwrap();
+    for host in names {
+        let track = format!("{host}/voice");
+        replica.change_manifest(
+            json!([{"op": "add_track", "track": track, "kind": "audio", "bitrate_bps": 1}]),
+        );
+        assert!(replica.get_session().manifest.find_track(&track).is_some());
+    }
+}
+
+#[test]
+fn a_session_has_at_most_100_000_subscriptions() {
+    let mut replica = Replica::new(250);
+    let subscribe_all = |track: String| {
+        let hosts = (0..250).map(|index| format!("h{index}"));
+        let subscribers = hosts.filter(|host| track.split('/').next() != Some(host));
+        Vec::from_iter(
+            subscribers.map(|host| json!({"op": "subscribe", "host": host, "track": track})),
+        )
+    };
+    let mut subscribe_to_hosts = |range: std::ops::Range<u32>| {
+        let tracks =
+            range.flat_map(|index| ["video", "audio"].map(|kind| format!("h{index}/{kind}")));
+        try_change(&mut replica, tracks.flat_map(subscribe_all).collect())
+    };
+    for start in (0..200).step_by(40) {
+        subscribe_to_hosts(start..start + 40).unwrap();
+    }
+    assert_eq!(
+        subscribe_to_hosts(200..201).unwrap_err(),
+        "subscription_count=100098 exceeds the limit of 100000 per session"
+    );
+}
+
+#[test]
+fn the_history_and_the_scenes_are_bounded_in_bytes() {
+    let mut replica = Replica::new(40);
+    let create_slot = |index: u32| json!({"name": index.to_string(), "label": "x".repeat(512)});
+    let host = json!({"layout": {"slots": Vec::from_iter((0..128).map(create_slot))}});
+    let hosts: serde_json::Map<_, _> =
+        (0..40).map(|index| (format!("h{index}"), host.clone())).collect();
+    let error = (0..19).find_map(|index: u32| {
+        let name = index.to_string();
+        try_change(
+            &mut replica,
+            json!([{"op": "set_scene", "name": name, "scene": {"hosts": hosts}}]),
+        )
+        .err()
+    });
+    assert!(error.unwrap().contains("layout_and_scene_text_bytes"));
+    assert!(replica.get_session().history.list_after(0).count() <= 7);
+}
