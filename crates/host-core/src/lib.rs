@@ -17,6 +17,7 @@ mod host;
 mod links;
 pub mod message;
 mod publish;
+mod reader_cursor;
 mod relay;
 mod segment;
 mod status;
@@ -26,6 +27,7 @@ pub use event::{DeliveredFrame, HostEvent, TraceEvent};
 pub use host::{HostConfig, HostCore, Neighbor, Topology};
 pub use message::RepairCause;
 pub use publish::{LocalFrame, PublishError, PublishReceipt};
+pub use reader_cursor::{ReadableFrame, ReaderCursor};
 pub use status::{HostCounters, HostStatus, PeerStatus};
 pub use trackmesh_transport::{
     DatagramError, MAX_DATAGRAM_BYTES, PeerPath, Transmit, TransportCounters, compute_ip_bytes,

@@ -1,14 +1,11 @@
 //! One local consumer's view of the delivered frames.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tokio::sync::broadcast::{self, error::RecvError};
-use trackmesh_host_core::DeliveredFrame;
-use trackmesh_protocol::ids::Incarnation;
-use trackmesh_protocol::limits::{MAX_HOSTS_PER_SESSION, MAX_TRACKS_PER_HOST};
-use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_host_core::{DeliveredFrame, ReadableFrame, ReaderCursor};
 
 use crate::driver::Call;
 use crate::handle::{HostError, HostHandle};
@@ -28,8 +25,7 @@ pub struct FrameReader {
     origin: FrameOrigin,
     frames: broadcast::Receiver<Arc<DeliveredFrame>>,
     track_filter: BTreeSet<String>,
-    /// The frame of each track that would follow without a gap.
-    next_positions: HashMap<Arc<str>, (Incarnation, u64)>,
+    cursor: ReaderCursor,
 }
 
 impl FrameReader {
@@ -56,7 +52,7 @@ impl FrameReader {
             origin,
             frames,
             track_filter,
-            next_positions: HashMap::new(),
+            cursor: ReaderCursor::default(),
         })
     }
 
@@ -65,8 +61,18 @@ impl FrameReader {
         loop {
             let dropped_count = match self.frames.recv().await {
                 Ok(frame) if !self.matches_filter(&frame.metadata.track) => continue,
-                Ok(frame) if self.host.clock.now() > frame.expires_at => 1,
-                Ok(frame) => return Some(self.mark_gap(Arc::unwrap_or_clone(frame))),
+                Ok(frame) => match self
+                    .cursor
+                    .accept_frame(self.host.clock.now(), Arc::unwrap_or_clone(frame))
+                {
+                    Some(ReadableFrame { frame, needs_keyframe }) => {
+                        if needs_keyframe {
+                            self.request_keyframe(frame.metadata.track.clone());
+                        }
+                        return Some(frame);
+                    }
+                    None => 1,
+                },
                 Err(RecvError::Lagged(count)) => count,
                 Err(RecvError::Closed) => return None,
             };
@@ -90,23 +96,5 @@ impl FrameReader {
 
     fn matches_filter(&self, track: &str) -> bool {
         self.track_filter.is_empty() || self.track_filter.contains(track)
-    }
-
-    /// Sets `gap` if this reader lacks the preceding frame, and requests the keyframe that its
-    /// decoder then needs. The host core does both for the gaps that all readers share.
-    fn mark_gap(&mut self, mut frame: DeliveredFrame) -> DeliveredFrame {
-        if self.next_positions.len() > MAX_HOSTS_PER_SESSION * MAX_TRACKS_PER_HOST {
-            self.next_positions.clear();
-        }
-        let metadata = &mut frame.metadata;
-        let next = (metadata.incarnation, metadata.sequence.wrapping_add(1));
-        let expected = self.next_positions.insert(metadata.track.clone(), next);
-        let has_gap =
-            metadata.sequence > 0 && expected != Some((metadata.incarnation, metadata.sequence));
-        if has_gap && !metadata.gap && !metadata.keyframe && frame.kind == TrackKind::Video {
-            self.request_keyframe(metadata.track.clone());
-        }
-        metadata.gap |= has_gap;
-        frame
     }
 }

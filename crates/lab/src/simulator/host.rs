@@ -1,13 +1,15 @@
 //! One host machine: its process, clock, socket and frame reader.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use rand::RngExt;
 use trackmesh_checker::{Event, HostIndex};
-use trackmesh_host_core::{DeliveredFrame, HostConfig, HostCore, HostEvent};
+use trackmesh_host_core::{
+    DeliveredFrame, HostConfig, HostCore, HostEvent, ReadableFrame, ReaderCursor,
+};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::PrivateKey;
@@ -26,6 +28,8 @@ use crate::workload::CapturedFrame;
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// A paused host keeps datagrams and frames until it has this many inputs.
 const MAX_BACKLOG_LENGTH: usize = 2048;
+/// A stalled reader loses the oldest frames beyond this count.
+const MAX_UNREAD_FRAMES: usize = 1024;
 const MAX_CONSECUTIVE_TIMEOUTS: usize = 16;
 const RECENT_SAMPLE_COUNT: usize = (2_000_000 / SAMPLE_INTERVAL_US) as usize;
 
@@ -62,8 +66,7 @@ pub(super) struct SimulatedHost {
     backlog: Vec<HostInput>,
     reader_stall_count: u32,
     unread_frames: VecDeque<DeliveredFrame>,
-    /// Tracks whose latest frame expired unread. The next one is flagged as following a gap.
-    skipped_tracks: BTreeSet<Arc<str>>,
+    cursor: ReaderCursor,
     transmit_buffer: Vec<u8>,
     /// The uplink's byte count at each recent sample, oldest first.
     sent_byte_samples: VecDeque<u64>,
@@ -87,7 +90,7 @@ impl SimulatedHost {
             backlog: Vec::new(),
             reader_stall_count: 0,
             unread_frames: VecDeque::new(),
-            skipped_tracks: BTreeSet::new(),
+            cursor: ReaderCursor::default(),
             transmit_buffer: Vec::new(),
             sent_byte_samples: vec![0; RECENT_SAMPLE_COUNT].into(),
         };
@@ -114,6 +117,7 @@ impl SimulatedHost {
         self.core = Some(Box::new(HostCore::new(config, self.read_clock(world))));
         self.backlog.clear();
         self.unread_frames.clear();
+        self.cursor = ReaderCursor::default();
         self.director.start_connecting(world);
     }
 
@@ -275,6 +279,9 @@ impl SimulatedHost {
                     .record_manifest_digest(world.workload.hosts[host as usize].session, &manifest);
             }
             HostEvent::Frame(frame) => {
+                if self.unread_frames.len() == MAX_UNREAD_FRAMES {
+                    self.unread_frames.pop_front();
+                }
                 self.unread_frames.push_back(frame);
                 self.read_frames(world);
             }
@@ -305,18 +312,18 @@ impl SimulatedHost {
 
     fn read_frames(&mut self, world: &mut World) {
         let now = self.read_clock(world);
-        let is_reading = self.reader_stall_count == 0;
-        while let Some(mut frame) =
-            self.unread_frames.pop_front_if(|frame| is_reading || frame.expires_at < now)
-        {
-            if frame.expires_at < now {
-                self.skipped_tracks.insert(frame.metadata.track);
-            } else {
-                frame.metadata.gap |= self.skipped_tracks.remove(&frame.metadata.track);
-                let event =
-                    world.workload.describe_delivery(self.index, &frame.metadata, &frame.payload);
-                self.record_event(world, event);
+        while let Some(frame) = self.unread_frames.pop_front_if(|_| self.reader_stall_count == 0) {
+            let Some(ReadableFrame { frame, needs_keyframe }) =
+                self.cursor.accept_frame(now, frame)
+            else {
+                continue;
+            };
+            if let Some(core) = self.core.as_mut().filter(|_| needs_keyframe) {
+                core.request_keyframe(now, &frame.metadata.track);
             }
+            let event =
+                world.workload.describe_delivery(self.index, &frame.metadata, &frame.payload);
+            self.record_event(world, event);
         }
     }
 
