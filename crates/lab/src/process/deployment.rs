@@ -49,7 +49,7 @@ impl Deployment {
     ) -> anyhow::Result<Self> {
         let count_faults =
             |expected| workload.list_fault_kinds().filter(|&kind| kind == expected).count();
-        let mut replica_network = ReplicaNetwork::default();
+        let mut replica_network = ReplicaNetwork::start();
         let advertise = |replica, address| match count_faults(FaultKind::DirectorPartition)
             + count_faults(FaultKind::Partition)
         {

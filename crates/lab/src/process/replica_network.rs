@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::cluster::operating_system::list_tcp_ports;
 use crate::emulator::{LinkCondition, TcpProxy};
+
+const QUEUE_CAPACITY: usize = 4096;
 
 struct Connection {
     client_port: u16,
@@ -16,50 +17,71 @@ struct Connection {
     condition: watch::Sender<LinkCondition>,
 }
 
-#[derive(Default)]
-struct PartitionState {
-    connections: Vec<Connection>,
-    /// The process ID by replica index. It identifies the connections that the replica opened.
-    isolated_replicas: BTreeMap<usize, Option<u32>>,
+enum Update {
+    Connected(Connection),
+    /// The replica's process ID identifies the connections that it opened.
+    Isolated(usize, Option<u32>),
+    Reconnected(usize),
 }
 
-impl PartitionState {
-    fn update_conditions(&mut self) {
-        self.connections.retain(|connection| !connection.condition.is_closed());
-        let pids = self.isolated_replicas.values().flatten();
+/// Blocks the connections of isolated replicas until `updates` is closed. Needs its own thread,
+/// because `list_tcp_ports` can block for over 100 ms, which would delay the run's frames.
+fn apply_updates(updates: Receiver<Update>, list_tcp_ports: impl Fn(u32) -> Option<Vec<u16>>) {
+    let (mut connections, mut isolated_replicas) = (Vec::new(), BTreeMap::new());
+    while let Ok(first_update) = updates.recv() {
+        for update in std::iter::once(first_update).chain(updates.try_iter()) {
+            match update {
+                Update::Connected(connection) => connections.push(connection),
+                Update::Isolated(replica, pid) => _ = isolated_replicas.insert(replica, pid),
+                Update::Reconnected(replica) => _ = isolated_replicas.remove(&replica),
+            }
+        }
+        connections.retain(|connection| !connection.condition.is_closed());
+        let pids = isolated_replicas.values().flatten();
         let isolated_ports: Vec<_> =
             pids.filter_map(|&pid| list_tcp_ports(pid)).flatten().collect();
-        for connection in &self.connections {
-            let blocked = self.isolated_replicas.contains_key(&connection.server_replica)
+        for connection in &connections {
+            let blocked = isolated_replicas.contains_key(&connection.server_replica)
                 || isolated_ports.contains(&connection.client_port);
             connection.condition.send_modify(|link| link.blocked = blocked);
         }
     }
 }
 
-#[derive(Default)]
 pub(super) struct ReplicaNetwork {
     proxies: Vec<TcpProxy>,
-    state: Arc<Mutex<PartitionState>>,
+    updates: SyncSender<Update>,
 }
 
 impl ReplicaNetwork {
+    pub fn start() -> Self {
+        Self::start_with_lookup(list_tcp_ports)
+    }
+
+    fn start_with_lookup(
+        list_tcp_ports: impl Fn(u32) -> Option<Vec<u16>> + Send + 'static,
+    ) -> Self {
+        let (updates, receiver) = sync_channel(QUEUE_CAPACITY);
+        std::thread::spawn(move || apply_updates(receiver, list_tcp_ports));
+        Self { proxies: Vec::new(), updates }
+    }
+
     /// Returns the address that the replica advertises.
     pub fn add_replica(
         &mut self,
         server_replica: usize,
         address: SocketAddr,
     ) -> anyhow::Result<SocketAddr> {
-        let state = self.state.clone();
+        let updates = self.updates.clone();
         let watch_condition = move |client_address: SocketAddr| {
-            let (condition, receiver) = watch::channel(LinkCondition::default());
-            let mut state = state.lock();
-            state.connections.push(Connection {
-                client_port: client_address.port(),
-                server_replica,
-                condition,
-            });
-            state.update_conditions();
+            // The connection may come from an isolated replica.
+            let (condition, receiver) =
+                watch::channel(LinkCondition { blocked: true, ..LinkCondition::default() });
+            let client_port = client_address.port();
+            send_update(
+                &updates,
+                Update::Connected(Connection { client_port, server_replica, condition }),
+            );
             receiver
         };
         let proxy = TcpProxy::start(address, watch_condition, drop)?;
@@ -69,14 +91,17 @@ impl ReplicaNetwork {
     }
 
     pub fn isolate_replica(&self, replica: usize, pid: Option<u32>) {
-        let mut state = self.state.lock();
-        state.isolated_replicas.insert(replica, pid);
-        state.update_conditions();
+        send_update(&self.updates, Update::Isolated(replica, pid));
     }
 
     pub fn reconnect_replica(&self, replica: usize) {
-        let mut state = self.state.lock();
-        state.isolated_replicas.remove(&replica);
-        state.update_conditions();
+        send_update(&self.updates, Update::Reconnected(replica));
     }
 }
+
+fn send_update(updates: &SyncSender<Update>, update: Update) {
+    updates.send(update).expect("apply_updates runs while a sender exists");
+}
+
+#[cfg(test)]
+mod tests;
