@@ -1,5 +1,5 @@
 use super::*;
-use crate::workload::{Action, FrameSource, Workload};
+use crate::workload::{Action, EditTarget, FrameSource, Workload};
 
 fn expand_text(text: &str) -> Result<Workload> {
     Scenario::parse_toml("test", text)?.expand(1, &Overrides::default())
@@ -36,7 +36,7 @@ fn documented_examples_expand() {
     let manual = include_str!("../../../../docs/scenarios.md");
     let examples = manual.split("```toml").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let host_counts: Vec<_> = examples.map(|text| expand_text(text).unwrap().hosts.len()).collect();
-    assert_eq!(host_counts, [20, 3]);
+    assert_eq!(host_counts, [20, 3, 40]);
 }
 
 #[test]
@@ -74,6 +74,21 @@ fn operations_and_faults_with_a_value_ignore_letter_case() {
 }
 
 #[test]
+fn an_edit_with_a_count_expands_to_a_list() {
+    let text = "[[sessions]]
+        hosts.a = {}
+        tracks.'a/voice'.kind = 'audio'
+        edits = [{ at = '1s', track = 'a/voice', operation.type = 'mute', offset_ms = 100, count = 3, interval = '20ms', target_step_ms = 5 }]";
+    let workload = expand_text(text).unwrap();
+    let edits = Vec::from_iter(workload.list_edits().map(|(time_us, edit)| (time_us, edit.target)));
+    let expected = [(4_000_000, 100_000), (4_020_000, 105_000), (4_040_000, 110_000)];
+    assert_eq!(
+        edits,
+        expected.map(|(time_us, offset_us)| (time_us, EditTarget::OffsetUs(offset_us)))
+    );
+}
+
+#[test]
 fn errors_name_the_parameter() {
     let excessive_gain = "[[sessions]]
         generator = {}
@@ -86,6 +101,12 @@ fn errors_name_the_parameter() {
         ("faults = [{ at = '1s', kind = 'hang', victim.host = 'absent' }]", "host=\"absent\""),
         ("faults = [{ at = '1s', kind = 'hang', victim = 'leader' }]", "victim=Leader"),
         ("faults = [{ at = '40s', kind = 'hang' }]", "at=40s"),
+        ("faults = [{ at = '1s', kind = 'partition' }]", "kind=partition needs victims"),
+        (
+            "faults = [{ at = '1s', kind = 'hang', victims = ['random', 'leader'] }]",
+            "victim=Leader",
+        ),
+        ("faults = [{ at = '1s', kind = 'director_restore', victim = 'leader' }]", "victim=Leader"),
     ] {
         let message = format!("{:#}", expand_text(text).unwrap_err());
         assert!(message.contains(expected), "{message}");

@@ -52,6 +52,21 @@ impl Fixture {
 }
 
 #[test]
+fn a_partition_isolates_the_side_without_a_majority_of_the_replicas() {
+    let isolate_group = |replicas: &[usize]| {
+        let hosts = [Victim::Host("host-00".into()), Victim::ChildOfPrevious];
+        let victims = hosts.into_iter().chain(replicas.iter().copied().map(Victim::Replica));
+        Fixture::new(1)
+            .start_fault(FaultKind::Partition, Victim::Group(victims.collect()), None)
+            .unwrap()
+    };
+    let group = IsolatedNodes { hosts: [0, 1].into(), replicas: [2].into() };
+    assert_eq!(isolate_group(&[2]), FaultTarget::Partition(group));
+    let others = IsolatedNodes { hosts: [2, 3, 4].into(), replicas: [0].into() };
+    assert_eq!(isolate_group(&[1, 2]), FaultTarget::Partition(others));
+}
+
+#[test]
 fn each_role_selects_its_host() {
     for (seed, victim, expected_host) in [
         (1, Victim::BusiestRelay, 1),

@@ -238,10 +238,15 @@ fn other_faults_are_no_slow_downlink() {
 #[test]
 #[ignore = "takes about 10 minutes; prints the cases of journal/downlink-estimator.md"]
 fn slow_downlink_is_detected_in_sessions_of_up_to_40_hosts() {
+    let mut false_estimate_count = 0;
     for seed in 1..=300 {
         let (load, capacity_bps, outcome) = run_slow_downlink(seed, &ALL_HOST_COUNTS);
         let description = format!("seed={seed} {load:?} capacity_bps={capacity_bps}");
-        println!("{description} {outcome:?}\n{:?}", run_other_fault(seed, &ALL_HOST_COUNTS));
+        let (other_fault, decrease_count) = run_other_fault(seed, &ALL_HOST_COUNTS);
+        println!("{description} {outcome:?}\n{other_fault} decrease_count={decrease_count}");
         assert_detection(&outcome, &description);
+        false_estimate_count += usize::from(decrease_count > 0);
     }
+    // The journal has 5 in 270 runs.
+    assert!(false_estimate_count <= 9, "false_estimate_count={false_estimate_count} in 300 runs");
 }
