@@ -36,6 +36,20 @@ exchanging frames (P5), and cannot tell that from an outage of all directors. Th
 Waiting for both would withhold a restarted publisher's track for as long as any subscriber stays dead. So the verdict is
 `indeterminate`, which claims nothing about those frames, and never `accepted` or `refused`.
 
+## A process that was replaced in a partition
+
+0.1.3 answered `accepted` for a replacement process while the old one kept sending to a subscriber that was cut off with it.
+
+| Option | Consequence |
+|---|---|
+| The minority side of a partition withholds its frames | With three hosts, the cut-off pair is the majority. It also breaks P5 for two failures. |
+| Every edit is `indeterminate` while any host is down | One guest's closed laptop would change every later verdict of the show. |
+| Track, for each ended incarnation, which hosts have confirmed its end | Chosen. The verdict is `indeterminate` only while one has not, and names it. |
+
+A crash and restart looks the same to the directors, and is far more common. So a host locks a file beside its key, and joins with
+that file's creation time: the same value twice proves that the earlier process is gone, and nothing needs confirming.
+A confirmation carries the newest timestamp that the host received, because a late one must not turn earlier frames into `accepted`.
+
 ## Timestamps of an earlier incarnation
 
 Campaign seed 10987 broke P4: a publisher's clock had jumped 1 s ahead, it restarted, and it accepted an

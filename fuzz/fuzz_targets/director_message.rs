@@ -18,6 +18,7 @@ use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::keys::PublicKey;
 use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::proxy::Envelope;
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -62,7 +63,7 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
     let updates = [
         SessionUpdate::ManifestChanged { version: 2, operations },
         SessionUpdate::ManifestChanged { version: 2, operations: OPERATIONS.clone() },
-        SessionUpdate::PeerChanged { host: network.get_host_id(1), peer: Some(peer) },
+        SessionUpdate::PeerChanged { host: network.get_host_id(1), peer: Some(peer), ended_incarnation: Incarnation(1) },
         SessionUpdate::RoutesChanged { routes: routes.clone(), removed: Vec::new() },
         SessionUpdate::EditChanged(edit),
         SessionUpdate::EditChanged(Edit {
@@ -77,12 +78,12 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
         DirectorMessage::Welcome { host: network.get_host_id(0), incarnation, timestamp },
         DirectorMessage::Rejected(Rejection::Expired),
         DirectorMessage::ReportRequested,
-        DirectorMessage::MarkedDown,
+        DirectorMessage::Proxied(Envelope { host: network.get_host_id(1), sequence: 0, ciphertext: vec![0; 32] }),
         DirectorMessage::Snapshot(Box::new(snapshot)),
         DirectorMessage::Pong { sent_at: network.now, timestamp },
-        DirectorMessage::EditQuery(Edit { target: Some(timestamp), ..edit }),
+        DirectorMessage::EditQuery { revision, edit: Edit { target: Some(timestamp), ..edit } },
     ];
-    templates.extend(updates.map(|update| DirectorMessage::Update { revision, update }));
+    templates.extend(updates.map(|update| DirectorMessage::Update { revision, timestamp, update }));
     templates
 }
 

@@ -12,7 +12,7 @@ use clap::{Args, Subcommand};
 use hex::FromHex;
 use trackmesh_host::api::{AccessPolicy, serve_api};
 use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
-use trackmesh_host::{ClockSkew, Host, HostOptions, IngestAddress, IngestListener};
+use trackmesh_host::{ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::units::{BitrateError, parse_bitrate};
@@ -114,6 +114,7 @@ async fn serve_host(
         allowed_origins: arguments.api_allow_origin,
     };
     let private_key = load_or_create_key(&arguments.key_file)?;
+    let instance_lock = InstanceLock::try_acquire(&arguments.key_file);
     let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
     let broadcast_bps = arguments.network.broadcast_bitrate;
     let uplink_limit_bps = match arguments.uplink_limit {
@@ -126,6 +127,7 @@ async fn serve_host(
     let options = HostOptions {
         invitation,
         private_key,
+        instance: instance_lock.as_ref().map(|lock| lock.instance),
         listen_address,
         advertised_addresses: arguments.advertise,
         uplink_limit_bps,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::change::ChangeError;
-use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::control::{Checkpoint, FenceConfirmation, InstanceId, Rejection};
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::keys::{PublicKey, SecretHash};
@@ -98,7 +98,15 @@ pub enum Action {
         session: String,
         credentials: HostCredentials,
         nonce: u64,
+        #[serde(default)]
+        instance: Option<InstanceId>,
         addresses: Vec<SocketAddr>,
+    },
+    /// Starts a new epoch of the session if `host` has applied an update that the log has lost.
+    StartEpoch {
+        session: SessionId,
+        host: HostId,
+        checkpoint: Checkpoint,
     },
     /// Updates of other incarnations than the current ones are ignored.
     UpdateMembers {
@@ -175,6 +183,7 @@ pub struct MemberUpdate {
 pub enum MemberChange {
     Status(crate::state::MemberStatus),
     Addresses(Vec<SocketAddr>),
+    FencesApplied(FenceConfirmation),
 }
 
 /// Keeps hosts' addresses out of logs.
@@ -183,6 +192,7 @@ impl std::fmt::Debug for MemberChange {
         match self {
             Self::Status(status) => write!(formatter, "Status({status:?})"),
             Self::Addresses(_) => formatter.write_str("Addresses(redacted)"),
+            Self::FencesApplied(confirmation) => confirmation.fmt(formatter),
         }
     }
 }

@@ -1,8 +1,11 @@
 //! A state with one session, whose hosts `h0`, `h1`... each publish `video` and `audio`.
 
 use serde_json::{Value, json};
-use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, Rejection};
+use trackmesh_protocol::control::{
+    Checkpoint, DirectorMessage, Hello, HelloIntent, InstanceId, Rejection,
+};
 use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::keys::{PublicKey, Secret};
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -71,6 +74,18 @@ impl Replica {
         HostConnection::open(&self.state, hello, self.timestamp)
     }
 
+    /// Returns a `Hello` that continues the current incarnation of a host at the current revision.
+    pub fn create_resume(&self, index: u32) -> Hello {
+        let session = self.get_session();
+        let checkpoint = Checkpoint {
+            incarnation: session.members[&HostId(index)].peer.incarnation,
+            revision: session.revision,
+            manifest_version: session.manifest.version,
+            timestamp: session.updated_at,
+        };
+        Hello { intent: HelloIntent::Resume(checkpoint), ..create_join(index, 0) }
+    }
+
     pub fn drain_messages(&self, connection: &mut HostConnection) -> Vec<DirectorMessage> {
         let session = self.state.get_session(SESSION_ID).map(|session| &**session);
         std::iter::from_fn(|| connection.poll_message(session)).collect()
@@ -137,6 +152,7 @@ pub fn create_join(index: u32, nonce: u64) -> Hello {
         key_proof: Secret(format!("proof {index}")),
         intent: HelloIntent::Join {
             nonce,
+            instance: InstanceId(0),
             addresses: vec![([127, 0, 0, 1], 1 + index as u16).into()],
         },
     }

@@ -17,7 +17,7 @@ use trackmesh_director_core::{Action, CrewRequest, DirectorState, SessionId};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::DirectorMessage::{self, *};
 use trackmesh_protocol::control::{
-    CONTROL_PATH, Hello, HelloIntent, HostMessage, HostReport, Rejection,
+    CONTROL_PATH, Checkpoint, Hello, HelloIntent, HostMessage, HostReport, InstanceId, Rejection,
 };
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::keys::{PublicKey, Secret};
@@ -80,7 +80,7 @@ async fn add_host(driver: &Driver, host: &str) {
 }
 
 fn create_join(nonce: u64) -> HelloIntent {
-    HelloIntent::Join { nonce, addresses: Vec::new() }
+    HelloIntent::Join { nonce, instance: InstanceId(0), addresses: Vec::new() }
 }
 
 async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent) -> Socket {
@@ -128,7 +128,12 @@ async fn host_joins_resumes_and_is_fenced() {
     socket = connect_host(
         address,
         "valid",
-        HelloIntent::Resume { incarnation, revision: snapshot.revision },
+        HelloIntent::Resume(Checkpoint {
+            incarnation,
+            revision: snapshot.revision,
+            manifest_version: snapshot.manifest.version,
+            timestamp: snapshot.timestamp,
+        }),
     )
     .await;
     assert!(matches!(receive_message(&mut socket).await, Welcome { .. }));

@@ -244,10 +244,24 @@ impl Delivery {
         std::mem::take(&mut self.keyframe_requests)
     }
 
-    /// Stops delivering the frames of `publisher` up to `incarnation`.
-    pub fn fence_incarnation(&mut self, publisher: HostId, incarnation: Incarnation) {
-        let ended = self.ended_incarnations.entry(publisher).or_default();
-        *ended = incarnation.max(*ended);
+    /// Stops delivering the frames of `publisher` up to `incarnation`. Returns whether that is new.
+    pub fn fence_incarnation(&mut self, publisher: HostId, incarnation: Incarnation) -> bool {
+        let is_new =
+            incarnation > self.ended_incarnations.get(&publisher).copied().unwrap_or_default();
+        if is_new {
+            self.ended_incarnations.insert(publisher, incarnation);
+        }
+        is_new
+    }
+
+    pub fn has_fences(&self) -> bool {
+        !self.ended_incarnations.is_empty()
+    }
+
+    /// Returns the greatest timestamp received from any incarnation that has since ended.
+    pub fn find_newest_fenced_timestamp(&self) -> Option<SessionTimestamp> {
+        let fences = self.ended_incarnations.iter();
+        fences.filter_map(|(host, ended)| self.find_newest_timestamp(*host, *ended)).max()
     }
 
     pub fn infer_verdict(&self, track: TrackId, edit: &EditQuery) -> Verdict {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::proxy::MAX_CHUNK_BYTES;
 use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::{
@@ -14,7 +15,8 @@ use trackmesh_transport::{
 
 use crate::event::EventSink;
 use crate::message::{
-    Observation, PeerMessage, Signal, decode_message, encode_observation, encode_signal,
+    Observation, PeerMessage, ProxyMessage, Signal, decode_message, encode_observation,
+    encode_proxy_message, encode_signal,
 };
 
 /// The age at which a frame is dropped. The rest of the deadline covers the error of the link
@@ -25,6 +27,8 @@ pub(crate) const FRAME_LIFETIME: Duration =
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
 /// A working director has stopped planning with a host that has been silent for this long.
 const MAX_REPLANNING_DELAY: Duration = Duration::from_secs(1);
+/// A lost chunk stalls a proxied connection until its timeout, so it is retransmitted for long.
+const PROXY_MESSAGE_LIFETIME: Duration = Duration::from_millis(1500);
 /// Parity counts as this much younger than its frame, so that it delays fewer original fragments.
 const PARITY_LAG: Duration = Duration::from_millis(50);
 
@@ -121,6 +125,14 @@ impl Links<'_> {
 
     pub fn send_observation(&mut self, peer: HostId, observation: Observation) {
         self.send_control_message(peer, encode_observation(observation));
+    }
+
+    /// Full chunks, as of a snapshot, queue with the video, so that they cannot displace it.
+    pub fn send_proxy_message(&mut self, peer: HostId, message: &ProxyMessage) {
+        let body = encode_proxy_message(message);
+        let is_bulk = matches!(message, ProxyMessage::Chunk { .. }) && body.len() > MAX_CHUNK_BYTES;
+        let class = if is_bulk { MessageClass::Video } else { MessageClass::Control };
+        self.send_message(peer, class, self.now, self.now + PROXY_MESSAGE_LIFETIME, body);
     }
 
     fn send_control_message(&mut self, peer: HostId, body: Bytes) {

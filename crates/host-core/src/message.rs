@@ -1,7 +1,7 @@
 //! The messages that hosts exchange over links. The link's version covers this format.
 //!
-//! A message starts with a varint: 0 for a signal, 1 for a segment, 2 for an observation, and
-//! otherwise the stream of a fragment. Segments are MessagePack; everything else is postcard.
+//! A message starts with a varint: 0 for a signal, 1 for a segment, 2 for an observation, 3 for
+//! a proxy message, and otherwise the stream of a fragment. Segments are MessagePack; everything else is postcard.
 
 use std::net::SocketAddr;
 
@@ -12,6 +12,7 @@ use trackmesh_protocol::codec;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
+use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
@@ -20,7 +21,8 @@ pub use crate::segment::Segment;
 const SIGNAL_TAG: u8 = 0;
 const SEGMENT_TAG: u8 = 1;
 const OBSERVATION_TAG: u8 = 2;
-const FIRST_STREAM_TAG: u64 = 3;
+const PROXY_TAG: u8 = 3;
+const FIRST_STREAM_TAG: u64 = 4;
 const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
 const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
 const MIN_FRAGMENT_PAYLOAD_BYTES: usize = MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES;
@@ -42,6 +44,7 @@ pub enum PeerMessage {
     Segment(Segment),
     Signal(StreamId, Signal),
     Observation(Observation),
+    Proxy(ProxyMessage),
 }
 
 /// Precedes one datagram-sized part of a frame.
@@ -114,8 +117,19 @@ pub enum Observation {
     /// To a restarted host: the greatest timestamp that the sender received from its earlier
     /// incarnations, on any track.
     Timestamp(Option<SessionTimestamp>),
-    /// The sender has applied a manifest that adds a subscription to one of the receiver's tracks.
-    NewSubscription { manifest_version: u64 },
+}
+
+/// Finds or uses a path to the directors through other hosts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProxyMessage {
+    /// The sender reaches no director, and asks for an `Offer`.
+    Solicitation,
+    /// The sender reaches a director, which has committed `revision`.
+    Offer { revision: u64 },
+    /// On its way to a director. `hop_count` includes this link.
+    Request { hop_count: u8, envelope: Envelope },
+    /// On its way to `envelope.host`.
+    Chunk { hop_count: u8, envelope: Envelope },
 }
 
 /// The fields of a pending [`Edit`] from which a subscriber infers its verdict.
@@ -195,6 +209,10 @@ pub fn encode_signal(stream: StreamId, signal: &Signal) -> Bytes {
 
 pub fn encode_observation(observation: Observation) -> Bytes {
     append_postcard(vec![OBSERVATION_TAG], &observation).into()
+}
+
+pub fn encode_proxy_message(message: &ProxyMessage) -> Bytes {
+    append_postcard(vec![PROXY_TAG], message).into()
 }
 
 pub fn encode_segment(segment: &Segment) -> Bytes {
@@ -281,6 +299,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         }
         (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
         (&OBSERVATION_TAG, rest) => PeerMessage::Observation(postcard::from_bytes(rest).ok()?),
+        (&PROXY_TAG, rest) => PeerMessage::Proxy(postcard::from_bytes(rest).ok()?),
         _ => decode_media_header(message)?,
     };
     let is_valid = match &decoded {
@@ -298,7 +317,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         PeerMessage::Signal(_, Signal::RepairRequest(request)) => {
             request.first_frame < MAX_FRAME_NUMBER
         }
-        PeerMessage::Signal(..) | PeerMessage::Observation(_) => true,
+        PeerMessage::Signal(..) | PeerMessage::Observation(_) | PeerMessage::Proxy(_) => true,
     };
     is_valid.then_some(decoded)
 }

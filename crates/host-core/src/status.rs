@@ -11,7 +11,11 @@ pub struct HostStatus {
     pub name: Option<String>,
     pub incarnation: Option<Incarnation>,
     pub manifest_version: u64,
+    /// Whether the direct connection is established.
     pub director_connected: bool,
+    /// The peer through which this host also, or only, reaches the directors.
+    #[serde(default)]
+    pub director_proxy: Option<String>,
     /// Bound on the session clock's difference from the director's.
     pub clock_error_us: Option<u64>,
     pub uplink_limit_bps: u64,
@@ -47,6 +51,9 @@ pub struct HostCounters {
     pub reconstructed_fragments: u64,
     pub repair_requests: u64,
     pub declined_outputs: u64,
+    /// How often this host opened a connection to the directors through a peer.
+    #[serde(default)]
+    pub proxied_connections: u64,
     /// Messages from authenticated peers that could not be decoded.
     pub malformed_messages: u64,
 }

@@ -11,7 +11,8 @@ mod driver;
 mod frame_reader;
 mod handle;
 mod ingest;
-pub mod media_status;
+pub mod instance_lock;
+mod media_status;
 pub mod network;
 mod output;
 mod publisher;
@@ -25,7 +26,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio_util::task::AbortOnDropHandle;
 use trackmesh_host_core::HostConfig;
-use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::control::{InstanceId, Rejection};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::validation::validate_range;
@@ -40,6 +41,7 @@ pub use trace::TraceRecord;
 use clock::Clock;
 use director_link::DirectorLink;
 use driver::Driver;
+pub use instance_lock::InstanceLock;
 use network::{Discovery, resolve_static_addresses};
 use socket::MediaSocket;
 use trace::TraceWriter;
@@ -53,6 +55,8 @@ const MAX_UPLINK_LIMIT_BPS: u64 = 100_000_000_000;
 pub struct HostOptions {
     pub invitation: Invitation,
     pub private_key: PrivateKey,
+    /// From an [`InstanceLock`] that this process holds, if it has one.
+    pub instance: Option<InstanceId>,
     /// The UDP address to bind. `[::]` also accepts IPv4.
     pub listen_address: SocketAddr,
     /// The UDP addresses at which peers reach this host. If empty, they are discovered, unless
@@ -99,6 +103,7 @@ impl Host {
             private_key,
             addresses,
             uplink_limit_bps,
+            instance: options.instance.unwrap_or(InstanceId(rand::random())),
             seed: rand::random(),
             trace: trace.is_some(),
         };

@@ -19,11 +19,12 @@ use crate::keys::{PublicKey, Secret};
 use crate::manifest::Manifest;
 use crate::measurement::HostMeasurement;
 use crate::operation::Operation;
+use crate::proxy::Envelope;
 use crate::route::Route;
 use crate::time::{MonotonicTime, SessionTimestamp};
 
 /// The path contains the version of this protocol.
-pub const CONTROL_PATH: &str = "/v1/control";
+pub const CONTROL_PATH: &str = "/v2/control";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HostMessage {
@@ -33,6 +34,8 @@ pub enum HostMessage {
         sent_at: MonotonicTime,
     },
     Report(HostReport),
+    /// A request of another host, for which this one is a proxy.
+    Proxied(Envelope),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,9 +52,33 @@ pub struct Hello {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HelloIntent {
     /// Commits a new incarnation. A repeated join with the same `nonce` returns the same one.
-    Join { nonce: u64, addresses: Vec<SocketAddr> },
-    /// Continues an incarnation after `revision`. Needs no leader.
-    Resume { incarnation: Incarnation, revision: u64 },
+    Join { nonce: u64, instance: InstanceId, addresses: Vec<SocketAddr> },
+    /// Continues an incarnation. Needs no leader.
+    Resume(Checkpoint),
+}
+
+/// Two joins with the same value come from one process, or from processes that cannot run at the
+/// same time. The earlier incarnation has then stopped publishing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct InstanceId(pub u64);
+
+/// The committed state that an incarnation has applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub incarnation: Incarnation,
+    pub revision: u64,
+    pub manifest_version: u64,
+    /// The `timestamp` of the snapshot or update with that `revision`.
+    pub timestamp: SessionTimestamp,
+}
+
+/// States that a host delivers no more frames of the incarnations that had ended by `revision`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceConfirmation {
+    pub revision: u64,
+    /// The greatest timestamp that it received from any of them.
+    pub delivered_through: Option<SessionTimestamp>,
 }
 
 /// A message for the leader.
@@ -67,13 +94,15 @@ pub enum HostReport {
     EditDecided { edit: EditId, verdict: Verdict },
     /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
     /// `Verdict::Indeterminate` gives the earliest target of a next-frame edit that no frame listed.
-    EditObserved { edit: EditId, verdict: Verdict },
+    EditObserved { edit: EditId, query_revision: u64, verdict: Verdict },
     /// The host's UDP addresses, repeated until its `Peer` entry lists them.
     AddressesChanged(Vec<SocketAddr>),
     /// The host has handed over its children and exits.
     Left,
     /// An answer that a restarted publisher got from `peer`, repeated until a verdict is committed.
     PeerEditObserved { peer: HostId, edit: EditId, verdict: Verdict },
+    /// Repeated with each periodic measurement once any incarnation has ended.
+    FencesApplied(FenceConfirmation),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +119,8 @@ pub enum DirectorMessage {
     /// `revision` increases, and skips the updates that do not concern this host.
     Update {
         revision: u64,
+        /// No update up to `revision` was committed later.
+        timestamp: SessionTimestamp,
         update: SessionUpdate,
     },
     Pong {
@@ -99,8 +130,14 @@ pub enum DirectorMessage {
     /// A new leader asks for the host's `Measurement` and `RoutesAdopted`.
     /// Before the `Welcome`, it only keeps a host with a queued join connected.
     ReportRequested,
-    /// Asks a subscriber what it saw of an edit whose publisher does not answer.
-    EditQuery(Edit),
+    /// Asks a subscriber what it saw of an edit whose publisher does not answer. Follows the
+    /// updates up to `revision`.
+    EditQuery {
+        revision: u64,
+        edit: Edit,
+    },
+    /// A chunk for another host, for which this one is a proxy.
+    Proxied(Envelope),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -114,8 +151,9 @@ pub enum Rejection {
     Fenced(Incarnation),
     #[error("the host was removed from the session, or the session ended")]
     Removed,
-    /// The host was down with an edit in flight. It may join again, as a new incarnation.
-    #[error("the incarnation expired while the host was unreachable")]
+    /// The host was down with an edit in flight, or the directors were restored to an older state.
+    /// It may join again, as a new incarnation.
+    #[error("the incarnation expired while the host was unreachable, or with a restore")]
     Expired,
 }
 
@@ -124,9 +162,13 @@ pub enum Rejection {
 pub struct HostSnapshot {
     /// Counts the committed updates of the session.
     pub revision: u64,
+    /// No update up to `revision` was committed later.
+    pub timestamp: SessionTimestamp,
     pub manifest: Arc<Manifest>,
     /// This host, and each joined host to which it may link.
     pub peers: BTreeMap<HostId, Peer>,
+    /// The latest incarnation of each host that has ended.
+    pub ended_incarnations: BTreeMap<HostId, Incarnation>,
     /// The current routes of the streams that this host publishes.
     pub routes: Vec<Arc<Route>>,
     /// The edits of this host's tracks that are pending or in force, in order of ID. An edit
@@ -148,9 +190,14 @@ pub enum SessionUpdate {
     /// The operations that turn manifest `version - 1` into `version`. Sent to all hosts.
     /// Peers, routes and edits of removed hosts and tracks end with them.
     ManifestChanged { version: u64, operations: Arc<[Operation]> },
-    /// A host joined or changed its addresses; `None` if it left, expired or was revoked. Sent
-    /// to that host and those that may link to it.
-    PeerChanged { host: HostId, peer: Option<Peer> },
+    /// A host joined, changed its addresses or ended an incarnation. Sent to all hosts.
+    PeerChanged {
+        host: HostId,
+        /// `None` if `host` left, expired or was revoked, or if the receiver may not link to it.
+        peer: Option<Peer>,
+        /// No frame of this incarnation or an earlier one may be delivered; 0 if none has ended.
+        ended_incarnation: Incarnation,
+    },
     /// Sent to the publisher of the streams.
     RoutesChanged { routes: Vec<Arc<Route>>, removed: Vec<StreamId> },
     /// An edit became pending or received its verdict. Sent to the publisher.

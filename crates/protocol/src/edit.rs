@@ -79,8 +79,8 @@ pub enum Verdict {
     },
     /// Applies to no frame.
     Refused(Refusal),
-    /// The publisher failed and no survivor saw a frame that shows its decision. The edit is in
-    /// force from `target`.
+    /// In force from `target`, but a host that the directors cannot reach may deliver frames
+    /// without it, from a process of the publisher that they cannot reach either.
     Indeterminate {
         target: SessionTimestamp,
     },

@@ -19,6 +19,7 @@ pub mod measurement;
 pub mod name;
 pub mod operation;
 pub mod plan;
+pub mod proxy;
 pub mod route;
 pub mod small_map;
 pub mod time;

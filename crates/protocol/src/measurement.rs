@@ -9,6 +9,8 @@ use crate::ids::{HostId, StreamId, TrackId};
 /// One host's view of its uplink and links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostMeasurement {
+    /// Counts the incarnation's reports, which two connections can deliver out of order.
+    pub sequence: u64,
     /// The configured limit, in IP bits per second.
     pub uplink_limit_bps: u64,
     /// The usable uplink; below the limit only after congestion has lasted.

@@ -168,7 +168,10 @@ fn format_fields(edit: &EditView) -> [String; 6] {
     let verdict = match (edit.reason, edit.late_by_us) {
         (_, Some(late_by_us)) => format!("refused (too_late by {} ms)", late_by_us.div_ceil(1000)),
         (Some(reason), None) => format!("refused ({})", format_scalar(reason)),
-        (None, None) => format_scalar(edit.verdict),
+        (None, None) if edit.exposed_hosts.is_empty() => format_scalar(edit.verdict),
+        (None, None) => {
+            format!("indeterminate (may be missing at {})", edit.exposed_hosts.join(", "))
+        }
     };
     let target = edit.target_timestamp_us.map_or("the next frame".to_owned(), format_timestamp);
     [edit.id.to_string(), edit.track.clone(), operation, target, verdict, edit.author.clone()]

@@ -17,14 +17,21 @@ pub fn prepare_hello(
     hello: &Hello,
     timestamp: SessionTimestamp,
 ) -> Result<Option<Action>, Rejection> {
-    authenticate_hello(state, hello, timestamp)?;
-    let HelloIntent::Join { nonce, addresses } = &hello.intent else { return Ok(None) };
+    let (session, host) = authenticate_hello(state, hello, timestamp)?;
+    let (nonce, instance, addresses) = match hello.intent {
+        HelloIntent::Join { nonce, instance, ref addresses } => (nonce, instance, addresses),
+        HelloIntent::Resume(checkpoint) => {
+            let action = Action::StartEpoch { session: session.id, host, checkpoint };
+            return Ok(session.is_behind_host(host, &checkpoint).then_some(action));
+        }
+    };
     validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
         .map_err(|error| Rejection::Unauthorized(error.to_string()))?;
     Ok(Some(Action::Join {
         session: hello.session.clone(),
         credentials: derive_credentials(hello),
-        nonce: *nonce,
+        nonce,
+        instance: Some(instance),
         addresses: addresses.clone(),
     }))
 }
@@ -56,10 +63,13 @@ pub(super) fn resolve_incarnation(
             let is_latest_join = member.join_nonces.last() == Some(nonce);
             if is_latest_join { Ok(current) } else { Err(Rejection::Fenced(current)) }
         }
-        (&HelloIntent::Resume { incarnation, revision }, Some(member))
-            if revision <= session.revision && incarnation <= member.peer.incarnation =>
-        {
-            Ok(incarnation)
+        (HelloIntent::Resume(checkpoint), member) if session.is_of_earlier_epoch(checkpoint) => {
+            let successor = member.filter(|member| member.status.is_joined());
+            Err(successor
+                .map_or(Rejection::Expired, |member| Rejection::Fenced(member.peer.incarnation)))
+        }
+        (HelloIntent::Resume(checkpoint), _) if !session.is_behind_host(host, checkpoint) => {
+            Ok(checkpoint.incarnation)
         }
         _ => {
             Err(Rejection::Unavailable(format!("revision={} is behind the host", session.revision)))

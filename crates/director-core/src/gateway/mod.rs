@@ -1,10 +1,12 @@
 //! The director's side of the control protocol, served by every replica from its own state.
 
+mod channel;
 mod connection;
 mod handshake;
-mod snapshot;
+mod proxied_connection;
 #[cfg(test)]
 mod tests;
+mod visibility;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::HostReport;
@@ -24,8 +26,6 @@ pub struct ForwardedReport {
     pub session: SessionId,
     pub host: HostId,
     pub incarnation: Incarnation,
-    /// For `EditObserved`, the revision of the query that it answers; otherwise 0.
-    pub query_revision: u64,
     pub report: HostReport,
 }
 

@@ -1,7 +1,10 @@
+mod epochs;
+mod proxy;
+
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::DirectorMessage::*;
-use trackmesh_protocol::control::{Hello, HelloIntent, Rejection, SessionUpdate};
+use trackmesh_protocol::control::{Hello, Rejection, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::keys::Secret;
 
@@ -9,24 +12,18 @@ use super::*;
 use crate::Action;
 use crate::test_harness::*;
 
-fn create_resume(index: u32, revision: u64) -> Hello {
-    Hello {
-        intent: HelloIntent::Resume { incarnation: Incarnation(1), revision },
-        ..create_join(index, 0)
-    }
-}
-
 #[test]
 fn join_fences_the_earlier_incarnation_and_a_duplicate_join_fences_none() {
     let mut replica = Replica::new(1);
     let mut first = replica.connect_host(&create_join(0, 1)).unwrap();
     assert!(matches!(replica.drain_messages(&mut first)[..], [Welcome { .. }, Snapshot(_)]));
+    let resume = replica.create_resume(0);
     let fenced = Rejection::Fenced(Incarnation(2));
     for _ in 0..2 {
         assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation, Incarnation(2));
-        assert_eq!(replica.connect_host(&create_join(0, 1)).unwrap_err(), fenced);
+        assert_eq!(replica.connect_host(&create_join(0, 1)).err(), Some(fenced.clone()));
     }
-    assert_eq!(replica.connect_host(&create_resume(0, 1)).unwrap_err(), fenced);
+    assert_eq!(replica.connect_host(&resume).err(), Some(fenced.clone()));
     assert_eq!(replica.drain_messages(&mut first), [Rejected(fenced)]);
 }
 
@@ -52,8 +49,13 @@ fn revocation_disconnects_the_host_from_directors_and_peers() {
         .apply_action(Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h0".into() })
         .unwrap();
     assert_eq!(replica.drain_messages(&mut revoked)[1..], [Rejected(Rejection::Removed)]);
-    let update = SessionUpdate::PeerChanged { host: HostId(0), peer: None };
-    assert_eq!(replica.drain_messages(&mut other), [Update { revision: 5, update }]);
+    let update = SessionUpdate::PeerChanged {
+        host: HostId(0),
+        peer: None,
+        ended_incarnation: Incarnation(1),
+    };
+    let timestamp = replica.timestamp;
+    assert_eq!(replica.drain_messages(&mut other), [Update { revision: 5, timestamp, update }]);
     assert!(replica.connect_host(&create_join(0, 2)).is_err());
 }
 
@@ -61,19 +63,19 @@ fn revocation_disconnects_the_host_from_directors_and_peers() {
 fn resume_sends_updates_or_a_snapshot_but_never_older_state() {
     let mut replica = Replica::new(2);
     replica.connect_host(&create_join(0, 1)).unwrap();
-    let (mut lagging, revision) = (replica.clone(), replica.get_session().revision);
+    let (lagging, resume) = (replica.clone(), replica.create_resume(0));
     replica.change_manifest(create_subscribe_operations());
-    let result = lagging.connect_host(&create_resume(0, revision + 1));
+    let result = HostConnection::open(&lagging.state, &replica.create_resume(0), lagging.timestamp);
     assert!(matches!(result, Err(Rejection::Unavailable(_))));
 
-    let mut connection = replica.connect_host(&create_resume(0, revision)).unwrap();
+    let mut connection = replica.connect_host(&resume).unwrap();
     assert!(matches!(
         replica.drain_messages(&mut connection)[..],
         [_, Update { .. }, ReportRequested]
     ));
 
     replica.state = decode(&encode_stored(&replica.state)).unwrap();
-    let mut connection = replica.connect_host(&create_resume(0, revision)).unwrap();
+    let mut connection = replica.connect_host(&resume).unwrap();
     assert!(matches!(
         replica.drain_messages(&mut connection)[..],
         [_, Snapshot(_), ReportRequested]
@@ -114,7 +116,10 @@ fn edit_query_waits_for_its_revision() {
     });
     assert_eq!(replica.drain_messages(&mut connection), []);
     replica.connect_host(&create_join(0, 1)).unwrap();
-    assert!(matches!(replica.drain_messages(&mut connection)[..], [Update { .. }, EditQuery(_)]));
+    assert!(matches!(
+        replica.drain_messages(&mut connection)[..],
+        [Update { .. }, EditQuery { .. }]
+    ));
 }
 
 #[test]
@@ -141,10 +146,22 @@ fn concerned_hosts_include_every_connection_that_has_a_message() {
 }
 
 #[test]
-fn a_host_cannot_resume_on_a_restored_state() {
+fn a_private_host_learns_that_an_incarnation_ended_but_no_address() {
     let mut replica = Replica::new(1);
+    replica.change_manifest(json!([{"op": "add_host", "host": "h1", "private": true}]));
+    replica.invite_host(1);
     replica.connect_host(&create_join(0, 1)).unwrap();
-    replica.state.expire_incarnations();
-    assert_eq!(replica.connect_host(&create_resume(0, 1)).unwrap_err(), Rejection::Expired);
-    assert_eq!(replica.connect_host(&create_join(0, 2)).unwrap().incarnation, Incarnation(2));
+    let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
+    replica.drain_messages(&mut connection);
+    replica.connect_host(&create_join(0, 2)).unwrap();
+    let expected = SessionUpdate::PeerChanged {
+        host: HostId(0),
+        peer: None,
+        ended_incarnation: Incarnation(1),
+    };
+    let messages = replica.drain_messages(&mut connection);
+    assert!(
+        matches!(&messages[..], [Update { update, .. }] if *update == expected),
+        "{messages:?}"
+    );
 }

@@ -2,7 +2,8 @@
 //!
 //! A verdict comes from the publisher or from a subscriber that received a frame which shows it,
 //! never from a timeout. `Indeterminate` requires that the publisher's incarnation has ended, and
-//! that the subscribers answered after they learned so.
+//! that the subscribers answered after they learned so; or that a host which cannot be reached may
+//! still receive an earlier incarnation.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use super::host_tracker::HostTrackers;
+use super::host_tracker::{HostTracker, HostTrackers};
 use super::{LeaderOutput, Outputs};
 use crate::{
     Action, EditRecord, ForwardedReport, MemberChange, MemberStatus, MemberUpdate, Notice, Session,
@@ -90,10 +91,11 @@ impl EditSettlement {
         &mut self,
         now: MonotonicTime,
         session: &Session,
+        hosts: &HostTrackers,
         report: &ForwardedReport,
     ) -> Option<LeaderOutput> {
         let (HostReport::EditDecided { edit: id, verdict }
-        | HostReport::EditObserved { edit: id, verdict }
+        | HostReport::EditObserved { edit: id, verdict, .. }
         | HostReport::PeerEditObserved { edit: id, verdict, .. }) = report.report
         else {
             return None;
@@ -107,11 +109,12 @@ impl EditSettlement {
             (HostReport::PeerEditObserved { peer, .. }, Some(Ordering::Greater)) => {
                 session.members.contains_key(peer).then_some(*peer)
             }
-            (HostReport::EditObserved { .. }, _) => (pending.orphaned_revision)
-                .and_then(|revision| (report.query_revision >= revision).then_some(report.host)),
+            (HostReport::EditObserved { query_revision, .. }, _) => (pending.orphaned_revision)
+                .and_then(|revision| (*query_revision >= revision).then_some(report.host)),
             _ => return None,
         };
         if is_possible_decision(&record.edit, verdict) {
+            let verdict = qualify_decision(now, session, hosts, record, verdict)?;
             return pending.propose_verdict(now, session, id, verdict);
         }
         match verdict {
@@ -210,7 +213,7 @@ impl PendingEdit {
         let candidates = hosts.iter().filter(|(id, host)| {
             **id != record.publisher
                 && session.manifest.hosts[id].role == HostRole::Performer
-                && (host.is_reporting(now) || host.is_up)
+                && can_answer(now, host)
         });
         candidates.map(|(id, _)| *id).filter(|id| !self.responders.contains(id)).collect()
     }
@@ -227,6 +230,30 @@ impl PendingEdit {
             LeaderOutput::Propose(Action::SettleEdit { session: session.id, edit, verdict })
         })
     }
+}
+
+fn can_answer(now: MonotonicTime, host: &HostTracker) -> bool {
+    host.is_up || host.is_reporting(now)
+}
+
+/// Returns the verdict for the publisher's `decision`, or `None` while a host that can be reached
+/// has not confirmed the end of the publisher's earlier incarnations. Decisions are repeated.
+fn qualify_decision(
+    now: MonotonicTime,
+    session: &Session,
+    hosts: &HostTrackers,
+    record: &EditRecord,
+    decision: Verdict,
+) -> Option<Verdict> {
+    let Verdict::Accepted { target } = decision else { return Some(decision) };
+    let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
+    let mut unconfirmed = exposures.iter().filter(|exposure| !exposure.is_confirmed);
+    if unconfirmed
+        .any(|exposure| hosts.get(&exposure.host).is_some_and(|host| can_answer(now, host)))
+    {
+        return None;
+    }
+    Some(if exposures.is_empty() { decision } else { Verdict::Indeterminate { target } })
 }
 
 /// Returns whether a publisher can decide `edit` with `verdict`.

@@ -75,7 +75,7 @@ impl SessionLeader {
         report: ForwardedReport,
         outputs: &mut Outputs,
     ) {
-        outputs.extend(self.edits.handle_report(now, &self.session, &report));
+        outputs.extend(self.edits.handle_report(now, &self.session, &self.hosts, &report));
         let ForwardedReport { host, incarnation, report, .. } = report;
         let member = self.session.get_joined_member(host, incarnation);
         let Some(member) = member.filter(|_| self.hosts.contains_key(&host)) else { return };
@@ -86,6 +86,12 @@ impl SessionLeader {
             }
             HostReport::AddressesChanged(addresses) if addresses != member.peer.addresses => {
                 self.propose_changes([(host, MemberChange::Addresses(addresses))], outputs);
+            }
+            HostReport::FencesApplied(confirmation)
+                if (self.session.members.values())
+                    .any(|other| other.fence.awaits_confirmation(host, confirmation.revision)) =>
+            {
+                self.propose_changes([(host, MemberChange::FencesApplied(confirmation))], outputs);
             }
             HostReport::Left => {
                 self.propose_changes([(host, MemberChange::Status(MemberStatus::Left))], outputs);
@@ -163,6 +169,9 @@ impl SessionLeader {
     fn handle_measurement(&mut self, now: MonotonicTime, id: HostId, measurement: HostMeasurement) {
         let link_gained_cause = self.select_release_cause(PlanCause::LinkQualityChanged);
         let Some(host) = self.hosts.get_mut(&id) else { return };
+        if host.measurement.as_ref().is_some_and(|latest| latest.sequence > measurement.sequence) {
+            return;
+        }
         let previous = host.get_fresh_measurement(now);
         let has_gained_link = previous.is_none_or(|old| has_additional_link(&measurement, old));
         let has_lost_link = previous.is_some_and(|old| has_additional_link(old, &measurement));

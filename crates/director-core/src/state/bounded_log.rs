@@ -5,7 +5,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// Entries have consecutive indices from 1. The oldest are evicted while the sum of their weights,
+/// Entries have increasing indices from 1. The oldest are evicted while the sum of their weights,
 /// the newest entry excluded, exceeds `MAX_WEIGHT`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BoundedLog<T, const MAX_WEIGHT: usize> {

@@ -23,6 +23,9 @@ pub struct EditRecord {
     pub track_name: String,
     pub author: String,
     pub submitted_at: SessionTimestamp,
+    /// If the verdict is indeterminate, the names of the hosts that may deliver a frame without it.
+    #[serde(default)]
+    pub exposed_hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,6 +61,10 @@ impl EditStore {
 
     pub(super) fn get_next_id(&self) -> EditId {
         EditId(self.last_id.0 + 1)
+    }
+
+    pub(super) fn skip_ids_through(&mut self, id: EditId) {
+        self.last_id = self.last_id.max(id);
     }
 
     /// Inserts the next edit, or replaces a pending one, and prunes the edits of its track.

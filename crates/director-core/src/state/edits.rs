@@ -2,7 +2,7 @@
 
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
-use trackmesh_protocol::ids::{EditId, TrackId};
+use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
@@ -66,6 +66,7 @@ impl Session {
             track_name: track_name.to_owned(),
             author: author.to_owned(),
             submitted_at: self.updated_at,
+            exposed_hosts: Vec::new(),
         };
         self.edits.upsert(self.updated_at, record);
         self.saved_requests.record_request(self.updated_at, 0);
@@ -82,7 +83,19 @@ impl Session {
             return;
         }
         let edit = Edit { verdict, ..record.edit };
-        self.edits.upsert(self.updated_at, EditRecord { edit, ..EditRecord::clone(record) });
+        let exposures = match verdict {
+            Verdict::Indeterminate { target } => {
+                self.list_exposures(record.publisher, Incarnation(u32::MAX), target)
+            }
+            _ => Vec::new(),
+        };
+        let names = exposures.iter().map(|exposure| &self.manifest.hosts[&exposure.host].name);
+        let record = EditRecord {
+            edit,
+            exposed_hosts: names.cloned().collect(),
+            ..EditRecord::clone(record)
+        };
+        self.edits.upsert(self.updated_at, record);
         match self.find_publisher(edit.track) {
             Some(host) => self.log_update(Audience::Host(host), SessionUpdate::EditChanged(edit)),
             None => self.edits.prune_removed_tracks(&self.manifest),

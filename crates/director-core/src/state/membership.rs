@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::control::{Peer, Rejection, SessionUpdate};
+use trackmesh_protocol::control::{InstanceId, Peer, Rejection, SessionUpdate};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::proxy::ProxyKeys;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
+use super::fences::Fence;
 use super::{Audience, Session};
 use crate::Measurements;
 use crate::command::{
@@ -29,6 +31,17 @@ pub struct Member {
     pub uplink: Option<Uplink>,
     /// The last one belongs to the current incarnation.
     pub(crate) join_nonces: Vec<u64>,
+    #[serde(default)]
+    pub(super) instance: Option<InstanceId>,
+    #[serde(default)]
+    pub(crate) fence: Arc<Fence>,
+}
+
+impl Member {
+    /// Returns the latest incarnation that has ended, or 0.
+    pub(crate) fn get_ended_incarnation(&self) -> Incarnation {
+        Incarnation(self.peer.incarnation.0 - u32::from(self.status.is_joined()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +52,7 @@ pub enum MemberStatus {
     Down,
     /// The host exited on purpose.
     Left,
-    /// The host stayed down with an edit in flight.
+    /// The host stayed down with an edit in flight, or a new epoch began.
     Expired,
     /// The host's invitation was revoked or replaced.
     Revoked,
@@ -106,6 +119,13 @@ impl Session {
         Some(Err(Rejection::Unauthorized(reason)))
     }
 
+    /// Returns the keys of the current incarnation of `host`, while it has an invitation.
+    pub(crate) fn derive_proxy_keys(&self, host: HostId) -> Option<ProxyKeys> {
+        let credentials = self.invitations.get(&host)?.bound_to?;
+        let incarnation = self.members.get(&host)?.peer.incarnation;
+        Some(ProxyKeys::derive(credentials.key_proof_hash, host, incarnation))
+    }
+
     pub(super) fn create_invitation(
         &mut self,
         host_name: &str,
@@ -134,6 +154,7 @@ impl Session {
         &mut self,
         credentials: &HostCredentials,
         nonce: u64,
+        instance: Option<InstanceId>,
         addresses: &[SocketAddr],
     ) -> CommandResult {
         let host =
@@ -147,12 +168,19 @@ impl Session {
         join_nonces.drain(..join_nonces.len().saturating_sub(MAX_JOIN_NONCES));
         let last = previous.map_or(self.removed_incarnation, |member| member.peer.incarnation);
         let peer = Peer {
-            incarnation: Incarnation(last.0 + 1),
+            incarnation: Incarnation(last.max(self.epoch_incarnation).0 + 1),
             public_key: credentials.public_key,
             addresses: addresses.to_vec(),
         };
         let uplink = previous.and_then(|member| member.uplink);
-        let member = Member { peer, status: MemberStatus::Up, uplink, join_nonces };
+        if previous.is_some_and(|member| member.status.is_joined()) {
+            self.raise_fence(host);
+        }
+        self.release_fences(host);
+        let mut fence = self.members.get(&host).map(|old| old.fence.clone()).unwrap_or_default();
+        Arc::make_mut(&mut fence).handle_join(instance);
+        let member =
+            Member { peer, status: MemberStatus::Up, uplink, join_nonces, instance, fence };
         Arc::make_mut(&mut self.members).insert(host, member);
         Arc::make_mut(&mut self.invitations)
             .entry(host)
@@ -172,6 +200,9 @@ impl Session {
                 self.announce_peer(update.host);
             }
             MemberChange::Addresses(_) => {}
+            MemberChange::FencesApplied(confirmation) => {
+                self.confirm_fences(update.host, *confirmation)
+            }
         }
     }
 
@@ -179,20 +210,27 @@ impl Session {
         self.manifest.find_host(name).ok_or_else(|| CommandError::not_found("host", name))
     }
 
-    fn set_member_status(&mut self, host: HostId, status: MemberStatus) {
+    pub(super) fn set_member_status(&mut self, host: HostId, status: MemberStatus) {
         if let Some(member) = Arc::make_mut(&mut self.members).get_mut(&host)
             && member.status.is_joined()
         {
             member.status = status;
-            if !status.is_joined() {
-                self.announce_peer(host);
+            match status {
+                MemberStatus::Up | MemberStatus::Down => return,
+                MemberStatus::Left => self.release_fences(host),
+                MemberStatus::Expired | MemberStatus::Revoked => self.raise_fence(host),
             }
+            self.announce_peer(host);
         }
     }
 
     fn announce_peer(&mut self, host: HostId) {
         let member = &self.members[&host];
         let peer = member.status.is_joined().then(|| member.peer.clone());
-        self.log_update(Audience::NeighborsOf(host), SessionUpdate::PeerChanged { host, peer });
+        let ended_incarnation = member.get_ended_incarnation();
+        self.log_update(
+            Audience::All,
+            SessionUpdate::PeerChanged { host, peer, ended_incarnation },
+        );
     }
 }

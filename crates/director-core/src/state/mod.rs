@@ -7,6 +7,8 @@ mod bounded_log;
 mod changes;
 mod edit_store;
 mod edits;
+mod epoch;
+mod fences;
 mod idempotency;
 mod membership;
 mod packed_operations;
@@ -64,14 +66,10 @@ pub struct DirectorState {
 type Outcome = Result<(Response, Option<SessionId>), CommandError>;
 
 impl DirectorState {
-    /// Ends every incarnation. A restored state starts another history, whose updates a host that
-    /// kept running must not apply to the manifest that it has.
-    pub fn expire_incarnations(&mut self) {
+    /// Prepares a restored state, which may lack any command up to `now`, for a new group.
+    pub fn start_epochs(&mut self, now: SessionTimestamp) {
         for (id, mut session) in self.sessions.clone() {
-            let members = Arc::make_mut(&mut Arc::make_mut(&mut session).members);
-            for member in members.values_mut().filter(|member| member.status.is_joined()) {
-                member.status = MemberStatus::Expired;
-            }
+            Arc::make_mut(&mut session).start_epoch(now);
             self.sessions.insert(id, session);
         }
     }
@@ -164,10 +162,18 @@ impl DirectorState {
                     session.submit_edit(&request.author, &track, target, *operation)
                 })
             }
-            Action::Join { session, credentials, nonce, addresses } => {
+            Action::Join { session, credentials, nonce, instance, addresses } => {
                 let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
                 self.update_session(command, id, |session| {
-                    session.join_host(credentials, *nonce, addresses)
+                    session.join_host(credentials, *nonce, *instance, addresses)
+                })
+            }
+            Action::StartEpoch { session, host, checkpoint } => {
+                self.update_session(command, *session, |session| {
+                    if session.is_behind_host(*host, checkpoint) {
+                        session.start_epoch(now.max(checkpoint.timestamp));
+                    }
+                    Ok(Response::Done)
                 })
             }
             Action::UpdateMembers { session, updates } => {

@@ -62,6 +62,12 @@ pub struct Session {
     /// have the same name, and readers order frames by track name and incarnation.
     #[serde(default)]
     pub(super) removed_incarnation: Incarnation,
+    /// Incarnations up to this one may have been assigned in an earlier epoch.
+    #[serde(default)]
+    pub(super) epoch_incarnation: Incarnation,
+    /// The first revision of the current epoch.
+    #[serde(default)]
+    pub epoch_revision: u64,
     pub edits: EditStore,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
@@ -90,7 +96,7 @@ pub struct ChangeRecord {
 pub struct LoggedUpdate {
     pub audience: Audience,
     pub update: SessionUpdate,
-    logged_at: SessionTimestamp,
+    pub(crate) logged_at: SessionTimestamp,
 }
 
 /// The hosts that receive an update.
@@ -98,8 +104,6 @@ pub struct LoggedUpdate {
 pub enum Audience {
     All,
     Host(HostId),
-    /// The host and those that may link to it.
-    NeighborsOf(HostId),
 }
 
 impl Session {
@@ -130,17 +134,9 @@ impl Session {
         }
         let find_host = |revision| match self.updates.get(revision)?.audience {
             Audience::Host(host) => Some(host),
-            Audience::All | Audience::NeighborsOf(_) => None,
+            Audience::All => None,
         };
         (previous.revision + 1..=self.revision).map(find_host).collect()
-    }
-
-    pub(crate) fn is_in_audience(&self, host: HostId, audience: Audience) -> bool {
-        match audience {
-            Audience::All => true,
-            Audience::Host(other) => host == other,
-            Audience::NeighborsOf(other) => host == other || self.may_link(host, other),
-        }
     }
 
     pub(crate) fn may_link(&self, first: HostId, second: HostId) -> bool {

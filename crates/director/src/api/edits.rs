@@ -109,5 +109,5 @@ async fn wait_for_verdict(
 }
 
 pub(super) fn describe_edit(record: &EditRecord) -> EditView {
-    EditView::new(&record.edit, &record.track_name, &record.author)
+    EditView::new(&record.edit, &record.track_name, &record.author, &record.exposed_hosts)
 }

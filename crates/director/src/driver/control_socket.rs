@@ -61,9 +61,18 @@ impl Driver {
                 consensus.read_linearizable(DirectorState::clone).await.map_err(convert_error)?
             }
         };
-        if let Some(join) = prepare_hello(&state, hello, self.get_timestamp())? {
+        if let Some(action) = prepare_hello(&state, hello, self.get_timestamp())? {
             let _permit = self.wait_for_join_permit(socket).await?;
-            self.submit_action(join).await.map_err(convert_error)?;
+            self.submit_action(action).await.map_err(convert_error)?;
+            let get_epoch = |state: &DirectorState| {
+                state.find_session(&hello.session).map(|session| session.epoch_revision)
+            };
+            if consensus.read_local(get_epoch) > get_epoch(&state) {
+                tracing::warn!(
+                    session = hello.session,
+                    "the session lost committed changes, because all data directories were rolled back"
+                );
+            }
         }
         HostConnection::open(&self.read_state(), hello, self.get_timestamp())
     }
@@ -161,7 +170,8 @@ async fn serve_host(
                         return Ok(Rejection::Unavailable(reason));
                     }
                 };
-                if let Some(report) = connection.handle_message(message, driver.get_timestamp()) {
+                let (session, timestamp) = (subscription.state.borrow().clone(), driver.get_timestamp());
+                if let Some(report) = connection.handle_message(session.as_deref(), message, timestamp) {
                     driver.inner.reports.send(report).await?;
                 }
                 if driver.inner.consensus.get_leadership().leader.is_some() {
@@ -172,7 +182,7 @@ async fn serve_host(
             }
             () = sleep(read_delay), if !read_delay.is_zero() => {}
             _ = subscription.wakeup.changed() => {}
-            _ = subscription.state.changed(), if connection.has_unsent_query() => {}
+            _ = subscription.state.changed(), if connection.needs_all_changes() => {}
             notice = subscription.notices.recv() => {
                 notice.iter().for_each(|notice| connection.handle_notice(notice));
             }

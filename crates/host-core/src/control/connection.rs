@@ -8,6 +8,9 @@ use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostRepor
 use trackmesh_protocol::time::MonotonicTime;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection is unresponsive while a pong is later than the previous round trip by this much,
+/// which covers one TCP retransmission.
+const MAX_PONG_LATENESS: Duration = Duration::from_millis(300);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(12);
 /// The director connection's IPv6 and TCP headers, with the timestamp option.
@@ -43,7 +46,9 @@ pub(crate) struct DirectorConnection {
     /// Doubles with each timeout before a first round trip, so that a slow path eventually connects.
     initial_silence_timeout: Duration,
     /// The latest measurement on this connection.
-    pub round_trip: Option<Duration>,
+    round_trip: Option<Duration>,
+    /// When the oldest and the newest ping without a pong were sent.
+    unanswered_pings: Option<(MonotonicTime, MonotonicTime)>,
     next_ping_at: MonotonicTime,
 }
 
@@ -56,12 +61,22 @@ impl DirectorConnection {
             silence_timeout: MIN_SILENCE_TIMEOUT,
             initial_silence_timeout: MIN_SILENCE_TIMEOUT,
             round_trip: None,
+            unanswered_pings: None,
             next_ping_at: now,
         }
     }
 
     pub fn is_established(&self) -> bool {
         self.state == State::Established
+    }
+
+    /// Returns whether the connection is established and answers each ping before the next is due.
+    pub fn is_responsive(&self, now: MonotonicTime) -> bool {
+        let round_trip = self.round_trip.unwrap_or_default();
+        self.is_established()
+            && round_trip < PING_INTERVAL
+            && (self.unanswered_pings)
+                .is_none_or(|(oldest, _)| now - oldest < round_trip + MAX_PONG_LATENESS)
     }
 
     pub fn handle_connected(
@@ -74,7 +89,7 @@ impl DirectorConnection {
         // On a path that delayed the connection, the welcome may take as long again.
         let path_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + connect_duration);
         self.silence_timeout = self.initial_silence_timeout.max(path_timeout);
-        self.round_trip = None;
+        (self.round_trip, self.unanswered_pings) = (None, None);
         self.last_received_at = now;
         self.outgoing.clear();
         self.enqueue_message(HostMessage::Hello(Box::new(hello)));
@@ -86,22 +101,34 @@ impl DirectorConnection {
         self.outgoing.clear();
     }
 
-    pub fn handle_welcome(&mut self, now: MonotonicTime) {
-        self.state = State::Established;
-        self.send_ping(now);
+    /// Call it for each received message.
+    pub fn handle_message(&mut self, now: MonotonicTime, message: &DirectorMessage) {
+        self.record_activity(now);
+        match *message {
+            DirectorMessage::Welcome { .. } => {
+                self.state = State::Established;
+                self.send_ping(now);
+            }
+            DirectorMessage::Pong { sent_at, .. } => {
+                let round_trip = now - sent_at;
+                self.silence_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + round_trip);
+                self.initial_silence_timeout = MIN_SILENCE_TIMEOUT;
+                self.round_trip = Some(round_trip);
+                let newest = self.unanswered_pings.map(|(_, newest)| newest);
+                let unanswered = newest.filter(|newest| *newest > sent_at);
+                self.unanswered_pings = unanswered.zip(unanswered);
+            }
+            _ => {}
+        }
     }
 
-    pub fn record_message(&mut self, now: MonotonicTime) {
+    pub fn record_activity(&mut self, now: MonotonicTime) {
         self.last_received_at = now;
     }
 
-    pub fn record_round_trip(&mut self, round_trip: Duration) {
-        self.silence_timeout = MAX_SILENCE_TIMEOUT.min(MIN_SILENCE_TIMEOUT + round_trip);
-        self.initial_silence_timeout = MIN_SILENCE_TIMEOUT;
-        self.round_trip = Some(round_trip);
-    }
-
-    pub fn send_ping(&mut self, now: MonotonicTime) {
+    fn send_ping(&mut self, now: MonotonicTime) {
+        self.unanswered_pings =
+            Some((self.unanswered_pings.map_or(now, |(oldest, _)| oldest), now));
         self.next_ping_at = now + PING_INTERVAL;
         self.send_message(HostMessage::Ping { sent_at: now });
     }
@@ -115,7 +142,7 @@ impl DirectorConnection {
         self.send_message(HostMessage::Report(report));
     }
 
-    fn send_message(&mut self, message: HostMessage) {
+    pub fn send_message(&mut self, message: HostMessage) {
         if self.is_established() {
             self.enqueue_message(message);
         }

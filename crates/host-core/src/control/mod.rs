@@ -2,16 +2,18 @@
 
 mod connection;
 mod encoder_monitor;
-mod lag_detector;
 mod observed_addresses;
+mod paths;
+mod proxied_connection;
 mod reconnect_policy;
 mod reporter;
 mod session_clock;
 
 pub(crate) use connection::{DirectorConnection, compute_acknowledgement_bytes};
 pub(crate) use encoder_monitor::EncoderMonitor;
-pub(crate) use lag_detector::{IMPAIRMENT_DURATION, LagDetector};
 pub(crate) use observed_addresses::ObservedAddresses;
+pub(crate) use paths::DirectorPaths;
+pub(crate) use proxied_connection::ProxiedConnection;
 pub use reconnect_policy::ReconnectPolicy;
 pub(crate) use reporter::Reporter;
 pub(crate) use session_clock::SessionClock;

@@ -20,6 +20,7 @@ pub(crate) struct Reporter {
     /// `None` if the next review must report.
     last_report: Option<HostMeasurement>,
     last_report_at: MonotonicTime,
+    report_count: u64,
     last_sent_ip_bytes: u64,
     estimates_bps: [u64; 4],
 }
@@ -30,6 +31,7 @@ impl Reporter {
             next_review_at: now,
             last_report: None,
             last_report_at: now,
+            report_count: 0,
             last_sent_ip_bytes: 0,
             estimates_bps: [0; 4],
         }
@@ -55,7 +57,7 @@ impl Reporter {
         }
     }
 
-    /// Returns `measurement`, with its send rate filled in, if it is to be reported now.
+    /// Returns `measurement`, with its sequence and send rate filled in, if it is to be reported now.
     pub fn review_measurement(
         &mut self,
         now: MonotonicTime,
@@ -74,6 +76,8 @@ impl Reporter {
             (sent_bits as f64 / elapsed.max(LINK_CHANGE_DELAY).as_secs_f64()) as u64;
         self.last_sent_ip_bytes = sent_ip_bytes;
         self.last_report_at = now;
+        self.report_count += 1;
+        measurement.sequence = self.report_count;
         self.last_report = Some(measurement.clone());
         Some(measurement)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::control::{HostReport, Peer};
+use trackmesh_protocol::control::{Checkpoint, HostReport, Peer};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
@@ -12,10 +12,10 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
 
 use super::HostConfig;
+use super::proxy_client::ProxyClient;
+use super::proxy_server::ReturnPaths;
 use super::restart_survey::RestartSurvey;
-use crate::control::{
-    DirectorConnection, EncoderMonitor, LagDetector, ObservedAddresses, Reporter, SessionClock,
-};
+use crate::control::{DirectorPaths, EncoderMonitor, ObservedAddresses, Reporter, SessionClock};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{Observation, PeerMessage, Signal, decode_message};
@@ -29,14 +29,14 @@ const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The queues that the driver drains.
 pub(super) struct Outputs {
-    pub director: DirectorConnection,
+    pub director: DirectorPaths,
     pub events: EventSink,
 }
 
 impl Outputs {
     /// Makes the driver connect to the next replica.
     pub fn disconnect_director(&mut self) {
-        self.director.handle_disconnected();
+        self.director.direct.handle_disconnected();
         self.events.push_event(HostEvent::DirectorUnresponsive);
     }
 }
@@ -44,8 +44,8 @@ impl Outputs {
 pub(super) struct Member {
     pub host: HostId,
     pub incarnation: Incarnation,
-    /// The last applied revision; `None` until the first snapshot.
-    pub revision: Option<u64>,
+    /// `None` until the first snapshot.
+    pub checkpoint: Option<Checkpoint>,
     pub manifest: Arc<Manifest>,
     pub peers: BTreeMap<HostId, Peer>,
     /// Whether a peer or a link has changed since `HostCore::take_topology`.
@@ -57,7 +57,10 @@ pub(super) struct Member {
     pub clock: SessionClock,
     pub reporter: Reporter,
     pub encoder_monitor: EncoderMonitor,
-    pub lag_detector: LagDetector,
+    pub proxy_client: ProxyClient,
+    pub return_paths: ReturnPaths,
+    /// Whether the update that is being applied has ended an incarnation.
+    pub has_unreported_fence: bool,
     pub addresses: ObservedAddresses,
     uplink_limit_bps: u64,
     reported_route_id: Option<RouteId>,
@@ -84,7 +87,7 @@ impl Member {
         Self {
             host,
             incarnation,
-            revision: None,
+            checkpoint: None,
             manifest: Arc::default(),
             peers: BTreeMap::new(),
             has_topology_change: false,
@@ -95,13 +98,19 @@ impl Member {
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
             encoder_monitor: EncoderMonitor::default(),
-            lag_detector: LagDetector::new(),
+            proxy_client: ProxyClient::new(now, config.create_join_hello(), host, incarnation),
+            return_paths: ReturnPaths::new(),
+            has_unreported_fence: false,
             addresses: ObservedAddresses::new(config.addresses.clone()),
             uplink_limit_bps: config.uplink_limit_bps,
             reported_route_id: None,
             next_address_report_at: now,
             leave_at: MonotonicTime::MAX,
         }
+    }
+
+    pub fn get_revision(&self) -> Option<u64> {
+        self.checkpoint.map(|checkpoint| checkpoint.revision)
     }
 
     /// Borrows the parts of the media path separately.
@@ -202,8 +211,8 @@ impl Member {
                 }
                 self.finish_restart_survey(outputs, now);
             }
-            Some(PeerMessage::Observation(Observation::NewSubscription { manifest_version })) => {
-                self.handle_announced_subscription(outputs, now, manifest_version);
+            Some(PeerMessage::Proxy(decoded)) => {
+                self.handle_proxy_message(outputs, now, message.peer, decoded);
             }
             Some(decoded) => relay.handle_message(&mut links, decoded, message),
         }
@@ -233,7 +242,7 @@ impl Member {
             .poll_timeout()
             .min(self.relay.poll_timeout())
             .min(self.reporter.poll_timeout())
-            .min(self.lag_detector.poll_timeout())
+            .min(self.proxy_client.poll_timeout())
             .min(self.leave_at)
     }
 
@@ -243,7 +252,7 @@ impl Member {
         self.process_transport_events(outputs, now);
         let (mut links, relay, _) = self.split_media_path(outputs, now);
         relay.handle_timeout(&mut links);
-        self.check_replica_lag(outputs, now);
+        self.update_proxied_connection(outputs, now);
         self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());
         if now >= self.reporter.poll_timeout() {
             self.send_reports(outputs, now);
@@ -265,6 +274,7 @@ impl Member {
         {
             outputs.director.send_report(HostReport::Measurement(measurement));
             self.reported_route_id = None;
+            self.report_fences(outputs);
         }
         self.finish_restart_survey(outputs, now);
         self.publisher.adopt_expired_deferrals(now);

@@ -1,7 +1,8 @@
 //! The host state machine as its driver sees it.
 
 mod member;
-mod replica_lag;
+mod proxy_client;
+mod proxy_server;
 mod restart_survey;
 mod session_updates;
 mod traversal;
@@ -9,7 +10,9 @@ mod traversal;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use trackmesh_protocol::control::{DirectorMessage, Hello, HelloIntent, HostMessage, Rejection};
+use trackmesh_protocol::control::{
+    DirectorMessage, Hello, HelloIntent, HostMessage, InstanceId, Rejection,
+};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -17,7 +20,7 @@ use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
 pub use self::traversal::{Neighbor, Topology};
-use crate::control::{DirectorConnection, compute_acknowledgement_bytes};
+use crate::control::{DirectorPaths, compute_acknowledgement_bytes};
 use crate::event::{DeliveredFrame, EventSink, HostEvent};
 use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
@@ -31,6 +34,7 @@ pub struct HostConfig {
     pub session: String,
     pub invitation: Secret,
     pub private_key: PrivateKey,
+    pub instance: InstanceId,
     /// The UDP addresses at which peers reach this host.
     pub addresses: Vec<SocketAddr>,
     /// The most that the host sends, in IP bits per second.
@@ -40,6 +44,22 @@ pub struct HostConfig {
     /// Emits `HostEvent::Trace`, with which the lab explains slow frames. It is off by default
     /// because it costs an event per frame and hop; see `journal/repair.md`.
     pub trace: bool,
+}
+
+impl HostConfig {
+    fn create_join_hello(&self) -> Hello {
+        Hello {
+            session: self.session.clone(),
+            invitation: self.invitation.clone(),
+            public_key: self.private_key.derive_public_key(),
+            key_proof: self.private_key.derive_key_proof(&self.invitation),
+            intent: HelloIntent::Join {
+                nonce: derive_join_nonce(&self.seed),
+                instance: self.instance,
+                addresses: self.addresses.clone(),
+            },
+        }
+    }
 }
 
 /// After each `handle_*` or `publish_frame` call, drain `poll_transmit`, `poll_event` and
@@ -57,7 +77,7 @@ impl HostCore {
         let events = EventSink { trace_enabled: config.trace, ..EventSink::default() };
         Self {
             config,
-            outputs: Outputs { director: DirectorConnection::new(now), events },
+            outputs: Outputs { director: DirectorPaths::new(now), events },
             member: None,
             rejoin_deadline: now + REJOIN_PERIOD,
         }
@@ -65,51 +85,32 @@ impl HostCore {
 
     /// `connect_duration` is the time that the successful attempt took.
     pub fn handle_director_connected(&mut self, now: MonotonicTime, connect_duration: Duration) {
-        let config = &self.config;
-        let intent = match self.get_joined_member() {
-            Some((member, revision)) => {
-                HelloIntent::Resume { incarnation: member.incarnation, revision }
-            }
-            None => HelloIntent::Join {
-                nonce: derive_join_nonce(&config.seed),
-                addresses: config.addresses.clone(),
-            },
-        };
-        let hello = Hello {
-            session: config.session.clone(),
-            invitation: config.invitation.clone(),
-            public_key: config.private_key.derive_public_key(),
-            key_proof: config.private_key.derive_key_proof(&config.invitation),
-            intent,
-        };
-        self.outputs.director.handle_connected(now, connect_duration, hello);
+        let mut hello = self.config.create_join_hello();
+        if let Some(checkpoint) = self.member.as_ref().and_then(|member| member.checkpoint) {
+            hello.intent = HelloIntent::Resume(checkpoint);
+        }
+        self.outputs.director.direct.handle_connected(now, connect_duration, hello);
     }
 
     pub fn handle_director_disconnected(&mut self) {
-        self.outputs.director.handle_disconnected();
+        self.outputs.director.direct.handle_disconnected();
     }
 
     pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
-        self.outputs.director.record_message(now);
+        self.outputs.director.direct.handle_message(now, &message);
         self.charge_director_bytes(compute_acknowledgement_bytes(&message));
         match message {
-            DirectorMessage::Welcome { host, incarnation, timestamp } => {
-                self.outputs.director.handle_welcome(now);
-                let member = self.member.get_or_insert_with(|| {
-                    Member::new(&self.config, host, incarnation, timestamp, now)
-                });
-                member.request_address_report(now);
-                member.lag_detector.clear_deadlines();
+            DirectorMessage::Rejected(rejection) => return self.handle_rejection(now, rejection),
+            DirectorMessage::Welcome { host, incarnation, timestamp } if self.member.is_none() => {
+                self.member = Some(Member::new(&self.config, host, incarnation, timestamp, now));
             }
-            DirectorMessage::Rejected(rejection) => self.handle_rejection(now, rejection),
-            message => {
-                if let Some(member) = &mut self.member
-                    && member.handle_director_message(&mut self.outputs, now, message).is_err()
-                {
-                    self.outputs.events.counters.malformed_messages += 1;
-                    self.outputs.disconnect_director();
-                }
-            }
+            _ => {}
+        }
+        if let Some(member) = &mut self.member
+            && member.handle_director_message(&mut self.outputs, now, message).is_err()
+        {
+            self.outputs.events.counters.malformed_messages += 1;
+            self.outputs.disconnect_director();
         }
     }
 
@@ -129,7 +130,7 @@ impl HostCore {
                 self.end_incarnation();
             }
             rejection => {
-                self.outputs.director.handle_disconnected();
+                self.outputs.director.direct.handle_disconnected();
                 return self.outputs.events.push_event(HostEvent::Rejected(rejection));
             }
         }
@@ -138,19 +139,19 @@ impl HostCore {
 
     /// Makes the next connection join as a new incarnation.
     fn end_incarnation(&mut self) {
-        self.member = None;
+        (self.member, self.outputs.director.proxied) = (None, None);
         self.config.seed = derive_next_seed(&self.config.seed);
     }
 
     /// A message waits only while it would exceed the uplink limit, and then precedes all datagrams.
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
-        let ip_bytes = self.outputs.director.get_next_ip_bytes();
+        let ip_bytes = self.outputs.director.direct.get_next_ip_bytes();
         if let Some(member) = &mut self.member
             && !member.endpoint.reserve_external_bytes(ip_bytes)
         {
             return None;
         }
-        let message = self.outputs.director.poll_message()?;
+        let message = self.outputs.director.direct.poll_message()?;
         self.charge_director_bytes(ip_bytes);
         Some(message)
     }
@@ -191,19 +192,20 @@ impl HostCore {
         if let Some(member) = &mut self.member {
             member.handle_timeout(&mut self.outputs, now);
         }
-        if self.outputs.director.handle_timeout(now) {
+        if self.outputs.director.direct.handle_timeout(now) {
             self.outputs.disconnect_director();
         }
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
         let member_timeout = self.member.as_ref().map_or(MonotonicTime::MAX, Member::poll_timeout);
-        member_timeout.min(self.outputs.director.poll_timeout())
+        member_timeout.min(self.outputs.director.direct.poll_timeout())
     }
 
     /// Appends datagrams for one destination to `buffer`.
     pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let member = self.member.as_mut()?;
+        member.flush_proxied_connection(&mut self.outputs, now);
         let transmit = member.endpoint.poll_transmit(now, buffer)?;
         member.process_transport_events(&mut self.outputs, now);
         Some(transmit)
@@ -225,7 +227,7 @@ impl HostCore {
         let member = self
             .member
             .as_mut()
-            .filter(|member| member.revision.is_some())
+            .filter(|member| member.checkpoint.is_some())
             .ok_or(PublishError::NotJoined)?;
         let session_time =
             member.clock.get_verified_timestamp(now).ok_or(PublishError::NotJoined)?;
@@ -272,17 +274,16 @@ impl HostCore {
     }
 
     pub fn get_status(&self, now: MonotonicTime) -> HostStatus {
+        let joined_member = self.member.as_ref().filter(|member| member.checkpoint.is_some());
         HostStatus {
-            director_connected: self.outputs.director.is_established(),
+            director_connected: self.outputs.director.direct.is_established(),
+            director_proxy: (self.outputs.director.get_responsive_proxy(now))
+                .and_then(|proxied| joined_member?.manifest.hosts.get(&proxied.proxy))
+                .map(|host| host.name.clone()),
             uplink_limit_bps: self.config.uplink_limit_bps,
             counters: self.outputs.events.counters,
-            ..self.get_joined_member().map(|(member, _)| member.get_status(now)).unwrap_or_default()
+            ..joined_member.map(|member| member.get_status(now)).unwrap_or_default()
         }
-    }
-
-    /// Returns the member and its revision once it has a snapshot.
-    fn get_joined_member(&self) -> Option<(&Member, u64)> {
-        self.member.as_ref().and_then(|member| Some((member, member.revision?)))
     }
 }
 

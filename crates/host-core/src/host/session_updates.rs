@@ -1,17 +1,25 @@
 //! Applies the director's snapshots and updates, in order and never backwards.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use trackmesh_protocol::control::{DirectorMessage, HostReport, HostSnapshot, Peer, SessionUpdate};
+use trackmesh_protocol::control::{
+    Checkpoint, DirectorMessage, FenceConfirmation, HostReport, HostSnapshot, Peer, SessionUpdate,
+};
 use trackmesh_protocol::edit::Edit;
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::member::{Member, Outputs};
+use super::proxy_client::find_concerned_hosts;
 use crate::event::{HostEvent, TraceEvent};
+
+/// Routes that follow their manifest by more than this cause a ping. Its pong shows that the
+/// replica is alive while it waits for the planner, and makes TCP retransmit a lost update.
+const ROUTE_PING_DELAY: Duration = Duration::from_millis(50);
 
 /// A message contradicts the applied state. The host keeps that state and tries another replica.
 pub(super) struct InconsistentMessage;
@@ -23,34 +31,70 @@ impl Member {
         now: MonotonicTime,
         message: DirectorMessage,
     ) -> Result<(), InconsistentMessage> {
-        self.lag_detector.record_message();
+        let applied_revision = self.get_revision();
         match message {
-            DirectorMessage::Snapshot(snapshot) if Some(snapshot.revision) > self.revision => {
+            DirectorMessage::Welcome { .. } => self.request_address_report(now),
+            DirectorMessage::Snapshot(snapshot) if Some(snapshot.revision) > applied_revision => {
                 self.validate_snapshot(&snapshot)?;
                 self.apply_snapshot(outputs, now, &snapshot);
+                self.record_checkpoint(outputs, snapshot.revision, snapshot.timestamp);
             }
-            DirectorMessage::Update { revision, update }
-                if self.revision.is_some_and(|applied| applied < revision) =>
+            DirectorMessage::Update { revision, timestamp, update }
+                if applied_revision.is_some_and(|applied| applied < revision) =>
             {
-                self.apply_update(outputs, now, update)?;
-                self.revision = Some(revision);
+                self.apply_update(outputs, now, revision, update)?;
+                self.record_checkpoint(outputs, revision, timestamp);
             }
             DirectorMessage::Pong { sent_at, timestamp } => {
                 self.clock.record_exchange(now, sent_at, timestamp);
-                outputs.director.record_round_trip(now - sent_at);
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
-            DirectorMessage::EditQuery(edit) => {
+            DirectorMessage::EditQuery { revision, edit } => {
                 let verdict = self.relay.delivery.infer_verdict(edit.track, &edit.into());
-                outputs.director.send_report(HostReport::EditObserved { edit: edit.id, verdict });
+                outputs.director.send_report(HostReport::EditObserved {
+                    edit: edit.id,
+                    query_revision: revision,
+                    verdict,
+                });
+                // The publisher may not answer because it has not received the edit.
+                let publisher = self.manifest.tracks.get(&edit.track).map(|track| track.publisher);
+                self.announce_revision(outputs, now, revision, |peer| Some(peer) == publisher);
             }
-            // State that this host has already passed, and the messages that `HostCore` handles.
+            DirectorMessage::Proxied(envelope) => self.route_chunk(outputs, now, 0, envelope),
+            // State that this host has already passed, and a message that `HostCore` handles.
             DirectorMessage::Snapshot(_)
             | DirectorMessage::Update { .. }
-            | DirectorMessage::Welcome { .. }
             | DirectorMessage::Rejected(_) => {}
         }
         Ok(())
+    }
+
+    fn record_checkpoint(
+        &mut self,
+        outputs: &mut Outputs,
+        revision: u64,
+        timestamp: SessionTimestamp,
+    ) {
+        let (incarnation, manifest_version) = (self.incarnation, self.manifest.version);
+        self.checkpoint = Some(Checkpoint { incarnation, revision, manifest_version, timestamp });
+        if std::mem::take(&mut self.has_unreported_fence) {
+            self.report_fences(outputs);
+        }
+    }
+
+    pub fn report_fences(&mut self, outputs: &mut Outputs) {
+        if let Some(revision) = self.get_revision()
+            && self.relay.delivery.has_fences()
+        {
+            let delivered_through = self.relay.delivery.find_newest_fenced_timestamp();
+            let confirmation = FenceConfirmation { revision, delivered_through };
+            outputs.director.send_report(HostReport::FencesApplied(confirmation));
+        }
+    }
+
+    /// A relay that has not learned of the end of `incarnation` may still forward its frames.
+    fn fence_incarnation(&mut self, host: HostId, incarnation: Incarnation) {
+        self.has_unreported_fence |= self.relay.delivery.fence_incarnation(host, incarnation);
     }
 
     fn validate_snapshot(&self, snapshot: &HostSnapshot) -> Result<(), InconsistentMessage> {
@@ -76,7 +120,7 @@ impl Member {
         now: MonotonicTime,
         snapshot: &HostSnapshot,
     ) {
-        if self.revision.replace(snapshot.revision).is_none() {
+        if self.checkpoint.is_none() {
             let name = &snapshot.manifest.hosts[&self.host].name;
             outputs.events.push_event(HostEvent::Joined {
                 name: name.clone(),
@@ -93,6 +137,9 @@ impl Member {
         for (host, peer) in &snapshot.peers {
             self.upsert_peer(now, *host, peer);
         }
+        for (host, incarnation) in &snapshot.ended_incarnations {
+            self.fence_incarnation(*host, *incarnation);
+        }
         self.publisher.retain_edits(&snapshot.edits);
         for edit in &snapshot.edits {
             self.apply_edit(outputs, now, edit);
@@ -107,6 +154,7 @@ impl Member {
         &mut self,
         outputs: &mut Outputs,
         now: MonotonicTime,
+        revision: u64,
         update: SessionUpdate,
     ) -> Result<(), InconsistentMessage> {
         match update {
@@ -114,15 +162,24 @@ impl Member {
                 let manifest = (self.manifest.apply_operations(&operations).ok())
                     .filter(|manifest| manifest.version == version)
                     .ok_or(InconsistentMessage)?;
-                let previous = self.manifest.clone();
+                let concerned_hosts = find_concerned_hosts(&self.manifest, &manifest);
                 self.apply_manifest(outputs, now, Arc::new(manifest));
-                self.announce_subscriptions(outputs, now, &previous);
+                self.announce_revision(outputs, now, revision, |peer| {
+                    concerned_hosts.contains(&peer)
+                });
+                if concerned_hosts.contains(&self.host) {
+                    outputs.director.direct.schedule_ping(now + ROUTE_PING_DELAY);
+                }
             }
-            SessionUpdate::PeerChanged { host, peer: Some(peer) } => {
-                self.upsert_peer(now, host, &peer)
-            }
-            SessionUpdate::PeerChanged { host, peer: None } => {
-                self.retain_peers(outputs, now, |other| other != host)
+            SessionUpdate::PeerChanged { host, peer, ended_incarnation } => {
+                match peer {
+                    Some(peer) => self.upsert_peer(now, host, &peer),
+                    None => self.retain_peers(outputs, now, |other| other != host),
+                }
+                self.fence_incarnation(host, ended_incarnation);
+                if self.has_unreported_fence {
+                    self.announce_revision(outputs, now, revision, |_| true);
+                }
             }
             SessionUpdate::RoutesChanged { routes, removed } => {
                 self.validate_routes(&routes)?;
@@ -140,6 +197,12 @@ impl Member {
         now: MonotonicTime,
         manifest: Arc<Manifest>,
     ) {
+        for host in self.manifest.clone().hosts.keys() {
+            if !manifest.hosts.contains_key(host) {
+                self.fence_incarnation(*host, Incarnation(u32::MAX));
+                self.return_paths.remove(host);
+            }
+        }
         self.publisher.apply_manifest(&manifest);
         self.relay.delivery.remove_ended_tracks(now, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
@@ -147,7 +210,6 @@ impl Member {
             .filter(|track| track.subscriptions.contains_key(&self.host))
             .map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps));
         self.endpoint.set_downlink_demand(bitrates_bps.fold(0, u64::saturating_add));
-        self.lag_detector.record_version(manifest.version);
         self.manifest = manifest.clone();
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));
     }
@@ -155,7 +217,7 @@ impl Member {
     /// Decides the deferred edits if the survey is complete.
     pub fn finish_restart_survey(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
         let survey = self.restart_survey.take_if(|survey| {
-            self.revision.is_some() && survey.is_complete(now, self.peers.keys())
+            self.checkpoint.is_some() && survey.is_complete(now, self.peers.keys())
         });
         for edit in survey.iter().flat_map(|survey| survey.deferred_edits.values()) {
             self.apply_edit(outputs, now, edit);

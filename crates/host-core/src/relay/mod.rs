@@ -108,8 +108,8 @@ impl Relay {
             PeerMessage::Signal(stream_id, signal) => {
                 self.handle_signal(links, stream_id, signal, message)
             }
-            // `Member` handles it.
-            PeerMessage::Observation(_) => {}
+            // `Member` handles them.
+            PeerMessage::Observation(_) | PeerMessage::Proxy(_) => {}
         }
     }
 

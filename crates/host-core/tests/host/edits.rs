@@ -34,14 +34,18 @@ fn decide_edit(network: &mut Network, edit: Edit) -> Verdict {
 }
 
 fn query_edit(network: &mut Network, edit: Edit) -> Verdict {
-    network.hosts[1].core.handle_director_message(network.now, DirectorMessage::EditQuery(edit));
+    network.hosts[1].core.handle_director_message(
+        network.now,
+        DirectorMessage::EditQuery { revision: network.revision, edit },
+    );
     find_verdict(network, 1, edit.id)
 }
 
 fn find_verdict(network: &mut Network, host_index: usize, id: EditId) -> Verdict {
     network.advance_time(1);
     let verdict = network.hosts[host_index].reports.iter().find_map(|report| match *report {
-        HostReport::EditDecided { edit, verdict } | HostReport::EditObserved { edit, verdict }
+        HostReport::EditDecided { edit, verdict }
+        | HostReport::EditObserved { edit, verdict, .. }
             if edit == id =>
         {
             Some(verdict)

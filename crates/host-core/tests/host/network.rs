@@ -13,6 +13,7 @@ use trackmesh_protocol::ids::*;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
 use trackmesh_protocol::manifest::{HostRole, Manifest, Rendition, TrackKind};
 use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::route::{Route, RouteNode};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -28,6 +29,9 @@ pub struct TestHost {
     pub events: Vec<HostEvent>,
     pub reports: Vec<HostReport>,
     pub ping_count: usize,
+    pub answers_pings: bool,
+    /// The envelopes that the host passed to its replica for other hosts.
+    pub envelopes: Vec<Envelope>,
 }
 
 pub struct Network {
@@ -39,7 +43,6 @@ pub struct Network {
     pub revision: u64,
     /// Whether a delivered frame whose timestamp is over 400 ms old fails the test.
     pub verifies_timestamps: bool,
-    pub answers_pings: bool,
     uplink_limit_bps: u64,
     link_delay: Duration,
     in_flight: VecDeque<(MonotonicTime, usize, usize, Vec<u8>)>,
@@ -49,7 +52,7 @@ fn get_address(index: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16))
 }
 
-fn get_key(index: usize) -> PrivateKey {
+pub fn get_key(index: usize) -> PrivateKey {
     PrivateKey([index as u8 + 1; 32])
 }
 
@@ -84,7 +87,6 @@ impl Network {
             published_count: 0,
             revision: 1,
             verifies_timestamps: true,
-            answers_pings: true,
             uplink_limit_bps,
             link_delay,
             in_flight: VecDeque::new(),
@@ -100,6 +102,7 @@ impl Network {
             session: "test".into(),
             invitation: Secret("invitation".into()),
             private_key: get_key(index),
+            instance: InstanceId(0),
             addresses: vec![get_address(index)],
             uplink_limit_bps: self.uplink_limit_bps,
             seed: [index as u8 + 32 * incarnation as u8; 32],
@@ -139,6 +142,8 @@ impl Network {
             events: Vec::new(),
             reports: Vec::new(),
             ping_count: 0,
+            answers_pings: true,
+            envelopes: Vec::new(),
         }
     }
 
@@ -190,7 +195,8 @@ impl Network {
 
     pub fn send_update(&mut self, index: usize, update: SessionUpdate) {
         self.revision += 1;
-        let message = DirectorMessage::Update { revision: self.revision, update };
+        let (revision, timestamp) = (self.revision, self.get_timestamp());
+        let message = DirectorMessage::Update { revision, timestamp, update };
         self.hosts[index].core.handle_director_message(self.now, message);
     }
 
@@ -269,7 +275,7 @@ impl Network {
         while let Some(message) = host.core.poll_director_message() {
             host.ping_count += usize::from(matches!(message, HostMessage::Ping { .. }));
             if let HostMessage::Ping { sent_at } = message
-                && self.answers_pings
+                && host.answers_pings
             {
                 host.core.handle_director_message(
                     self.now,
@@ -277,6 +283,8 @@ impl Network {
                 );
             } else if let HostMessage::Report(report) = message {
                 host.reports.push(report);
+            } else if let HostMessage::Proxied(envelope) = message {
+                host.envelopes.push(envelope);
             }
         }
         while let Some(event) = host.core.poll_event() {

@@ -61,6 +61,7 @@ fn a_removed_relay_loses_its_media_and_its_children_lose_no_frame() {
                 SessionUpdate::PeerChanged {
                     host: network.manifest.find_host("h2").unwrap(),
                     peer: None,
+                    ended_incarnation: trackmesh_protocol::ids::Incarnation(1),
                 }
             } else {
                 let operations = [Operation::RemoveHost { host: "h2".into() }].into();

@@ -18,7 +18,11 @@ fn an_older_snapshot_or_a_repeated_update_is_ignored() {
         HostSnapshot { revision: 1, manifest: network.manifest.clone(), ..HostSnapshot::default() };
     for message in [
         DirectorMessage::Snapshot(Box::new(old_snapshot)),
-        DirectorMessage::Update { revision: network.revision, update },
+        DirectorMessage::Update {
+            revision: network.revision,
+            timestamp: network.get_timestamp(),
+            update,
+        },
     ] {
         network.hosts[0].core.handle_director_message(network.now, message);
     }

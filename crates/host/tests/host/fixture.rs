@@ -60,6 +60,7 @@ impl MockDirector {
                 host: name.into(),
                 secret: Secret(name.into()),
             },
+            instance: None,
             private_key: PrivateKey(rand::random()),
             listen_address: "127.0.0.1:0".parse().unwrap(),
             advertised_addresses: vec![],

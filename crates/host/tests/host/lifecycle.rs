@@ -31,14 +31,20 @@ async fn a_host_resumes_on_the_next_replica_and_exits_when_rejected() {
     drop(connection);
 
     let mut connection = other_replica.accept_host().await;
+    let timestamp = snapshot.timestamp;
     assert_eq!(
         connection.hello.intent,
-        HelloIntent::Resume { incarnation: Incarnation(1), revision: 1 }
+        HelloIntent::Resume(Checkpoint {
+            incarnation: Incarnation(1),
+            revision: 1,
+            manifest_version: 1,
+            timestamp
+        })
     );
     connection.admit_host(snapshot).await;
     let operations = [Operation::RemoveHost { host: "bob".into() }].into();
     let update = SessionUpdate::ManifestChanged { version: 2, operations };
-    connection.send_message(DirectorMessage::Update { revision: 2, update }).await;
+    connection.send_message(DirectorMessage::Update { revision: 2, timestamp, update }).await;
     assert_next_version(&mut events, 2).await;
     let metrics = host.fetch_path("/metrics").await.text().await.unwrap();
     assert!(metrics.contains("\ntrackmesh_host_manifest_version 2\n"), "{metrics}");

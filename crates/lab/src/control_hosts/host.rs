@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use trackmesh_checker::Event;
 use trackmesh_host::director_link::{DirectorLink, LinkEvent, parse_control_urls};
 use trackmesh_host_core::{HostConfig, HostCore, HostEvent};
-use trackmesh_protocol::control::{DirectorMessage, HostMessage, HostReport, Peer, SessionUpdate};
+use trackmesh_protocol::control::{
+    DirectorMessage, HostMessage, HostReport, InstanceId, Peer, SessionUpdate,
+};
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
@@ -90,6 +92,7 @@ impl<'a> Driver<'a> {
             invitation: invitation.secret,
             // The invitation binds to the first key, so a restarted process needs the same one.
             private_key: PrivateKey(host.invitation.compute_hash().0),
+            instance: InstanceId(0),
             addresses: Vec::new(),
             uplink_limit_bps: host.uplink_limit_bps,
             seed: rand::random(),
@@ -167,7 +170,7 @@ impl<'a> Driver<'a> {
                 self.record_routes(&snapshot.routes);
             }
             DirectorMessage::Update { update, .. } => match update {
-                SessionUpdate::PeerChanged { host, peer } => match peer.take() {
+                SessionUpdate::PeerChanged { host, peer, .. } => match peer.take() {
                     Some(peer) => self.upsert_peer(now_us, &self.manifest.clone(), *host, &peer)?,
                     None => self.links.retain_peers(|id| id != *host),
                 },

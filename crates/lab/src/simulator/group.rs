@@ -267,7 +267,7 @@ impl DirectorGroup {
             world.record_event(Event::SessionRestored { session, backup_version, backup_age_us });
         }
         if kind == FaultKind::DirectorRestore {
-            let storage = Storage::restore_backup(state);
+            let storage = Storage::restore_backup(state, read_unix_time(world.now_us));
             self.replicas.iter_mut().for_each(|replica| replica.backup = storage.clone());
         }
         Ok(())

@@ -10,7 +10,7 @@ use trackmesh_checker::{Event, HostIndex};
 use trackmesh_host_core::{
     DeliveredFrame, HostConfig, HostCore, HostEvent, ReadableFrame, ReaderCursor,
 };
-use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::control::{InstanceId, Rejection};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
@@ -109,6 +109,7 @@ impl SimulatedHost {
             session: workload.get_host_session(self.index).name.clone(),
             invitation: derive_invitation(self.index),
             private_key: PrivateKey(derive_random(workload.seed, "host key", self.index).random()),
+            instance: InstanceId(self.machine.into()),
             addresses: vec![self.address],
             uplink_limit_bps: settings.uplink_limit_bps,
             seed: self.random.random(),

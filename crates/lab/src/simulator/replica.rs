@@ -6,8 +6,8 @@ use std::ops::Range;
 use anyhow::Result;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
-    CommandError, CommandResult, DirectorState, FloorState, HostConnection, Notice, SessionClock,
-    SessionId, StorageSummary, prepare_hello,
+    CommandError, CommandResult, DirectorState, FloorState, ForwardedReport, HostConnection,
+    Notice, SessionClock, SessionId, StorageSummary, prepare_hello,
 };
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -202,9 +202,12 @@ impl Replica {
             }
             (ReplicaInput::Message(message), Some(connection)) => {
                 let gateway = connection.gateway.as_mut();
-                let report = gateway.and_then(|gateway| gateway.handle_message(message, timestamp));
+                let report = gateway.and_then(|gateway| {
+                    let session = self.state.get_session(gateway.session).map(|session| &**session);
+                    gateway.handle_message(session, message, timestamp)
+                });
                 if let Some(report) = report.filter(|_| is_current) {
-                    record_measurement(world, id.host, &report.report);
+                    record_measurement(world, &self.state, &report);
                     world.schedule_after(0, GroupInput::Report(report));
                 }
                 connection.send_messages(world, &self.state);
@@ -321,14 +324,25 @@ fn prevents_start(kind: FaultKind) -> bool {
     matches!(kind, FaultKind::DirectorCrash | FaultKind::DirectorRestore) || kind.affects_disk()
 }
 
-fn record_measurement(world: &mut World, host: HostIndex, report: &HostReport) {
-    let HostReport::Measurement(measurement) = report else { return };
+fn record_measurement(world: &mut World, state: &DirectorState, report: &ForwardedReport) {
+    let HostReport::Measurement(measurement) = &report.report else { return };
+    let Some(host) = find_host_index(world, state, report) else { return };
     let reachable_links = measurement.links.values().filter(|link| link.reachable);
     world.record_event(Event::HostReported {
         host,
         uplink_estimate_bps: measurement.uplink_estimate_bps,
         reachable_peer_count: reachable_links.count() as u32,
     });
+}
+
+fn find_host_index(
+    world: &World,
+    state: &DirectorState,
+    report: &ForwardedReport,
+) -> Option<HostIndex> {
+    let session = state.get_session(report.session)?;
+    let settings = world.workload.sessions.iter().find(|other| *other.name == *session.name)?;
+    settings.hosts.get(&session.manifest.hosts.get(&report.host)?.name).copied()
 }
 
 fn create_unavailable_rejection() -> Rejection {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use trackmesh_director_core::{Command, DirectorState, StorageSummary};
 use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::time::SessionTimestamp;
 
 /// Far below the product's interval, so that the log does not hide a leak in a test of the heap.
 const SNAPSHOT_INTERVAL_ENTRIES: usize = 1000;
@@ -39,8 +40,8 @@ pub(super) struct Storage {
 
 impl Storage {
     /// Returns the storage of a new group that `trackmesh director restore` creates from `state`.
-    pub fn restore_backup(mut state: DirectorState) -> Self {
-        state.expire_incarnations();
+    pub fn restore_backup(mut state: DirectorState, now: SessionTimestamp) -> Self {
+        state.start_epochs(now);
         Self { snapshot: state, snapshot_id: Some(LogId { term: 0, index: 0 }), ..Self::default() }
     }
 

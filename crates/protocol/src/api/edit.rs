@@ -48,6 +48,10 @@ pub struct EditView {
     /// Only if `reason` is `too_late`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_by_us: Option<u64>,
+    /// Only if indeterminate: the hosts that may deliver frames of an earlier process of the
+    /// publisher, without the edit.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exposed_hosts: Vec<String>,
     pub track: String,
     /// Null for a next-frame command until the publisher has chosen the timestamp.
     pub target_timestamp_us: Option<SessionTimestamp>,
@@ -57,7 +61,7 @@ pub struct EditView {
 }
 
 impl EditView {
-    pub fn new(edit: &Edit, track_name: &str, author: &str) -> Self {
+    pub fn new(edit: &Edit, track_name: &str, author: &str, exposed_hosts: &[String]) -> Self {
         let (verdict, reason, late_by_us) = match edit.verdict {
             Verdict::Pending => (VerdictKind::Pending, None, None),
             Verdict::Accepted { .. } => (VerdictKind::Accepted, None, None),
@@ -74,6 +78,7 @@ impl EditView {
             verdict,
             reason,
             late_by_us,
+            exposed_hosts: exposed_hosts.to_vec(),
             track: track_name.to_owned(),
             target_timestamp_us: edit.verdict.effective_target().or(edit.target),
             operation: edit.operation,

@@ -1,13 +1,16 @@
 //! Runs a `Leader` with the real planner against scripted hosts, on a virtual clock.
 
 mod edit_settlement;
+mod fences;
 mod liveness;
 mod planning;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trackmesh_protocol::control::{DirectorMessage, HostMessage, HostReport, SessionUpdate};
+use trackmesh_protocol::control::{
+    DirectorMessage, Hello, HelloIntent, HostMessage, HostReport, InstanceId, SessionUpdate,
+};
 use trackmesh_protocol::edit::Verdict;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
@@ -36,9 +39,10 @@ struct ScriptedHost {
 impl ScriptedHost {
     fn handle_message(&mut self, message: DirectorMessage) -> Option<HostReport> {
         let routes = match message {
-            DirectorMessage::EditQuery(edit) => {
+            DirectorMessage::EditQuery { revision, edit } => {
                 return Some(HostReport::EditObserved {
                     edit: edit.id,
+                    query_revision: revision,
                     verdict: self.observed_verdict,
                 });
             }
@@ -117,8 +121,17 @@ impl Cluster {
     }
 
     fn start_host(&mut self, index: u32) {
+        self.start_instance(index, InstanceId(0));
+    }
+
+    fn start_instance(&mut self, index: u32, instance: InstanceId) {
+        let intent =
+            HelloIntent::Join { nonce: self.now.0 as u64, instance, addresses: Vec::new() };
         let host = ScriptedHost {
-            connection: self.replica.connect_host(&create_join(index, self.now.0 as u64)).unwrap(),
+            connection: self
+                .replica
+                .connect_host(&Hello { intent, ..create_join(index, 0) })
+                .unwrap(),
             has_director_link: true,
             uplink_estimate_bps: 10_000_000,
             unconfirmed_uplink_bps: None,
@@ -161,7 +174,9 @@ impl Cluster {
         self.leader.synchronize_state(self.now, &self.replica.state);
         let timestamp = self.replica.timestamp;
         let connection = &mut self.get_host(index).connection;
-        if let Some(report) = connection.handle_message(HostMessage::Report(report), timestamp) {
+        if let Some(report) =
+            connection.handle_message(None, HostMessage::Report(report), timestamp)
+        {
             self.leader.handle_report(self.now, report);
         }
     }

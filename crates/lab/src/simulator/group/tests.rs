@@ -39,8 +39,13 @@ fn check_faults(faults: &str, skips_floor: bool) -> Report {
 }
 
 fn assert_lost_change(report: &Report) {
+    // The lost version is issued again, or a host reveals the loss and the version jumps.
+    let symptoms = ["both saved as", "too few changes were submitted"];
     let mut violations = report.violations.iter().filter(|violation| violation.rule == Rule::P1);
-    assert!(violations.any(|violation| violation.message.contains("both saved as")), "{report}");
+    assert!(
+        violations.any(|violation| symptoms.iter().any(|text| violation.message.contains(text))),
+        "{report}"
+    );
 }
 
 /// Returns the leader at each of `times_ms`.

@@ -1,0 +1,162 @@
+//! The control messages of one host, on a direct or a proxied connection.
+//!
+//! A channel queues no updates. It holds a cursor into the session's shared update log, so a
+//! slow host costs no memory and delays nobody; if it falls behind the log, it gets a snapshot.
+
+use std::collections::BTreeMap;
+
+use trackmesh_protocol::control::{
+    DirectorMessage, HelloIntent, HostMessage, HostReport, Rejection,
+};
+use trackmesh_protocol::edit::Edit;
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use super::handshake::resolve_incarnation;
+use super::visibility::{build_snapshot, select_update};
+use super::{ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
+use crate::{MemberStatus, Session, SessionId};
+
+/// Further queries are dropped, and the leader repeats them.
+const MAX_UNSENT_QUERIES: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct HostChannel {
+    session: SessionId,
+    host: HostId,
+    pub incarnation: Incarnation,
+    /// The latest revision sent or skipped; `None` before the snapshot that follows a join.
+    revision: Option<u64>,
+    /// The `Welcome`, and later a `Pong`.
+    reply: Option<DirectorMessage>,
+    is_report_requested: bool,
+    /// Each query with the revision that must precede it.
+    unsent_queries: BTreeMap<EditId, (u64, Edit)>,
+    is_closed: bool,
+}
+
+impl HostChannel {
+    /// The caller must have authenticated `host`.
+    pub fn open(
+        session: &Session,
+        host: HostId,
+        intent: &HelloIntent,
+        timestamp: SessionTimestamp,
+    ) -> Result<Self, Rejection> {
+        let incarnation = resolve_incarnation(session, host, intent)?;
+        let revision = match intent {
+            HelloIntent::Join { .. } => None,
+            HelloIntent::Resume(checkpoint) => Some(checkpoint.revision),
+        };
+        let channel = Self {
+            session: session.id,
+            host,
+            incarnation,
+            revision,
+            reply: Some(DirectorMessage::Welcome { host, incarnation, timestamp }),
+            is_report_requested: revision.is_some(),
+            unsent_queries: BTreeMap::new(),
+            is_closed: false,
+        };
+        channel.check_membership(Some(session))?;
+        Ok(channel)
+    }
+
+    /// Returns the report to forward to the leader, if `message` is one.
+    pub fn handle_message(
+        &mut self,
+        message: HostMessage,
+        timestamp: SessionTimestamp,
+    ) -> Option<ForwardedReport> {
+        let Self { session, host, incarnation, .. } = *self;
+        match message {
+            HostMessage::Report(HostReport::AddressesChanged(addresses))
+                if addresses.len() > MAX_ADDRESSES_PER_HOST => {}
+            HostMessage::Report(report) if !self.is_closed => {
+                return Some(ForwardedReport { session, host, incarnation, report });
+            }
+            HostMessage::Ping { sent_at } => {
+                self.reply.get_or_insert(DirectorMessage::Pong { sent_at, timestamp });
+            }
+            HostMessage::Report(_) | HostMessage::Hello(_) | HostMessage::Proxied(_) => {}
+        }
+        None
+    }
+
+    /// Ignores a notice for other sessions or hosts.
+    pub fn handle_notice(&mut self, notice: &Notice) {
+        match notice {
+            Notice::ReportRequested => self.is_report_requested = true,
+            Notice::EditQuery { session, revision, edit, hosts } => {
+                if *session == self.session
+                    && hosts.contains(&self.host)
+                    && self.unsent_queries.len() < MAX_UNSENT_QUERIES
+                {
+                    self.unsent_queries.insert(edit.id, (*revision, *edit));
+                }
+            }
+        }
+    }
+
+    /// Returns whether a query waits for a revision.
+    pub fn has_unsent_query(&self) -> bool {
+        !self.unsent_queries.is_empty()
+    }
+
+    /// See [`super::HostConnection::poll_message`].
+    pub fn poll_message(&mut self, session: Option<&Session>) -> Option<DirectorMessage> {
+        if self.is_closed || self.reply.is_some() {
+            return self.reply.take();
+        }
+        match self.check_membership(session) {
+            Ok(session) => self.poll_update(session).or_else(|| self.poll_notice(session.revision)),
+            Err(rejection) => {
+                self.is_closed = true;
+                Some(DirectorMessage::Rejected(rejection))
+            }
+        }
+    }
+
+    fn check_membership<'a>(&self, session: Option<&'a Session>) -> Result<&'a Session, Rejection> {
+        let session = session.ok_or(Rejection::Removed)?;
+        let member = session.members.get(&self.host).ok_or(Rejection::Removed)?;
+        if member.peer.incarnation != self.incarnation {
+            return Err(Rejection::Fenced(member.peer.incarnation));
+        }
+        match member.status {
+            // A host that has left closes the connection itself.
+            MemberStatus::Up | MemberStatus::Down | MemberStatus::Left => Ok(session),
+            MemberStatus::Expired => Err(Rejection::Expired),
+            MemberStatus::Revoked => Err(Rejection::Removed),
+        }
+    }
+
+    fn poll_update(&mut self, session: &Session) -> Option<DirectorMessage> {
+        while self.revision < Some(session.revision) {
+            let next_revision = self.revision.map(|revision| revision + 1);
+            let logged = next_revision.and_then(|revision| session.updates.get(revision));
+            let Some((revision, logged)) = next_revision.zip(logged) else {
+                self.revision = Some(session.revision);
+                return Some(DirectorMessage::Snapshot(Box::new(build_snapshot(
+                    session, self.host,
+                ))));
+            };
+            self.revision = Some(revision);
+            if let Some(update) = select_update(session, self.host, logged) {
+                let timestamp = logged.logged_at;
+                return Some(DirectorMessage::Update { revision, timestamp, update });
+            }
+        }
+        None
+    }
+
+    fn poll_notice(&mut self, sent_revision: u64) -> Option<DirectorMessage> {
+        if std::mem::take(&mut self.is_report_requested) {
+            return Some(DirectorMessage::ReportRequested);
+        }
+        let query =
+            self.unsent_queries.first_entry().filter(|query| query.get().0 <= sent_revision)?;
+        let (revision, edit) = query.remove();
+        Some(DirectorMessage::EditQuery { revision, edit })
+    }
+}

@@ -1,0 +1,217 @@
+//! Decides when this host reaches the directors through a peer, and tells peers when they should.
+//!
+//! A host opens a proxied connection while its direct one is unresponsive, and when a peer has an
+//! update that the direct one withholds. See `journal/control-proxy.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trackmesh_protocol::control::{Hello, HelloIntent};
+use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::manifest::{HostRole, Manifest};
+use trackmesh_protocol::proxy::{Envelope, ProxyKeys};
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::member::{Member, Outputs};
+use crate::control::ProxiedConnection;
+use crate::message::ProxyMessage;
+
+/// Replicas apply an update within this time of each other, unless one has failed.
+const MAX_UPDATE_SKEW: Duration = Duration::from_millis(100);
+/// A host that loses its replica connects to the next one within this time.
+const SOLICITATION_DELAY: Duration = Duration::from_millis(250);
+/// Also the time that a new proxied connection gets to deliver an announced update.
+const SOLICITATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Outlasts a replica that answers pings although it has lost its leader.
+const PROXY_RETENTION: Duration = Duration::from_secs(3);
+/// The hosts that announce an update to one peer. At least one must use another replica, and after
+/// a rolling restart of three replicas, one of them has two thirds of the hosts.
+const ANNOUNCER_COUNT: usize = 16;
+
+/// An update that `peer` has applied and this host lacked at `received_at`.
+struct Announcement {
+    peer: HostId,
+    revision: u64,
+    received_at: MonotonicTime,
+}
+
+pub(super) struct ProxyClient {
+    /// Its intent is replaced for each connection.
+    hello: Hello,
+    keys: ProxyKeys,
+    next_sequence: u64,
+    announcement: Option<Announcement>,
+    next_solicitation_at: MonotonicTime,
+    /// When the direct connection was last unresponsive or late.
+    needed_at: MonotonicTime,
+    /// The greatest revision that was announced to each peer.
+    announced_revisions: BTreeMap<HostId, u64>,
+}
+
+impl ProxyClient {
+    pub fn new(now: MonotonicTime, hello: Hello, host: HostId, incarnation: Incarnation) -> Self {
+        Self {
+            keys: ProxyKeys::derive(hello.key_proof.compute_hash(), host, incarnation),
+            hello,
+            next_sequence: 0,
+            announcement: None,
+            next_solicitation_at: now + SOLICITATION_DELAY,
+            needed_at: now,
+            announced_revisions: BTreeMap::new(),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let announcement = self.announcement.as_ref();
+        announcement.map_or(MonotonicTime::MAX, |missing| missing.received_at + MAX_UPDATE_SKEW)
+    }
+}
+
+impl Member {
+    /// `peer` reaches a director and has applied `revision`.
+    pub fn handle_proxy_offer(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        peer: HostId,
+        revision: u64,
+    ) {
+        let paths = &outputs.director;
+        if paths.proxied.is_none() && !paths.direct.is_responsive(now) {
+            return self.open_proxied_connection(outputs, now, peer);
+        }
+        let applied_revision = self.get_revision();
+        let announcement = &mut self.proxy_client.announcement;
+        announcement.take_if(|earlier| Some(earlier.revision) <= applied_revision);
+        if Some(revision) > applied_revision {
+            announcement.get_or_insert(Announcement { peer, revision, received_at: now });
+        }
+    }
+
+    pub fn handle_own_envelope(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        envelope: &Envelope,
+    ) {
+        if let Some(proxied) = &mut outputs.director.proxied {
+            proxied.handle_envelope(now, &self.proxy_client.keys, envelope);
+        }
+        while let Some(proxied) = &mut outputs.director.proxied
+            && let Some(message) = proxied.poll_message()
+        {
+            proxied.connection.handle_message(now, &message);
+            if self.handle_director_message(outputs, now, message).is_err() {
+                outputs.events.counters.malformed_messages += 1;
+                outputs.director.proxied = None;
+            }
+        }
+    }
+
+    /// Passes the queued messages of the proxied connection to its link.
+    pub fn flush_proxied_connection(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        while let Some(proxied) = &mut outputs.director.proxied
+            && let ProxyClient { keys, next_sequence, .. } = &mut self.proxy_client
+            && let Some(envelope) = proxied.poll_envelope(keys, *next_sequence)
+        {
+            *next_sequence += 1;
+            let proxy = proxied.proxy;
+            let (mut links, ..) = self.split_media_path(outputs, now);
+            links.send_proxy_message(proxy, &ProxyMessage::Request { hop_count: 1, envelope });
+        }
+    }
+
+    /// Opens, closes or solicits the proxied connection. Call it on every timeout.
+    pub fn update_proxied_connection(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        let applied_revision = self.get_revision();
+        let (client, paths) = (&mut self.proxy_client, &mut outputs.director);
+        let late = (client.announcement.take_if(|next| now >= next.received_at + MAX_UPDATE_SKEW))
+            .filter(|announcement| Some(announcement.revision) > applied_revision);
+        let is_direct = paths.direct.is_responsive(now);
+        if !is_direct || late.is_some() {
+            client.needed_at = now;
+        }
+        paths.proxied.take_if(|proxied| {
+            let link = self.endpoint.get_link_status(proxied.proxy);
+            proxied.connection.handle_timeout(now)
+                || link.is_none_or(|link| link.suspected)
+                || now - client.needed_at >= PROXY_RETENTION
+        });
+        if is_direct || paths.proxied.is_some() {
+            client.next_solicitation_at = now + SOLICITATION_DELAY;
+        }
+        let is_opening =
+            |proxied: &ProxiedConnection| now - proxied.opened_at < SOLICITATION_INTERVAL;
+        if let Some(announcement) = late.filter(|_| !paths.proxied.as_ref().is_some_and(is_opening))
+        {
+            self.open_proxied_connection(outputs, now, announcement.peer);
+        } else if now >= client.next_solicitation_at {
+            client.next_solicitation_at = now + SOLICITATION_INTERVAL;
+            let peers = Vec::from_iter(self.peers.keys().copied());
+            self.send_to_reachable_peers(outputs, now, peers, &ProxyMessage::Solicitation);
+        }
+    }
+
+    fn open_proxied_connection(&mut self, outputs: &mut Outputs, now: MonotonicTime, peer: HostId) {
+        let Some(checkpoint) = self.checkpoint else { return };
+        let client = &self.proxy_client;
+        let hello = Hello { intent: HelloIntent::Resume(checkpoint), ..client.hello.clone() };
+        outputs.director.proxied =
+            Some(ProxiedConnection::open(now, peer, hello, client.next_sequence));
+        outputs.events.counters.proxied_connections += 1;
+        self.flush_proxied_connection(outputs, now);
+    }
+
+    /// Tells the hosts for which `is_concerned` holds that they must soon have `revision`.
+    pub fn announce_revision(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        revision: u64,
+        is_concerned: impl Fn(HostId) -> bool,
+    ) {
+        let announced_revisions = &mut self.proxy_client.announced_revisions;
+        announced_revisions.retain(|peer, _| self.peers.contains_key(peer));
+        // Relay nodes are the only peers of a private host.
+        let is_relay_node =
+            self.manifest.hosts.get(&self.host).is_some_and(|host| host.role == HostRole::Relay);
+        let recipients = (self.peers.range(self.host..))
+            .chain(self.peers.range(..self.host))
+            .map(|(peer, _)| *peer)
+            .take(if is_relay_node { usize::MAX } else { ANNOUNCER_COUNT })
+            .filter(|peer| is_concerned(*peer))
+            .filter(|peer| announced_revisions.insert(*peer, revision) < Some(revision))
+            .collect();
+        self.send_to_reachable_peers(outputs, now, recipients, &ProxyMessage::Offer { revision });
+    }
+
+    fn send_to_reachable_peers(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        peers: Vec<HostId>,
+        message: &ProxyMessage,
+    ) {
+        let (mut links, ..) = self.split_media_path(outputs, now);
+        for peer in peers {
+            if links.is_reachable(peer) {
+                links.send_proxy_message(peer, message);
+            }
+        }
+    }
+}
+
+/// Returns the hosts that must change what they send because `current` has replaced `previous`.
+pub(super) fn find_concerned_hosts(previous: &Manifest, current: &Manifest) -> BTreeSet<HostId> {
+    if previous.hosts.keys().any(|host| !current.hosts.contains_key(host)) {
+        return current.hosts.keys().copied().collect();
+    }
+    let list_subscribers = |manifest: &Manifest, id| {
+        let track = manifest.tracks.get(id).into_iter();
+        Vec::from_iter(track.flat_map(|track| track.subscriptions.keys().copied()))
+    };
+    (previous.tracks.iter().chain(&current.tracks))
+        .filter(|(id, _)| list_subscribers(previous, *id) != list_subscribers(current, *id))
+        .map(|(_, track)| track.publisher)
+        .collect()
+}

@@ -1,0 +1,31 @@
+# Continuing after a restore or a rollback
+
+## Problem
+
+After a restore, a running host went from manifest version 7 to 2. After a rollback of all disks it was refused only until joins
+had advanced the revision past its own; then it applied the new history's updates to the old history's manifest. Edit IDs and
+incarnations were reused in the same way.
+
+## Options
+
+| Option | Consequence |
+|---|---|
+| Refuse hosts that are ahead, for good | The show stops until every host is restarted, and restarted hosts and the crew still see versions reused. |
+| Add an epoch field beside the version | Every client that compares versions or sends `expected_version` must change, and old ones stay wrong. |
+| Put an epoch counter in the version's high bits | Two restores of one backup choose the same epoch. |
+| Take the lost changes back from the hosts | Hosts hold neither credentials nor other hosts' edits, so the result is a mix of two histories. |
+| Move each counter above a bound that follows from the session's age | Chosen. The rate limits allow 200 changes a second, so 1,000 for each second of age exceeds any earlier value, after any number of restores. |
+
+A relative jump, by the time since the backup, fails when an older backup is restored after two newer ones.
+
+## Detecting a rollback
+
+Nothing on the disks shows it, so the evidence is a host. Comparing revisions is not enough, because the new history catches up.
+A hash chain would need every hash since the oldest host's checkpoint. Instead each update carries its commit time: if the
+replica's own update or change with the host's number was committed later than that, it is another one.
+
+A lagging replica sees the same symptom. It therefore only proposes the check, and the state machine repeats it.
+
+Versions that the rolled-back group issues before the first such host connects can repeat lost ones. No running host applies them.
+Holding all changes after every cold start would shrink that window from under a second to nothing for connected hosts, and delay
+the first `blank` after each power loss by as much. It would not help against a host that is paused, so it was not built.
