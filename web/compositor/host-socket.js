@@ -1,25 +1,37 @@
-const RECONNECT_DELAY_MS = 500;
+/** @import { SocketAddress } from "./messages.js" */
 
-/** A WebSocket to the host that reconnects until it is closed, so that a page outlives a restart. */
+/**
+ * A WebSocket to the host. Browsers log the URL of a failed connection, and OBS copies that into
+ * its own log, so the token travels as a subprotocol.
+ *
+ * Chromium delays a handshake by up to 5 s, exponentially in the number of pending and recently
+ * failed ones (`WebSocketPerProcessThrottler`). So the handshakes of all threads run one at a
+ * time, and a socket is opened only while the host is known to answer.
+ */
 export class HostSocket {
-  #url;
-  #onMessage;
   /** @type {WebSocket | undefined} */
   #socket;
   #isClosed = false;
 
   /**
-   * @param {string} url
+   * @param {SocketAddress} address
    * @param {(data: string | ArrayBuffer) => void} onMessage
+   * @param {() => void} onDisconnected Not called after `close`.
    */
-  constructor(url, onMessage) {
-    this.#url = url;
-    this.#onMessage = onMessage;
-    this.#openSocket();
-  }
-
-  get isConnected() {
-    return this.#socket?.readyState === WebSocket.OPEN;
+  constructor({ path, token }, onMessage, onDisconnected) {
+    navigator.locks.request("trackmesh-handshake", async () => {
+      if (this.#isClosed) return;
+      const encodedToken = String(new URLSearchParams({ token })).slice("token=".length);
+      const socket = new WebSocket(location.origin.replace(/^http/, "ws") + path, [
+        "trackmesh",
+        `bearer.${encodedToken}`,
+      ]);
+      this.#socket = socket;
+      socket.binaryType = "arraybuffer";
+      socket.onmessage = ({ data }) => onMessage(data);
+      socket.onclose = () => this.#isClosed || onDisconnected();
+      await new Promise((resolve) => (socket.onopen = socket.onerror = resolve));
+    });
   }
 
   /**
@@ -28,27 +40,11 @@ export class HostSocket {
    * @param {object} message
    */
   sendMessage(message) {
-    if (this.isConnected) this.#socket?.send(JSON.stringify(message));
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
   }
 
   close() {
     this.#isClosed = true;
     this.#socket?.close();
   }
-
-  #openSocket() {
-    if (this.#isClosed) return;
-    this.#socket = new WebSocket(this.#url);
-    this.#socket.binaryType = "arraybuffer";
-    this.#socket.onmessage = ({ data }) => this.#onMessage(data);
-    this.#socket.onclose = () => setTimeout(() => this.#openSocket(), RECONNECT_DELAY_MS);
-  }
-}
-
-/**
- * @param {string} path
- * @param {Record<string, string>} parameters
- */
-export function buildSocketUrl(path, parameters) {
-  return `${location.origin.replace(/^http/, "ws")}${path}?${new URLSearchParams(parameters)}`;
 }

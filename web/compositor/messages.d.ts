@@ -1,11 +1,21 @@
 // Messages between the host, the page and its workers. Times are on the session clock.
 
-import type { ChromaKey, FrameMetadata, Layout, Region, TrackKind } from "../common/protocol.js";
+import type {
+  AppliedEdit,
+  ChromaKey,
+  FrameMetadata,
+  Layout,
+  Region,
+  TrackKind,
+} from "../common/protocol.js";
 
 export interface Composition {
   host: string;
   layout: Layout;
   subscriptions: { track: string; kind: TrackKind; standby: boolean }[];
+  own_video_tracks: string[];
+  scene_slots: string[];
+  absent_hosts: string[];
 }
 
 /** A message on `/v1/composition`. */
@@ -16,25 +26,28 @@ export interface EncodedFrame extends FrameMetadata {
   payload: Uint8Array;
 }
 
+export interface SocketAddress {
+  path: string;
+  token: string;
+}
+
 /** The WebSocket that carries the frames of one track. */
-export interface TrackAddress {
+export interface TrackAddress extends SocketAddress {
   track: string;
-  url: string;
 }
 
 /** How one slot shows a track. `width` and `height` are the slot's size in device pixels. */
 export interface View {
-  slot: string;
+  id: number;
   width: number;
   height: number;
   crop: Region | null;
   chromaKey: ChromaKey | null;
 }
 
-/** One frame as rendered for one slot. `bitmap` is null if the frame's edits leave nothing. */
+/** One frame as rendered for one slot. `bitmap` is null if the slot must be empty. */
 export interface Picture {
-  slot: string;
-  track: string;
+  viewId: number;
   dueUs: number;
   bitmap: ImageBitmap | null;
 }
@@ -46,16 +59,22 @@ export interface TrackStatus {
   error: string | null;
 }
 
+export interface SourceSettings {
+  views: View[];
+  /** Whether to decode the track even without a view. */
+  isStandby: boolean;
+  isPublisherAbsent: boolean;
+}
+
 export type VideoRequest =
   | ({ type: "open" } & TrackAddress)
   | { type: "clock"; playoutUs: number }
-  | { type: "views"; views: View[] }
+  | ({ type: "settings" } & SourceSettings)
+  | { type: "edits"; edits: AppliedEdit[] }
   | { type: "acknowledge_pictures" };
 
 export type VideoReply =
-  | { type: "pictures"; pictures: Picture[] }
-  | { type: "views_applied" }
-  | { type: "status"; status: TrackStatus };
+  { type: "pictures"; pictures: Picture[] } | { type: "status"; status: TrackStatus };
 
 export type AudioRequest =
   { type: "open"; mixerPort: MessagePort } | { type: "tracks"; addresses: TrackAddress[] };

@@ -4,7 +4,26 @@ const MAX_DELAY_MS = 2000;
 const PARAMETER_NAMES = ["token", "slot", "media", "delay_ms", "status"];
 
 /**
- * Reads the page's options from its query string, or throws an error that names the bad parameter.
+ * Returns the token, and moves it from the page's URL to its history entry, where a reload still
+ * finds it. A browser attaches the page's URL to console messages, which OBS copies into its log.
+ *
+ * @returns {string}
+ */
+export function takeToken() {
+  const url = new URL(location.href);
+  const token = url.searchParams.get("token")?.trim() ?? history.state?.token;
+  url.searchParams.delete("token");
+  history.replaceState({ token }, "", url);
+  if (!token) {
+    throw new Error(
+      "token is missing: append ?token= and the content of the host's API token file",
+    );
+  }
+  return token;
+}
+
+/**
+ * Reads the page's other options from its query string, or throws an error that names the bad parameter.
  *
  * @param {string} query
  */
@@ -17,18 +36,12 @@ export function parseOptions(query) {
       );
     }
   }
-  const token = parameters.get("token")?.trim();
-  if (!token) {
-    throw new Error(
-      "token is missing: append ?token= and the content of the host's API token file",
-    );
-  }
   const slot = parameters.get("slot")?.trim() ?? null;
+  if (slot === "") throw new Error('slot="" must name a slot; omit it for the whole layout');
   const media =
     parseChoice(parameters, "media", ["all", "video", "audio"]) ??
     (slot === null ? "all" : "video");
   return {
-    token,
     slot,
     playsVideo: media !== "audio",
     playsAudio: media !== "video",

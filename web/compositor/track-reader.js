@@ -3,6 +3,8 @@ import { decodeFrameMessage } from "./frame-message.js";
 import { HostSocket } from "./host-socket.js";
 
 export const STATUS_INTERVAL_MS = 1000;
+/** If the host itself has stopped, the page closes its readers within this time. */
+const RECONNECT_DELAY_MS = 500;
 
 /** Receives the frames of one track, and reports their rate and delay. */
 export class TrackReader {
@@ -11,6 +13,7 @@ export class TrackReader {
   #track;
   #socket;
   #statusTimer;
+  #reconnectTimer = 0;
   #frameCount = 0;
   #maxDelayUs = 0;
 
@@ -19,15 +22,9 @@ export class TrackReader {
    * @param {(frame: EncodedFrame) => void} onFrame
    * @param {(status: TrackStatus) => void} onStatus
    */
-  constructor({ track, url }, onFrame, onStatus) {
-    this.#track = track;
-    this.#socket = new HostSocket(url, (message) => {
-      if (typeof message === "string") throw new Error(`track="${track}": ${message}`);
-      const frame = decodeFrameMessage(message);
-      this.#frameCount += 1;
-      this.#maxDelayUs = Math.max(this.#maxDelayUs, frame.delay_us);
-      onFrame(frame);
-    });
+  constructor(address, onFrame, onStatus) {
+    this.#track = address.track;
+    this.#socket = this.#openSocket(address, onFrame);
     this.#statusTimer = setInterval(() => onStatus(this.#takeStatus()), STATUS_INTERVAL_MS);
   }
 
@@ -37,7 +34,27 @@ export class TrackReader {
 
   close() {
     clearInterval(this.#statusTimer);
+    clearTimeout(this.#reconnectTimer);
     this.#socket.close();
+  }
+
+  /**
+   * @param {TrackAddress} address
+   * @param {(frame: EncodedFrame) => void} onFrame
+   * @returns {HostSocket}
+   */
+  #openSocket(address, onFrame) {
+    const handleMessage = (/** @type {string | ArrayBuffer} */ message) => {
+      if (typeof message === "string") throw new Error(`track="${this.#track}": ${message}`);
+      const frame = decodeFrameMessage(message);
+      this.#frameCount += 1;
+      this.#maxDelayUs = Math.max(this.#maxDelayUs, frame.delay_us);
+      onFrame(frame);
+    };
+    return new HostSocket(address, handleMessage, () => {
+      const reconnect = () => (this.#socket = this.#openSocket(address, onFrame));
+      this.#reconnectTimer = setTimeout(reconnect, RECONNECT_DELAY_MS);
+    });
   }
 
   #takeStatus() {

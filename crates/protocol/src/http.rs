@@ -133,7 +133,7 @@ impl From<QueryRejection> for Problem {
 pub fn get_bearer_token(headers: &HeaderMap) -> Result<Secret, Problem> {
     headers
         .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .and_then(|value| str::from_utf8(value.as_bytes()).ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, token)| Secret(token.trim().to_owned()))
         .ok_or_else(|| {

@@ -3,6 +3,11 @@ import { PlayoutBuffer } from "./playout-buffer.js";
 
 /** After a peak, the limiter's gain recovers with this time constant. */
 const LIMITER_RELEASE_SECONDS = 0.2;
+/**
+ * An inaudible constant of -66 dBFS. Chromium takes a page below -72 dBFS to be silent, and OBS
+ * then stops capturing it until the next sound, whose beginning is lost.
+ */
+const DC_OFFSET = 2 ** -11;
 
 /** Sums all tracks at their timestamps, and limits the sum so that it does not clip. */
 class Mixer extends AudioWorkletProcessor {
@@ -22,6 +27,7 @@ class Mixer extends AudioWorkletProcessor {
    * @param {Float32Array[][]} outputs
    */
   process(_inputs, [channels]) {
+    for (const samples of channels) samples.fill(DC_OFFSET);
     const playoutUs = this.#getPlayoutUs();
     if (Number.isFinite(playoutUs)) {
       for (const buffer of this.#buffers.values())

@@ -1,6 +1,6 @@
 /** @import { AppliedEdit } from "../../common/protocol.js" */
 /** @import { EncodedFrame } from "../messages.js" */
-import { findCodecString } from "./h264.js";
+import { H264Adapter } from "./h264.js";
 
 /** Hardware decoders have few output buffers, so frames wait for their time in encoded form. */
 const MAX_DECODED_FRAMES = 3;
@@ -26,6 +26,7 @@ export class FrameQueue {
   #decoder = null;
   /** @type {string | null} The configured codec; null while a keyframe is needed. */
   #codec = null;
+  #adapter = new H264Adapter();
   #hasRequestedKeyframe = false;
   #takenTimestampUs = -Infinity;
   #listener;
@@ -56,6 +57,7 @@ export class FrameQueue {
 
   /** @param {EncodedFrame} frame */
   pushFrame(frame) {
+    if (!frame.keyframe && frame.payload.length > 0) this.#adapter.inspectDeltaFrame(frame.payload);
     if (this.#encodedFrames.push(frame) > MAX_ENCODED_FRAMES) this.#skipFrames(MAX_ENCODED_FRAMES);
   }
 
@@ -66,12 +68,7 @@ export class FrameQueue {
    * @param {number} timestampUs
    */
   takeDueFrame(timestampUs) {
-    // A decoder that has fallen behind returns to live at the newest keyframe that is due.
-    const keyframeIndex = this.#encodedFrames.findLastIndex(
-      (frame) => frame.keyframe && frame.timestamp_us <= timestampUs,
-    );
-    if (keyframeIndex > 0) this.#skipFrames(keyframeIndex);
-
+    this.#skipToKeyframe(timestampUs);
     let dueFrame;
     while ((this.nextTimestampUs ?? Infinity) <= timestampUs) {
       dueFrame?.image?.close();
@@ -87,6 +84,29 @@ export class FrameQueue {
       this.#processFrame(frame);
     }
     return dueFrame;
+  }
+
+  /**
+   * Decodes nothing, and keeps only the frames with which `takeDueFrame` can catch up later.
+   *
+   * @param {number} timestampUs
+   */
+  bufferFrames(timestampUs) {
+    for (const { image } of this.#decodedFrames.splice(0)) image?.close();
+    if (this.#skipToKeyframe(timestampUs)) this.#discardDecoder(null);
+  }
+
+  /**
+   * Skips to the newest keyframe up to `timestampUs`. Returns whether it skipped a frame.
+   *
+   * @param {number} timestampUs
+   */
+  #skipToKeyframe(timestampUs) {
+    const keyframeIndex = this.#encodedFrames.findLastIndex(
+      (frame) => frame.keyframe && frame.timestamp_us <= timestampUs,
+    );
+    if (keyframeIndex > 0) this.#skipFrames(keyframeIndex);
+    return keyframeIndex > 0;
   }
 
   /** @param {number} frameCount Less than the length of `#encodedFrames`. */
@@ -125,9 +145,8 @@ export class FrameQueue {
   #decodeFrame({ keyframe, payload, timestamp_us: timestamp, edits }) {
     this.#decoder ??= this.#createDecoder();
     if (keyframe) {
-      const codec = findCodecString(payload);
-      if (codec === null)
-        throw new Error("the keyframe has no SPS; expected H.264 in Annex B form");
+      const { codec, data } = this.#adapter.adaptKeyframe(payload);
+      payload = data;
       if (codec !== this.#codec) this.#decoder.configure({ codec, optimizeForLatency: true });
       this.#codec = codec;
       this.#hasRequestedKeyframe = false;
@@ -149,13 +168,13 @@ export class FrameQueue {
     return decoder;
   }
 
-  /** @param {Error} error */
+  /** @param {Error | null} error */
   #discardDecoder(error) {
     if (this.#decoder?.state !== "closed") this.#decoder?.close();
     this.#decoder = null;
     this.#codec = null;
     this.#pendingEdits.clear();
-    this.#listener.onErrorChanged(error.message);
+    this.#listener.onErrorChanged(error?.message ?? null);
   }
 
   /** @param {VideoFrame} image */

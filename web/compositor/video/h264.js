@@ -1,18 +1,116 @@
+// H.264 access units in Annex B form. Section numbers are those of ITU-T H.264.
+import { BitReader } from "./bitstream.js";
+import { declareNoReordering, parseSequenceSet } from "./sequence-set.js";
+
+const NON_IDR_SLICE = 1;
+const IDR_SLICE = 5;
 const SEQUENCE_PARAMETER_SET = 7;
+const PICTURE_PARAMETER_SET = 8;
+const ACCESS_UNIT_DELIMITER = 9;
+const B_SLICE_TYPE = 1;
+/** Holds `first_mb_in_slice` and `slice_type` at any picture size. */
+const SLICE_HEADER_PREFIX_BYTES = 12;
+const START_CODE = [0, 0, 0, 1];
+/** A stream that may use B-frames is taken to have none after this many frames without one. */
+const MIN_FRAMES_WITHOUT_B_SLICE = 30;
+
+/** Adapts the access units of one track to browsers' decoders. The pictures do not change. */
+export class H264Adapter {
+  #sequenceSetKey = "";
+  /** Since the SPS last changed; `-Infinity` after a B-frame. */
+  #framesWithoutBSlice = 0;
+
+  /**
+   * Records the picture type of a frame that is not a keyframe.
+   *
+   * @param {Uint8Array} accessUnit
+   */
+  inspectDeltaFrame(accessUnit) {
+    const { slices } = splitAccessUnit(accessUnit);
+    const reader = new BitReader(slices.subarray(0, SLICE_HEADER_PREFIX_BYTES));
+    reader.readUnsigned(); // first_mb_in_slice
+    const isBSlice = reader.readUnsigned() % 5 === B_SLICE_TYPE;
+    this.#framesWithoutBSlice += isBSlice ? -Infinity : 1;
+  }
+
+  /**
+   * Returns the RFC 6381 codec string of a keyframe, and the data to decode in its place.
+   *
+   * @param {Uint8Array} accessUnit
+   */
+  adaptKeyframe(accessUnit) {
+    const { headerUnits, slices } = splitAccessUnit(accessUnit);
+    /** @param {number} type */
+    const listUnits = (type) => headerUnits.filter((unit) => getUnitType(unit) === type);
+    const sequenceSets = listUnits(SEQUENCE_PARAMETER_SET);
+    if (sequenceSets.length === 0) {
+      throw new Error("the keyframe has no SPS; expected H.264 in Annex B form");
+    }
+    const sequenceSetKey = sequenceSets.join();
+    if (sequenceSetKey !== this.#sequenceSetKey) this.#framesWithoutBSlice = 0;
+    this.#sequenceSetKey = sequenceSetKey;
+
+    // Chromium fails on a PPS or a buffering period SEI that precedes the SPS to which it refers.
+    const leadingUnits = [
+      ACCESS_UNIT_DELIMITER,
+      SEQUENCE_PARAMETER_SET,
+      PICTURE_PARAMETER_SET,
+    ].flatMap(listUnits);
+    const units = [...new Set([...leadingUnits, ...headerUnits])].map((unit) =>
+      sequenceSets.includes(unit) ? this.#adaptSequenceSet(unit) : unit,
+    );
+    const header = units.flatMap((unit) => [...START_CODE, ...unit]).concat(START_CODE);
+    const data = new Uint8Array(header.length + slices.length);
+    data.set(header);
+    data.set(slices, header.length);
+    const profileAndLevel = [...sequenceSets[0].subarray(1, 4)];
+    const digits = profileAndLevel.map((byte) => byte.toString(16).padStart(2, "0"));
+    return { codec: `avc1.${digits.join("")}`, data };
+  }
+
+  /**
+   * Unless the SPS limits reordering, a hardware decoder withholds as many frames as its level
+   * allows (E.2.1). Encoders such as NVENC omit that limit although they do not reorder.
+   *
+   * @param {Uint8Array} unit
+   */
+  #adaptSequenceSet(unit) {
+    const sequenceSet = parseSequenceSet(unit);
+    if (!sequenceSet || sequenceSet.hasRestriction) return unit;
+    const hasBFrames =
+      sequenceSet.allowsBFrames && this.#framesWithoutBSlice < MIN_FRAMES_WITHOUT_B_SLICE;
+    return hasBFrames ? unit : declareNoReordering(unit, sequenceSet);
+  }
+}
+
+/** @param {Uint8Array} unit */
+const getUnitType = (unit) => unit[0] & 0x1f;
 
 /**
- * Returns the RFC 6381 codec string from the SPS of an Annex B access unit, or null without one.
+ * Returns the NAL units before the first slice, and everything from that slice's NAL header on.
  *
  * @param {Uint8Array} accessUnit
  */
-export function findCodecString(accessUnit) {
-  for (let index = 0; index + 7 <= accessUnit.length; index++) {
-    const isStartCode =
-      accessUnit[index] === 0 && accessUnit[index + 1] === 0 && accessUnit[index + 2] === 1;
-    if (isStartCode && (accessUnit[index + 3] & 0x1f) === SEQUENCE_PARAMETER_SET) {
-      const profileAndLevel = [...accessUnit.subarray(index + 4, index + 7)];
-      return `avc1.${profileAndLevel.map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
-    }
+function splitAccessUnit(accessUnit) {
+  const headerUnits = [];
+  let rest = accessUnit.subarray(findUnitStart(accessUnit));
+  while (rest.length > 0 && (getUnitType(rest) < NON_IDR_SLICE || getUnitType(rest) > IDR_SLICE)) {
+    const nextStart = findUnitStart(rest);
+    const unit = rest.subarray(0, nextStart < rest.length ? nextStart - 1 : nextStart);
+    headerUnits.push(unit.subarray(0, unit.findLastIndex((byte) => byte !== 0) + 1));
+    rest = rest.subarray(nextStart);
   }
-  return null;
+  return { headerUnits, slices: rest };
+}
+
+/**
+ * Returns the index after the first start code, or the length of `bytes` if there is none.
+ *
+ * @param {Uint8Array} bytes
+ */
+function findUnitStart(bytes) {
+  for (let index = 2; index < bytes.length; index++) {
+    if (bytes[index] === 1 && bytes[index - 1] === 0 && bytes[index - 2] === 0) return index + 1;
+  }
+  return bytes.length;
 }

@@ -100,7 +100,7 @@ function listRegions(edits, type) {
  *
  * @param {Region[]} regions
  */
-function intersectRegions(regions) {
+export function intersectRegions(regions) {
   const x = Math.max(0, ...regions.map((region) => region.x));
   const y = Math.max(0, ...regions.map((region) => region.y));
   const width = Math.min(1, ...regions.map((region) => region.x + region.width)) - x;

@@ -3,91 +3,58 @@
 import { createElement, positionElement } from "../../common/dom.js";
 import { resizeCanvas } from "./renderer.js";
 
-/** Bounds the queue of a hidden page, which gets no animation frames. */
+/** Bounds the queue of a slot that is not presented: in a pending layout, or on a hidden page. */
 const MAX_QUEUED_PICTURES = 12;
 
-/** Shows the pictures of one slot when they are due. */
+let nextViewId = 0;
+
+/** Shows the pictures of one slot when they are due. A changed slot gets a new presenter. */
 export class SlotPresenter {
+  viewId = nextViewId++;
   #canvas = createElement("canvas");
-  #label = createElement("span", { className: "label", dir: "auto" });
   #context = /** @type {ImageBitmapRenderingContext} */ (this.#canvas.getContext("bitmaprenderer"));
-  element = createElement("div", { className: "slot" }, this.#canvas, this.#label);
-  /** @type {Slot | null} The settings of the picture on screen. They lag `slot` during a cut. */
-  #shownSlot = null;
+  #isEmpty = true;
   /** @type {Picture[]} */
   #pictures = [];
 
   /** @param {Slot} slot */
   constructor(slot) {
     this.slot = slot;
+    const label = createElement("span", { className: "label", dir: "auto" }, slot.label ?? "");
+    this.element = createElement("div", { className: "slot" }, this.#canvas, label);
+    positionElement(this.element, slot.region);
   }
 
-  /**
-   * Returns the views to render. The previous source keeps playing, with its own crop and chroma
-   * key, until the new one has a picture.
-   *
-   * @returns {{ track: string, view: View }[]}
-   */
-  listViews() {
-    const { name, region } = this.slot;
+  /** @returns {View} */
+  getView() {
+    const { region, crop, chroma_key: chromaKey } = this.slot;
     const width = Math.ceil(region.width * innerWidth * devicePixelRatio);
     const height = Math.ceil(region.height * innerHeight * devicePixelRatio);
-    const previous = this.#shownSlot?.source === this.slot.source ? null : this.#shownSlot;
-    return [this.slot, previous].flatMap((slot) =>
-      slot?.source
-        ? {
-            track: slot.source,
-            view: { slot: name, width, height, crop: slot.crop, chromaKey: slot.chroma_key },
-          }
-        : [],
-    );
-  }
-
-  /**
-   * Brings the element up to date with `slot`.
-   *
-   * @param {(track: string) => boolean} isReceived
-   */
-  updateElement(isReceived) {
-    positionElement(this.element, this.slot.region);
-    const { source } = this.slot;
-    const shownSource = this.#shownSlot?.source;
-    if (!source || !(isReceived(source) || (shownSource && isReceived(shownSource)))) {
-      this.#showBitmap(null, null);
-      this.discardPictures();
-    } else if (shownSource === source) {
-      this.#shownSlot = this.slot;
-    }
-    this.#updateLabel();
+    return { id: this.viewId, width, height, crop, chromaKey };
   }
 
   /** @param {Picture} picture */
   enqueuePicture(picture) {
-    // A picture for a changed view is due at once, and replaces those rendered for the old view.
-    this.discardPictures(({ track, dueUs }) => track === picture.track && dueUs >= picture.dueUs);
+    // A frame that is rendered again is due at once, and replaces its earlier renderings.
+    this.discardPictures(({ dueUs }) => dueUs >= picture.dueUs);
     if (this.#pictures.push(picture) > MAX_QUEUED_PICTURES) this.#pictures.shift()?.bitmap?.close();
   }
 
-  /**
-   * Shows the newest picture that is due. Returns true if the source on screen has changed.
-   *
-   * @param {number} playoutUs
-   */
+  /** @param {number} playoutUs */
+  findDuePicture(playoutUs) {
+    return this.#pictures.findLast(({ dueUs }) => dueUs <= playoutUs);
+  }
+
+  /** @param {number} playoutUs */
   presentPicture(playoutUs) {
-    const previousSource = this.#shownSlot?.source;
-    for (const slot of [this.slot, this.#shownSlot]) {
-      const picture = this.#pictures.findLast(
-        ({ track, dueUs }) => track === slot?.source && dueUs <= playoutUs,
-      );
-      if (picture) {
-        this.#showBitmap(picture.bitmap, slot);
-        break;
-      }
-    }
+    const picture = this.findDuePicture(playoutUs);
+    if (picture) this.#showBitmap(picture.bitmap);
     this.discardPictures(({ dueUs }) => dueUs <= playoutUs);
-    const hasChangedSource = this.#shownSlot?.source !== previousSource;
-    if (hasChangedSource) this.#updateLabel();
-    return hasChangedSource;
+  }
+
+  clearPicture() {
+    this.discardPictures();
+    this.#showBitmap(null);
   }
 
   /** @param {(picture: Picture) => boolean} shouldDiscard */
@@ -96,19 +63,12 @@ export class SlotPresenter {
     this.#pictures = this.#pictures.filter((picture) => !shouldDiscard(picture));
   }
 
-  /**
-   * @param {ImageBitmap | null} bitmap
-   * @param {Slot | null} slot
-   */
-  #showBitmap(bitmap, slot) {
+  /** @param {ImageBitmap | null} bitmap */
+  #showBitmap(bitmap) {
+    if (!bitmap && this.#isEmpty) return;
     // `object-fit` takes the aspect ratio from these attributes, not from the bitmap.
     if (bitmap) resizeCanvas(this.#canvas, bitmap);
     this.#context.transferFromImageBitmap(bitmap);
-    this.#shownSlot = slot;
-  }
-
-  /** The label names whoever is on screen, so it changes together with the picture. */
-  #updateLabel() {
-    this.#label.textContent = (this.#shownSlot ?? this.slot).label;
+    this.#isEmpty = !bitmap;
   }
 }

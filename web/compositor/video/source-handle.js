@@ -1,12 +1,11 @@
-/** @import { Picture, Playback, VideoReply, VideoRequest, View } from "../messages.js" */
+/** @import { AppliedEdit } from "../../common/protocol.js" */
+/** @import { Picture, Playback, SourceSettings, VideoReply, VideoRequest } from "../messages.js" */
 
 /** The page's end of the worker that runs one video track. */
 export class SourceHandle {
   #worker = new Worker(new URL("source-worker.js", import.meta.url), { type: "module" });
   #clock;
-  #serializedViews = "";
-  #pendingUpdateCount = 0;
-  #hasStarted = false;
+  #serializedSettings = "";
 
   /**
    * @param {string} track
@@ -16,12 +15,9 @@ export class SourceHandle {
   constructor(track, { clock, getAddress, onStatus }, onPicture) {
     this.#clock = clock;
     this.#worker.onmessage = (/** @type {MessageEvent<VideoReply>} */ { data: reply }) => {
-      this.#hasStarted = true;
       if (reply.type === "pictures") {
         reply.pictures.forEach(onPicture);
         this.#sendRequest({ type: "acknowledge_pictures" });
-      } else if (reply.type === "views_applied") {
-        this.#pendingUpdateCount -= 1;
       } else {
         onStatus(reply.status);
       }
@@ -33,18 +29,17 @@ export class SourceHandle {
     this.sendClock();
   }
 
-  /** True while a running worker has yet to render its current frame for the newest views. */
-  get isApplyingViews() {
-    return this.#hasStarted && this.#pendingUpdateCount > 0;
+  /** @param {SourceSettings} settings */
+  applySettings(settings) {
+    const serializedSettings = JSON.stringify(settings);
+    if (serializedSettings === this.#serializedSettings) return;
+    this.#serializedSettings = serializedSettings;
+    this.#sendRequest({ type: "settings", ...settings });
   }
 
-  /** @param {View[]} views Empty for a standby track, which is decoded but not rendered. */
-  setViews(views) {
-    const serializedViews = JSON.stringify(views);
-    if (serializedViews === this.#serializedViews) return;
-    this.#serializedViews = serializedViews;
-    this.#pendingUpdateCount += 1;
-    this.#sendRequest({ type: "views", views });
+  /** @param {AppliedEdit[]} edits Those in force now, on the session clock. */
+  setEdits(edits) {
+    this.#sendRequest({ type: "edits", edits });
   }
 
   sendClock() {

@@ -1,8 +1,10 @@
-/** @import { TrackAddress, VideoReply, VideoRequest, View } from "../messages.js" */
+/** @import { SourceSettings, TrackAddress, VideoReply, VideoRequest } from "../messages.js" */
+/** @import { DecodedFrame } from "./frame-queue.js" */
 import { PlayoutClock } from "../playout-clock.js";
 import { TrackReader } from "../track-reader.js";
 import { FrameQueue } from "./frame-queue.js";
 import { ImageConverter } from "./image-converter.js";
+import { PictureHold } from "./picture-hold.js";
 import { Renderer } from "./renderer.js";
 
 /** A frame is rendered this long before it is due, so that the page has it in time. */
@@ -13,6 +15,7 @@ const MAX_LATENESS_US = 250_000;
 const BACKLOG_FRAME_INTERVAL_US = 150_000;
 /** Bounds the pictures that wait for a stalled main thread. */
 const MAX_UNACKNOWLEDGED_MESSAGES = 4;
+const HOLD_TIMER_INTERVAL_MS = 100;
 
 /** @typedef {(reply: VideoReply, transfer?: Transferable[]) => void} SendReply */
 
@@ -33,16 +36,18 @@ export function serveVideoSource(port) {
 
 /** Receives, decodes and renders one video track. */
 class VideoSource {
-  #track;
   #sendReply;
   #reader;
   #queue;
   #clock = new PlayoutClock();
   /** @type {Renderer[]} */
   #renderers = [];
-  /** @type {import("./frame-queue.js").DecodedFrame | undefined} Kept to render a new view at once. */
+  /** @type {DecodedFrame | undefined} Kept to render a new view at once. */
   #currentFrame;
   #isCurrentFrameUnsent = false;
+  #hold = new PictureHold();
+  /** False while the track is only buffered: it has no view and is not on standby. */
+  #isDecoding = false;
   #newestTimestampUs = -Infinity;
   #sentTimestampUs = -Infinity;
   #unacknowledgedCount = 0;
@@ -56,7 +61,6 @@ class VideoSource {
    * @param {SendReply} sendReply
    */
   constructor(address, sendReply) {
-    this.#track = address.track;
     this.#sendReply = sendReply;
     this.#queue = new FrameQueue({
       onProgress: () => this.#advancePlayback(),
@@ -72,23 +76,33 @@ class VideoSource {
       address,
       (frame) => {
         this.#newestTimestampUs = frame.timestamp_us;
+        this.#hold.recordArrival();
         this.#queue.pushFrame(frame);
         this.#advancePlayback();
       },
       (status) => sendReply({ type: "status", status }),
     );
+    setInterval(() => {
+      this.#hold.advanceTime(HOLD_TIMER_INTERVAL_MS);
+      this.#advancePlayback();
+    }, HOLD_TIMER_INTERVAL_MS);
   }
 
   /** @param {VideoRequest} request */
   handleRequest(request) {
     if (request.type === "clock") this.#clock.addSample(request.playoutUs);
     else if (request.type === "acknowledge_pictures") this.#unacknowledgedCount -= 1;
-    else if (request.type === "views") this.#setViews(request.views);
+    else if (request.type === "settings") this.#applySettings(request);
+    else if (request.type === "edits") this.#hold.setEdits(request.edits);
     this.#advancePlayback();
   }
 
-  /** @param {View[]} views */
-  #setViews(views) {
+  /** @param {SourceSettings} settings */
+  #applySettings({ views, isStandby, isPublisherAbsent }) {
+    this.#hold.isPublisherAbsent = isPublisherAbsent;
+    if (!this.#isDecoding) this.#hold.restartWait();
+    this.#isDecoding = isStandby || views.length > 0;
+    if (!this.#isDecoding) this.#replaceFrame(undefined);
     const previous = this.#renderers;
     this.#renderers = views.map(
       (view) =>
@@ -99,17 +113,17 @@ class VideoSource {
       this.#renderers.filter((renderer) => !previous.includes(renderer)),
       -Infinity,
     );
-    this.#enqueueRenderTask(() => this.#sendReply({ type: "views_applied" }));
   }
 
   #advancePlayback() {
     const playoutUs = this.#clock.getPlayoutUs();
-    const frame = this.#queue.takeDueFrame(playoutUs + RENDER_LEAD_US);
-    if (frame) {
-      this.#currentFrame?.image?.close();
-      this.#currentFrame = frame;
-      this.#isCurrentFrameUnsent = this.#shouldShowFrame(frame.timestampUs, playoutUs);
+    if (!this.#isDecoding) {
+      this.#queue.bufferFrames(playoutUs);
+      return;
     }
+    const frame = this.#queue.takeDueFrame(playoutUs + RENDER_LEAD_US);
+    if (frame) this.#acceptFrame(frame, playoutUs);
+    this.#restrictHeldFrame(playoutUs);
     if (
       this.#currentFrame &&
       this.#isCurrentFrameUnsent &&
@@ -128,15 +142,45 @@ class VideoSource {
   }
 
   /**
-   * @param {number} timestampUs
+   * @param {DecodedFrame} frame
    * @param {number} playoutUs
    */
-  #shouldShowFrame(timestampUs, playoutUs) {
-    if (Math.min(playoutUs, this.#newestTimestampUs) - timestampUs > MAX_LATENESS_US) return false;
-    return (
+  #acceptFrame(frame, playoutUs) {
+    const { timestampUs } = frame;
+    if (Math.min(playoutUs, this.#newestTimestampUs) - timestampUs > MAX_LATENESS_US) {
+      frame.image?.close();
+      return;
+    }
+    this.#replaceFrame(frame);
+    this.#hold.replaceFrame(timestampUs, playoutUs);
+    this.#isCurrentFrameUnsent =
       !this.#queue.hasBacklog(playoutUs + RENDER_LEAD_US) ||
-      timestampUs - this.#sentTimestampUs >= BACKLOG_FRAME_INTERVAL_US
-    );
+      timestampUs - this.#sentTimestampUs >= BACKLOG_FRAME_INTERVAL_US;
+  }
+
+  /**
+   * Applies later edits to a frame that has no successor, and empties the slots when it expires.
+   *
+   * @param {number} playoutUs
+   */
+  #restrictHeldFrame(playoutUs) {
+    const frame = this.#currentFrame;
+    const edits = frame?.image ? this.#hold.listMissingEdits(frame.edits, playoutUs) : [];
+    const isHidden =
+      this.#hold.hasExpired || edits.some(({ operation }) => operation.type === "blank");
+    if (isHidden && frame?.image !== null) {
+      this.#replaceFrame({ timestampUs: -Infinity, edits: [], image: null });
+      this.#isCurrentFrameUnsent = true;
+    } else if (frame && edits.length > 0) {
+      frame.edits = [...frame.edits, ...edits];
+      this.#isCurrentFrameUnsent = true;
+    }
+  }
+
+  /** @param {DecodedFrame | undefined} frame */
+  #replaceFrame(frame) {
+    this.#currentFrame?.image?.close();
+    this.#currentFrame = frame;
   }
 
   /**
@@ -148,11 +192,10 @@ class VideoSource {
     const { edits } = this.#currentFrame;
     const image = this.#currentFrame.image?.clone();
     this.#unacknowledgedCount += 1;
-    this.#enqueueRenderTask(async () => {
+    const renderPictures = async () => {
       const drawable = image ? await this.#converter.convertImage(image) : null;
       const pictures = renderers.map((renderer) => ({
-        slot: renderer.view.slot,
-        track: this.#track,
+        viewId: renderer.view.id,
         dueUs,
         bitmap: renderer.renderFrame(drawable, edits),
       }));
@@ -161,11 +204,7 @@ class VideoSource {
         { type: "pictures", pictures },
         pictures.flatMap(({ bitmap }) => bitmap ?? []),
       );
-    });
-  }
-
-  /** @param {() => void | Promise<void>} task */
-  #enqueueRenderTask(task) {
-    this.#renderTasks = this.#renderTasks.then(task).catch(reportError);
+    };
+    this.#renderTasks = this.#renderTasks.then(renderPictures).catch(reportError);
   }
 }

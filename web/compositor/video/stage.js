@@ -1,24 +1,36 @@
-/** @import { Picture, Playback, View } from "../messages.js" */
+/** @import { AppliedEdit } from "../../common/protocol.js" */
+/** @import { Picture, Playback } from "../messages.js" */
 /** @import { Selection } from "../selection.js" */
 import { createElement } from "../../common/dom.js";
+import { intersectRegions } from "./renderer.js";
 import { SlotPresenter } from "./slot-presenter.js";
 import { SourceHandle } from "./source-handle.js";
 
-/** The longest that a layout change waits for running workers, so that it appears in one frame. */
-const LAYOUT_TIMEOUT_MS = 100;
+/** Covers a new subscription's wait for a keyframe at an interval of 2 s, and the playout delay. */
+const LAYOUT_TIMEOUT_MS = 2500;
+/** Lets running workers render the new layout, so that a cut takes one display frame. */
+const REMOVAL_TIMEOUT_MS = 100;
 
-/** Shows a layout. Workers render the pictures; this thread only presents them, on one clock. */
+/**
+ * Shows a layout. Workers render the pictures; this thread only presents them, on one clock.
+ *
+ * A new layout is pending until each of its slots has a picture or is known to have none.
+ */
 export class Stage {
   element = createElement("main", { className: "stage" });
   #playback;
-  /** @type {Map<string, SlotPresenter>} By slot name. */
-  #presenters = new Map();
+  /** @type {SlotPresenter[]} The slots on screen. */
+  #shownPresenters = [];
+  /** @type {SlotPresenter[]} The slots of `#selection`. */
+  #targetPresenters = [];
   /** @type {Map<string, SourceHandle>} By track. */
   #sources = new Map();
+  /** @type {Map<string, AppliedEdit[]>} The edits in force, by track. */
+  #edits = new Map();
   /** @type {Selection | undefined} */
   #selection;
-  /** @type {number | null} Set while the elements do not reflect `#selection` yet. */
-  #layoutDeadlineMs = null;
+  /** @type {number | null} Set while `#selection` is not on screen yet. */
+  #pendingSinceMs = null;
 
   /** @param {Playback} playback */
   constructor(playback) {
@@ -29,18 +41,34 @@ export class Stage {
 
   /** @param {Selection} selection */
   applySelection(selection) {
-    const previous = this.#presenters;
-    this.#presenters = new Map();
-    for (const slot of selection.slots) {
-      const presenter = previous.get(slot.name) ?? new SlotPresenter(slot);
-      presenter.slot = slot;
-      previous.delete(slot.name);
-      this.#presenters.set(slot.name, presenter);
+    const presenters = this.#listPresenters();
+    this.#targetPresenters = selection.slots.map(
+      (slot) =>
+        presenters.find((presenter) => JSON.stringify(presenter.slot) === JSON.stringify(slot)) ??
+        new SlotPresenter(slot),
+    );
+    for (const presenter of presenters) {
+      if (!this.#listPresenters().includes(presenter)) presenter.discardPictures();
     }
-    for (const presenter of previous.values()) presenter.discardPictures();
+    // The first layout replaces nothing, so it does not wait.
+    this.#pendingSinceMs ??= this.#selection ? performance.now() : -Infinity;
     this.#selection = selection;
-    this.#layoutDeadlineMs ??= performance.now() + LAYOUT_TIMEOUT_MS;
     this.#updateSources();
+  }
+
+  /**
+   * @param {string} track
+   * @param {AppliedEdit[]} edits Those in force now, on the session clock.
+   */
+  setEdits(track, edits) {
+    if (edits.length > 0) this.#edits.set(track, edits);
+    else this.#edits.delete(track);
+    this.#sources.get(track)?.setEdits(edits);
+  }
+
+  /** The host lists the edits in force again on each connection. */
+  discardEdits() {
+    this.#edits.clear();
   }
 
   /** Passes the clock to the workers, and replaces those that have failed. */
@@ -50,58 +78,105 @@ export class Stage {
     if (sources.some((source) => source.hasFailed)) this.#updateSources();
   }
 
+  #listPresenters() {
+    return [...new Set([...this.#shownPresenters, ...this.#targetPresenters])];
+  }
+
   #runAnimationFrame() {
     requestAnimationFrame(() => this.#runAnimationFrame());
-    let haveViewsChanged = false;
-    if (this.#selection && this.#layoutDeadlineMs !== null) {
-      const isRendering = [...this.#sources.values()].some((source) => source.isApplyingViews);
-      if (isRendering && performance.now() < this.#layoutDeadlineMs) return;
-      this.#updateElements(this.#selection);
-      this.#layoutDeadlineMs = null;
-      haveViewsChanged = true;
-    }
     const playoutUs = this.#playback.clock.getPlayoutUs();
-    for (const presenter of this.#presenters.values()) {
-      if (presenter.presentPicture(playoutUs)) haveViewsChanged = true;
+    if (this.#selection && this.#pendingSinceMs !== null) {
+      this.#advanceLayout(this.#selection, performance.now() - this.#pendingSinceMs, playoutUs);
     }
-    if (haveViewsChanged) this.#updateSources();
+    for (const presenter of this.#shownPresenters) presenter.presentPicture(playoutUs);
   }
 
-  /** @param {Selection} selection */
-  #updateElements({ background, isReceived }) {
-    const presenters = [...this.#presenters.values()];
-    for (const presenter of presenters) presenter.updateElement(isReceived);
-    this.element.style.background = background ?? "";
+  /**
+   * Shows the pending layout if it is complete or has timed out. Until then, a slot that it drops
+   * stays only if its source is still received, and either moves or is replaced by a slot that has
+   * no picture yet.
+   *
+   * @param {Selection} selection
+   * @param {number} pendingMs
+   * @param {number} playoutUs
+   */
+  #advanceLayout({ background, isReceived }, pendingMs, playoutUs) {
+    const incomplete = this.#targetPresenters.filter(
+      (presenter) =>
+        isReceived(presenter.slot.source) &&
+        !this.#shownPresenters.includes(presenter) &&
+        !presenter.findDuePicture(playoutUs),
+    );
+    if (incomplete.length === 0 || pendingMs >= LAYOUT_TIMEOUT_MS) {
+      this.#pendingSinceMs = null;
+      this.element.style.background = background ?? "";
+      this.#showPresenters(this.#targetPresenters);
+    } else if (pendingMs >= REMOVAL_TIMEOUT_MS) {
+      /** @param {SlotPresenter} presenter */
+      const shouldStay = ({ slot: { source, region } }) =>
+        isReceived(source) &&
+        (this.#targetPresenters.some(({ slot }) => slot.source === source) ||
+          incomplete.some(({ slot }) => intersectRegions([slot.region, region])));
+      const remaining = this.#shownPresenters.filter(
+        (presenter) => this.#targetPresenters.includes(presenter) || shouldStay(presenter),
+      );
+      if (remaining.length < this.#shownPresenters.length) this.#showPresenters(remaining);
+    }
+  }
+
+  /** @param {SlotPresenter[]} presenters */
+  #showPresenters(presenters) {
+    for (const presenter of this.#shownPresenters) {
+      if (!presenters.includes(presenter)) presenter.discardPictures();
+    }
+    this.#shownPresenters = presenters;
     this.element.replaceChildren(...presenters.map(({ element }) => element));
+    this.#updateSources();
   }
 
-  /** Runs one worker for each received track that is shown or on standby. */
+  /** Runs one worker for each received track that is in a slot or is buffered. */
   #updateSources() {
-    /** @type {Map<string, View[]>} */
-    const viewsByTrack = new Map(this.#selection?.standbyVideoTracks.map((track) => [track, []]));
-    for (const presenter of this.#presenters.values()) {
-      for (const { track, view } of presenter.listViews()) {
-        if (!this.#selection?.isReceived(track)) continue;
-        viewsByTrack.set(track, [...(viewsByTrack.get(track) ?? []), view]);
-      }
-    }
+    if (!this.#selection) return;
+    const { bufferedVideoTracks, standbyVideoTracks, isReceived, isPublisherAbsent } =
+      this.#selection;
+    const presenters = this.#listPresenters();
+    const slotTracks = presenters.flatMap(({ slot }) => slot.source ?? []);
+    const tracks = new Set([...slotTracks, ...bufferedVideoTracks].filter(isReceived));
     for (const [track, source] of this.#sources) {
-      if (viewsByTrack.has(track) && !source.hasFailed) continue;
+      if (tracks.has(track) && !source.hasFailed) continue;
       source.close();
       this.#sources.delete(track);
+      // No worker is left to expire or edit these pictures.
+      for (const presenter of this.#targetPresenters) {
+        if (presenter.slot.source === track) presenter.clearPicture();
+      }
     }
-    for (const [track, views] of viewsByTrack) {
-      const source =
-        this.#sources.get(track) ??
-        new SourceHandle(track, this.#playback, (picture) => this.#routePicture(picture));
-      this.#sources.set(track, source);
-      source.setViews(views);
+    for (const track of tracks) {
+      const source = this.#sources.get(track) ?? this.#openSource(track);
+      const views = presenters
+        .filter(({ slot }) => slot.source === track)
+        .map((presenter) => presenter.getView());
+      source.applySettings({
+        views,
+        isStandby: standbyVideoTracks.includes(track),
+        isPublisherAbsent: isPublisherAbsent(track),
+      });
     }
+  }
+
+  /** @param {string} track */
+  #openSource(track) {
+    const source = new SourceHandle(track, this.#playback, (picture) =>
+      this.#routePicture(picture),
+    );
+    source.setEdits(this.#edits.get(track) ?? []);
+    this.#sources.set(track, source);
+    return source;
   }
 
   /** @param {Picture} picture */
   #routePicture(picture) {
-    const presenter = this.#presenters.get(picture.slot);
+    const presenter = this.#listPresenters().find(({ viewId }) => viewId === picture.viewId);
     if (presenter) presenter.enqueuePicture(picture);
     else picture.bitmap?.close();
   }

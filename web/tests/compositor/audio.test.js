@@ -43,3 +43,34 @@ test("the mix has the others' Opus and AAC voices with their edits, and not the 
   await show.showSource("host-02", null, [{ track: "host-00/voice", standby: true }]);
   await waitForGains(compositor, ["silent", 0, "silent"]);
 });
+
+test("a silent mix stays inaudible, but above the level at which OBS stops capturing", async (context) => {
+  const show = await Show.start(context, { publishers: [] });
+  const { page } = await show.openPage("host-02", { media: "audio" });
+  const samples = await retryAssertion(async () => {
+    const recent = await page.evaluate(() => {
+      const buffer = new Float32Array(window.probe.analyser.fftSize);
+      window.probe.analyser.getFloatTimeDomainData(buffer);
+      return [...buffer];
+    });
+    assert(recent[0] !== 0, "the mixer has not filled the analyser");
+    return recent;
+  });
+  assert(isAlwaysAudible(samples));
+  assert.equal(new Set(samples).size, 1);
+  assert(20 * Math.log10(Math.abs(samples[0])) < -60, `sample=${samples[0]}`);
+});
+
+/**
+ * Stands in for OBS's Browser Source, whose capture CEF stops some seconds after Chromium finds the
+ * page inaudible. Follows Chromium's `AudioPowerMonitor::Scan` and `OutputStream::IsAudible`.
+ */
+function isAlwaysAudible(samples) {
+  const timeConstantSamples = 480;
+  const weight = 1 - Math.exp(-1 / timeConstantSamples);
+  let power = 0;
+  return samples.every((sample, index) => {
+    power += (sample ** 2 - power) * weight;
+    return index < timeConstantSamples || 10 * Math.log10(power) >= -72.24719896;
+  });
+}

@@ -34,12 +34,15 @@ export class CompositorPage {
     { parameters, viewport = { width: 640, height: 360 }, initScript } = {},
   ) {
     const { page, errors } = await createPage(browser, viewport);
+    // OBS logs each console error with the URL of its source.
+    const logLines = [];
+    page.on("console", (message) => logLines.push(`${message.text()} (${message.location().url})`));
     await page.addInitScript(installProbe, BARCODE_BIT_COUNT);
     if (initScript) await page.addInitScript(initScript);
     await page.goto(
       `${host.api_url}/compositor?${new URLSearchParams({ token: host.token, ...parameters })}`,
     );
-    return Object.assign(new CompositorPage(), { page, errors });
+    return Object.assign(new CompositorPage(), { page, errors, logLines });
   }
 
   async close() {

@@ -5,6 +5,7 @@ import { Show, listColorChanges } from "./show.js";
 
 const MASK = { type: "mask", x: 0.2, y: 0.4, width: 0.2, height: 0.3 };
 const MAX_MASK_COUNT = 20;
+const MIN_HOLD_MS = 100;
 /** Offsets that differ by one frame put the target on each position among the B-frames. */
 const MASK_OFFSETS_US = [1_000_000, 1_033_000, 1_067_000];
 
@@ -28,7 +29,13 @@ for (const [description, publisher, color] of [
       firstUncheckedNumber = boundary ?? (await frameLog.waitForKeyframeNumber());
       if (boundary === null) return false;
       const pictures = await compositor.waitForPicture(({ barcode }) => barcode >= boundary);
-      for (const picture of pictures.filter(({ barcode }) => barcode >= start)) {
+      // A picture that a stall of the encoder leaves on screen is drawn again, with later edits.
+      const isHeld = (picture, previous) =>
+        picture.barcode === previous?.barcode &&
+        picture.unixTimeMs - previous.unixTimeMs >= MIN_HOLD_MS;
+      for (const [index, picture] of pictures.entries()) {
+        if (picture.barcode < start) continue;
+        if (picture.color === "black" && isHeld(picture, pictures[index - 1])) continue;
         const expectedColor = picture.barcode < boundary ? colorBefore : colorAfter;
         assert.equal(picture.color, expectedColor, `frame=${picture.barcode} boundary=${boundary}`);
       }

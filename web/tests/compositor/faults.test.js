@@ -1,12 +1,8 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { test } from "node:test";
-
-import WebSocket from "ws";
 
 import { listBrowserProcesses } from "../support/browser.js";
 import { buildTestPicture } from "../support/encoder.js";
-import { startProcess } from "../support/process.js";
 import { waitUntil } from "../support/wait.js";
 import { SOURCES, Show, listColorChanges } from "./show.js";
 
@@ -68,11 +64,11 @@ test("a stalled page returns to live without replaying its backlog", async (cont
   assert(skippedCount > stallFrameCount / 2, `skippedCount=${skippedCount}`);
 });
 
-test("the page holds its picture through restarts of the encoder and of its host", async (context) => {
+test("the page holds its picture through a restart of the encoder", async (context) => {
   const show = await Show.start(context, { publishers: [] });
   const encoder = await show.startEncoder("host-00");
   await show.showSource("host-02", TRACK);
-  const compositor = await show.openPage("host-02", { status: true });
+  const compositor = await show.openPage("host-02");
   await compositor.waitForPicture(() => true);
 
   await encoder.stop("SIGKILL");
@@ -82,33 +78,9 @@ test("the page holds its picture through restarts of the encoder and of its host
     picture,
     videoOptions: "-profile:v baseline",
   });
-  await compositor.waitForPicture(({ color }) => color === "cyan");
-
-  const { pid, argv } = show.cluster.getHost("host-02");
-  process.kill(pid, "SIGKILL");
-  await compositor.page.getByText("Not connected to the host").waitFor();
-  await compositor.waitForColors([[0.25, 0.8, "cyan"]]);
-  const heldNumber = (await compositor.listPictures()).at(-1).barcode;
-  const restartedHost = await startProcess(argv[0], argv.slice(1));
-  show.deferCleanup(() => restartedHost.stop("SIGKILL"));
-  const pictures = await compositor.waitForPicture(
-    ({ color, barcode }) => color === "cyan" && barcode > heldNumber + 30,
-  );
+  const pictures = await compositor.waitForPicture(({ color }) => color === "cyan");
   assert.deepEqual(listColorChanges(pictures), ["red", "cyan"]);
 });
-
-/** Publishes `frame`, which the caller may change, 20 times a second until it is replaced. */
-async function startRawPublisher(show, track, frame) {
-  const host = show.cluster.getHost("host-00");
-  const socket = new WebSocket(`${host.api_url}/v1/publish/${track}?token=${host.token}`);
-  await once(socket, "open");
-  const timer = setInterval(() => {
-    const metadata = Buffer.from(JSON.stringify({ keyframe: frame.keyframe }));
-    socket.send(Buffer.from([0, 0, 0, metadata.length, ...metadata, ...frame.payload]));
-  }, 50);
-  socket.on("close", () => clearInterval(timer));
-  show.deferCleanup(() => socket.terminate());
-}
 
 test("undecodable frames are reported, and a later encoder plays", async (context) => {
   const show = await Show.start(context, { publishers: [] });
@@ -117,8 +89,8 @@ test("undecodable frames are reported, and a later encoder plays", async (contex
   const waitForStatus = (name) => compositor.page.getByRole("row", { name }).waitFor();
 
   const videoFrame = { keyframe: true, payload: [1, 2, 3] };
-  await startRawPublisher(show, "camera", videoFrame);
-  await startRawPublisher(show, "voice", { keyframe: true, payload: [0xff, 0xf1, 0x7c] });
+  await show.startRawPublisher("camera", videoFrame);
+  await show.startRawPublisher("voice", { keyframe: true, payload: [0xff, 0xf1, 0x7c] });
   await waitForStatus(/camera.*the keyframe has no SPS/);
   await waitForStatus(/voice.*sampleRate/);
   videoFrame.payload = [0, 0, 1, 0x67, 0x42, 0, 0x1f, 0xff, 0, 0, 1, 0x65, 0xff, 0xff];

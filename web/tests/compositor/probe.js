@@ -23,6 +23,20 @@ export function installProbe(barcodeBitCount) {
 
   const probe = (window.probe = { pictures: [], analyser: null, readPicture });
 
+  /** From now on, counts the display frames without a slot or with an empty one, and lists labels. */
+  probe.watchSlots = () => {
+    Object.assign(probe, { incompleteFrameCount: 0, labelChanges: [] });
+    const inspectFrame = () => {
+      const canvases = [...document.querySelectorAll("canvas")];
+      const isEmpty = (canvas) => readPicture(canvas).pixel[3] === 0;
+      if (canvases.length === 0 || canvases.some(isEmpty)) probe.incompleteFrameCount += 1;
+      const labels = document.querySelector("main").textContent;
+      if (labels !== probe.labelChanges.at(-1)) probe.labelChanges.push(labels);
+      requestAnimationFrame(inspectFrame);
+    };
+    inspectFrame();
+  };
+
   const { transferFromImageBitmap } = ImageBitmapRenderingContext.prototype;
   ImageBitmapRenderingContext.prototype.transferFromImageBitmap = function (bitmap) {
     probe.pictures.push({

@@ -1,3 +1,7 @@
+import { once } from "node:events";
+
+import WebSocket from "ws";
+
 import { launchBrowser } from "../support/browser.js";
 import { Cluster } from "../support/cluster.js";
 import { buildTestPicture, buildTrackOperations, startEncoder } from "../support/encoder.js";
@@ -49,6 +53,20 @@ export class Show {
     this.deferCleanup(() => encoder.stop("SIGKILL"));
     this.deferCleanup(() => process.stderr.write(encoder.getLog()));
     return encoder;
+  }
+
+  /** Publishes `frame`, which the caller may change, as `track` of host-00, 20 times a second. */
+  async startRawPublisher(track, frame) {
+    const host = this.cluster.getHost("host-00");
+    const socket = new WebSocket(`${host.api_url}/v1/publish/${track}?token=${host.token}`);
+    await once(socket, "open");
+    const timer = setInterval(() => {
+      const metadata = Buffer.from(JSON.stringify({ keyframe: frame.keyframe }));
+      socket.send(Buffer.from([0, 0, 0, metadata.length, ...metadata, ...frame.payload]));
+    }, 50);
+    socket.on("close", () => clearInterval(timer));
+    this.deferCleanup(() => socket.terminate());
+    return socket;
   }
 
   /** Sets the layout of `host`, and subscribes it to `subscriptions` and to the layout's sources. */

@@ -66,6 +66,13 @@ export class Cluster {
     return reply;
   }
 
+  async revokeInvitation(hostName) {
+    const url = `${this.directors[0].api_url}/v1/sessions/${this.session}/invitations/${hostName}`;
+    const headers = { authorization: `Bearer ${this.token}` };
+    const response = await fetch(url, { method: "DELETE", headers });
+    assert(response.ok, `${url}: status=${response.status}`);
+  }
+
   submitChange(operations) {
     return this.callSessionApi("changes", { operations });
   }

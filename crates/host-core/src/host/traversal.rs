@@ -1,4 +1,4 @@
-//! The part of [`HostCore`] that the driver's NAT traversal uses.
+//! The part of [`HostCore`] that describes the peers, mainly for the driver's NAT traversal.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -29,6 +29,17 @@ impl HostCore {
     /// Returns the address of `peer` while its link is established and not suspected.
     pub fn get_reachable_address(&self, peer: HostId) -> Option<SocketAddr> {
         self.member.as_ref()?.endpoint.get_reachable_address(peer)
+    }
+
+    /// Returns the names of the hosts that have not joined, or have left, expired or been revoked.
+    /// A host knows this only of those to which it may link.
+    pub fn list_absent_hosts(&self) -> Vec<String> {
+        let Some(Member { host, manifest, peers, .. }) = &self.member else { return vec![] };
+        let Some(own_entry) = manifest.hosts.get(host) else { return vec![] };
+        let absent_hosts = manifest.hosts.iter().filter(|(id, entry)| {
+            *id != host && !peers.contains_key(id) && own_entry.may_link_to(entry)
+        });
+        absent_hosts.map(|(_, entry)| entry.name.clone()).collect()
     }
 
     /// Returns the topology if a peer or a link has changed since the last call.

@@ -6,14 +6,18 @@ use std::sync::Arc;
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{ApiQuery, get_bearer_token};
 use trackmesh_protocol::keys::{Secret, SecretHash};
-use url::Url;
+use url::{Url, form_urlencoded};
+
+/// The WebSocket subprotocol that the host selects when another one carries the token.
+const SUBPROTOCOL: &str = "trackmesh";
+const TOKEN_SUBPROTOCOL_PREFIX: &str = "bearer.";
 
 #[derive(Clone, Debug)]
 pub struct AccessPolicy {
@@ -75,7 +79,7 @@ pub async fn require_trusted_origin(
     Ok(response)
 }
 
-/// A browser cannot set headers on a WebSocket or an `EventSource`, so it passes `?token=`.
+/// For clients that cannot set a header, such as an `EventSource` or an encoder.
 #[derive(Deserialize)]
 pub struct TokenQuery {
     token: Option<Secret>,
@@ -95,15 +99,34 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryPairs {
     }
 }
 
+/// Returns the form-encoded token that a WebSocket offers as a subprotocol. Unlike `?token=`, it
+/// does not appear in the message that a browser logs for a failed connection.
+fn find_subprotocol_token(headers: &HeaderMap) -> Option<Secret> {
+    let offers = headers.get(header::SEC_WEBSOCKET_PROTOCOL)?.to_str().ok()?;
+    let encoded =
+        offers.split(',').find_map(|offer| offer.trim().strip_prefix(TOKEN_SUBPROTOCOL_PREFIX))?;
+    let (token, _) = form_urlencoded::parse(encoded.as_bytes()).next()?;
+    Some(Secret(token.into_owned()))
+}
+
 pub async fn require_token(
     State(policy): State<Arc<AccessPolicy>>,
     ApiQuery(query): ApiQuery<TokenQuery>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let token = query.token.map_or_else(|| get_bearer_token(request.headers()), Ok)?;
+    let subprotocol_token = find_subprotocol_token(request.headers());
+    let selected_subprotocol = subprotocol_token
+        .is_some()
+        .then_some((header::SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(SUBPROTOCOL)));
+    let token = query
+        .token
+        .or(subprotocol_token)
+        .map_or_else(|| get_bearer_token(request.headers()), Ok)?;
     if token.compute_hash() != policy.token_hash {
         return Err(Problem::new(401, "unauthorized", "the token is not this host's API token"));
     }
-    Ok(next.run(request).await)
+    let mut response = next.run(request).await;
+    response.headers_mut().extend(selected_subprotocol);
+    Ok(response)
 }

@@ -44,25 +44,31 @@ async fn send_updates(
     let mut manifests = pin!(host.watch_manifests().await?);
     let mut clock_timer = interval(CLOCK_INTERVAL);
     clock_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut manifest = manifests.next().await.ok_or(HostError::Stopped)?;
     let mut sent_composition = None;
     loop {
-        let message = tokio::select! {
+        let absent_hosts = host.call(|state, _| state.core.list_absent_hosts()).await?;
+        let composition = Composition::new(&manifest, host_name, absent_hosts);
+        if sent_composition.as_ref() != Some(&composition) {
+            sent_composition = Some(composition.clone());
+            send_message(&mut socket, CompositorMessage::Composition(composition)).await?;
+        }
+        tokio::select! {
             _ = clock_timer.tick() => match host.get_session_timestamp().await {
-                Err(HostError::NotJoined) => continue,
-                timestamp_us => CompositorMessage::Clock { timestamp_us: timestamp_us? },
-            },
-            manifest = manifests.next() => {
-                let composition = Composition::new(&*manifest.ok_or(HostError::Stopped)?, host_name);
-                if sent_composition.as_ref() == Some(&composition) {
-                    continue;
+                Err(HostError::NotJoined) => {}
+                timestamp_us => {
+                    let clock = CompositorMessage::Clock { timestamp_us: timestamp_us? };
+                    send_message(&mut socket, clock).await?;
                 }
-                CompositorMessage::Composition(sent_composition.insert(composition).clone())
-            }
-            message = socket.recv() => match message.transpose()? {
-                Some(_) => continue,
-                None => return Ok(()),
             },
-        };
-        socket.send(Message::text(serde_json::to_string(&message)?)).await?;
+            next = manifests.next() => manifest = next.ok_or(HostError::Stopped)?,
+            message = socket.recv() => if message.transpose()?.is_none() {
+                return Ok(());
+            },
+        }
     }
+}
+
+async fn send_message(socket: &mut WebSocket, message: CompositorMessage) -> anyhow::Result<()> {
+    Ok(socket.send(Message::text(serde_json::to_string(&message)?)).await?)
 }

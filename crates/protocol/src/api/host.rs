@@ -1,5 +1,7 @@
 //! Messages of a host's local API.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -46,6 +48,12 @@ pub struct Composition {
     pub host: String,
     pub layout: Layout,
     pub subscriptions: Vec<SubscribedTrack>,
+    /// The host's own video tracks, as `HOST/TRACK`.
+    pub own_video_tracks: Vec<String>,
+    /// The names of the slots that the stored scenes give this host.
+    pub scene_slots: BTreeSet<String>,
+    /// The hosts that are known not to be in the session now.
+    pub absent_hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -58,17 +66,26 @@ pub struct SubscribedTrack {
 
 impl Composition {
     /// The composition is empty if `manifest` has no host named `host_name`.
-    pub fn new(manifest: &Manifest, host_name: &str) -> Self {
+    pub fn new(manifest: &Manifest, host_name: &str, absent_hosts: Vec<String>) -> Self {
         let entry = manifest.hosts.iter().find(|(_, host)| host.name == host_name);
         let (host_id, host) = entry.unzip();
         let subscriptions = manifest.tracks.values().filter_map(|track| {
             let standby = track.subscriptions.get(host_id?)?.standby;
             Some(SubscribedTrack { track: track.name.clone(), kind: track.kind, standby })
         });
+        let own_video_tracks = manifest
+            .tracks
+            .values()
+            .filter(|track| Some(&track.publisher) == host_id && track.kind == TrackKind::Video);
+        let scene_hosts = manifest.scenes.values().filter_map(|scene| scene.hosts.get(host_name));
+        let scene_slots = scene_hosts.flat_map(|host| &host.layout.slots);
         Self {
             host: host_name.to_owned(),
             layout: host.map(|host| host.layout.clone()).unwrap_or_default(),
             subscriptions: subscriptions.collect(),
+            own_video_tracks: own_video_tracks.map(|track| track.name.clone()).collect(),
+            scene_slots: scene_slots.map(|slot| slot.name.clone()).collect(),
+            absent_hosts,
         }
     }
 }

@@ -1,0 +1,96 @@
+/** @import { AppliedEdit } from "../../common/protocol.js" */
+
+/** Outlasts a relay failure, and the wait for a keyframe at an interval of 2 s. */
+const MAX_HOLD_MS = 3000;
+/** A frame without a successor for this long is held, rather than one frame of a running stream. */
+const MIN_HOLD_MS = 200;
+/** A new source that receives no frame for this long is taken to send nothing. */
+const FIRST_FRAME_TIMEOUT_MS = 1000;
+
+/**
+ * Decides what remains visible of a track's newest frame while no frame follows it.
+ *
+ * Time passes only in `advanceTime`, so a stall of the page itself expires nothing.
+ */
+export class PictureHold {
+  /** Frames that still arrive are shown all the same, because this state may be out of date. */
+  isPublisherAbsent = false;
+  #heldMs = 0;
+  #sinceArrivalMs = 0;
+  #hasReceivedFrame = false;
+  /** @type {AppliedEdit[]} */
+  #editsInForce = [];
+  /** @type {Map<string, AppliedEdit>} In force at some time after the frame. By `serializeEdit`. */
+  #laterEdits = new Map();
+
+  /** True if the frame must go or, without a frame, if none is to be expected soon. */
+  get hasExpired() {
+    if (this.isPublisherAbsent) return this.#heldMs >= MIN_HOLD_MS;
+    return this.#hasReceivedFrame
+      ? this.#heldMs >= MAX_HOLD_MS
+      : this.#sinceArrivalMs >= FIRST_FRAME_TIMEOUT_MS;
+  }
+
+  /** @param {number} elapsedMs */
+  advanceTime(elapsedMs) {
+    this.#heldMs += elapsedMs;
+    this.#sinceArrivalMs += elapsedMs;
+  }
+
+  recordArrival() {
+    this.#hasReceivedFrame = true;
+    this.#sinceArrivalMs = 0;
+  }
+
+  /** Starts the wait for a first frame, for a track that was not decoded until now. */
+  restartWait() {
+    this.#heldMs = this.#sinceArrivalMs;
+  }
+
+  /**
+   * Starts to hold a new frame. The last one of a stream that has stopped counts as held since
+   * it was due.
+   *
+   * @param {number} timestampUs
+   * @param {number} playoutUs
+   */
+  replaceFrame(timestampUs, playoutUs) {
+    this.#heldMs = Math.max(0, Math.min(this.#sinceArrivalMs, (playoutUs - timestampUs) / 1000));
+    for (const [key, edit] of this.#laterEdits) {
+      if (edit.target_timestamp_us <= timestampUs) this.#laterEdits.delete(key);
+    }
+    this.setEdits(this.#editsInForce);
+  }
+
+  /**
+   * An edit that ends still applies to the held frame, which `clear` must not bring back.
+   *
+   * @param {AppliedEdit[]} editsInForce
+   */
+  setEdits(editsInForce) {
+    this.#editsInForce = editsInForce;
+    if (this.hasExpired) this.#laterEdits.clear();
+    for (const edit of editsInForce) this.#laterEdits.set(serializeEdit(edit), edit);
+  }
+
+  /**
+   * Returns the edits that apply to the frame at `playoutUs` and are not among `appliedEdits`.
+   *
+   * @param {AppliedEdit[]} appliedEdits
+   * @param {number} playoutUs
+   */
+  listMissingEdits(appliedEdits, playoutUs) {
+    if (this.#heldMs < MIN_HOLD_MS) return [];
+    const appliedKeys = new Set(appliedEdits.map(serializeEdit));
+    return [...this.#laterEdits]
+      .filter(([key, edit]) => edit.target_timestamp_us <= playoutUs && !appliedKeys.has(key))
+      .map(([, edit]) => edit);
+  }
+}
+
+/**
+ * The ID alone does not identify an edit, because the host merges crops under the earliest one.
+ *
+ * @param {AppliedEdit} edit
+ */
+const serializeEdit = ({ id, operation }) => JSON.stringify([id, operation]);

@@ -1,0 +1,61 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { buildFrame, encodeAccessUnits } from "./h264-streams.js";
+import { Show, listColorChanges } from "./show.js";
+
+const TRACK = "host-00/camera";
+/** A picture that goes sooner than this after it appeared has not simply expired. */
+const HOLD_LIMIT_MS = 2800;
+
+/** Shows a red picture on the page of `viewer`. `frame` is what the publisher repeats. */
+async function startRedSource(context, viewer = "host-02") {
+  const show = await Show.start(context, { publishers: [] });
+  const frame = buildFrame(
+    encodeAccessUnits(
+      "-bf 0 -colorspace smpte170m -color_primaries bt709 -color_trc iec61966-2-1",
+    )[0],
+  );
+  const publisher = await show.startRawPublisher("camera", frame);
+  await show.showSource(viewer, TRACK);
+  const compositor = await show.openPage(viewer);
+  await compositor.waitForPicture(({ color }) => color === "red");
+  return { show, frame, publisher, compositor };
+}
+
+/** Waits until the slot is empty. Returns its colors in turn, and how long the last one was held. */
+async function waitForEmptySlot(compositor) {
+  const pictures = await compositor.waitForPicture(({ color }) => color === "transparent");
+  await compositor.waitForColors([[0.25, 0.8, "transparent"]]);
+  const heldMs = pictures.at(-1).unixTimeMs - pictures.at(-2).unixTimeMs;
+  return { colors: listColorChanges(pictures), heldMs };
+}
+
+for (const [description, hideSource] of [
+  ["an uninvited publisher", ({ show }) => show.cluster.revokeInvitation("host-00")],
+  [
+    "an unsubscribed track",
+    ({ show }) => show.cluster.submitChange([{ op: "unsubscribe", host: "host-02", track: TRACK }]),
+  ],
+  [
+    "a lost connection to the daemon",
+    ({ show }) => process.kill(show.cluster.getHost("host-02").pid, "SIGKILL"),
+  ],
+]) {
+  test(`no picture is held for ${description}`, async (context) => {
+    const source = await startRedSource(context);
+    await hideSource(source);
+    const { colors, heldMs } = await waitForEmptySlot(source.compositor);
+    assert.deepEqual(colors, ["red", "transparent"]);
+    assert(heldMs < HOLD_LIMIT_MS, `heldMs=${heldMs}`);
+  });
+}
+
+test("the picture of a dead publisher expires, and a later cut does not bring it back", async (context) => {
+  const { show, compositor } = await startRedSource(context);
+  process.kill(show.cluster.getHost("host-00").pid, "SIGKILL");
+  await waitForEmptySlot(compositor);
+  await show.setLayout("host-02", { slots: [{ name: "other", source: TRACK, label: "Other" }] });
+  await compositor.page.getByText("Other").waitFor();
+  assert.deepEqual(listColorChanges(await compositor.listPictures()), ["red", "transparent"]);
+});
