@@ -26,6 +26,7 @@ replica's own update or change with the host's number was committed later than t
 
 A lagging replica sees the same symptom. It therefore only proposes the check, and the state machine repeats it.
 
-Versions that the rolled-back group issues before the first such host connects can repeat lost ones. No running host applies them.
-Holding all changes after every cold start would shrink that window from under a second to nothing for connected hosts, and delay
-the first `blank` after each power loss by as much. It would not help against a host that is paused, so it was not built.
+The crew's retries reach a restarted group sooner than its hosts, so the first version in the simulator still issued lost version
+numbers again. For 1 s after a replica becomes ready, a change or join therefore waits until any host of the session has reported.
+That costs nothing when one replica restarts, because the leader has reports. Holding the replica's readiness instead would delay
+every rolling restart and the first `blank`. If every host is away for that second, numbers can repeat until one returns; it applies none of them.

@@ -10,6 +10,7 @@ mod gateway;
 mod leader;
 mod preview;
 mod rate_limit;
+mod rollback_guard;
 mod rules;
 mod state;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub use gateway::*;
 pub use leader::*;
 pub use preview::preview_change;
 pub use rate_limit::{RateLimit, RateLimiter};
+pub use rollback_guard::{RollbackGuard, find_session_with_hosts, has_reporting_host};
 pub use rules::RulesVersion;
 pub use state::*;
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use trackmesh_director_core::{Action, CommandError, RateLimiter, SessionId};
+use trackmesh_director_core::{
+    Action, CommandError, RateLimiter, RollbackGuard, SessionId, find_session_with_hosts,
+    has_reporting_host,
+};
 
 use super::{Driver, SubmitError};
 use crate::consensus::ConsensusError;
@@ -20,10 +23,12 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 /// A refusal takes that delay once more for each such number of bytes in the request's body, which
 /// the replica must still receive.
 const BYTES_PER_REFUSAL_DELAY: u64 = 64 << 10;
+const HOST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Admission {
     rate_limiter: RateLimiter,
+    pub rollback_guard: RollbackGuard,
     change_permits: HashMap<SessionId, Arc<Semaphore>>,
 }
 
@@ -67,12 +72,33 @@ impl Driver {
         Ok(permit)
     }
 
-    pub(super) async fn admit_action(&self, action: &Action) -> Result<(), CommandError> {
+    pub(super) async fn admit_action(&self, action: &Action) -> Result<(), SubmitError> {
+        let waiting =
+            tokio::time::timeout(CHANGE_QUEUE_TIMEOUT, self.wait_for_resumed_host(action));
+        waiting.await.map_err(|_| {
+            ConsensusError::Unavailable(format!(
+                "the replica has started, and found no majority within {CHANGE_QUEUE_TIMEOUT:?}"
+            ))
+        })??;
         let now = self.get_timestamp();
         let result = self.inner.consensus.read_local(|state| {
             self.inner.admission.lock().rate_limiter.admit_action(now, state, action)
         });
-        delay_refusal(result, 0).await
+        Ok(delay_refusal(result, 0).await?)
+    }
+
+    /// Returns at once unless this replica has just started. See [`RollbackGuard`].
+    async fn wait_for_resumed_host(&self, action: &Action) -> Result<(), ConsensusError> {
+        let read_guard = || self.inner.admission.lock().rollback_guard;
+        while let Some(name) = read_guard().find_guarded_session(self.get_monotonic_time(), action)
+            && let Some(session) = (self.inner.consensus)
+                .read_linearizable(|state| find_session_with_hosts(state, name))
+                .await?
+            && !has_reporting_host(&self.fetch_measurements(session).await?)
+        {
+            tokio::time::sleep(HOST_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     fn check_request(&self, session: &str) -> Result<(), CommandError> {

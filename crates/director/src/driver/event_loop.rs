@@ -53,6 +53,10 @@ impl EventLoop {
     }
 
     fn handle_leadership(&mut self, leadership: Leadership) {
+        if leadership.is_ready {
+            let now = self.driver.get_monotonic_time();
+            self.driver.inner.admission.lock().rollback_guard.handle_ready(now);
+        }
         self.leader.take_if(|leader| !leadership.is_leader || leader.term != leadership.term);
         if leadership.is_leader {
             self.leader.get_or_insert_with(|| {

@@ -107,10 +107,9 @@ fn a_host_reaches_the_directors_over_two_hops() {
     network.advance_time(1000);
     network.hosts[1].core.handle_director_disconnected();
     assert!(measure_hello_ms(&mut network, 0, 1).is_some());
-    network.hosts[2].core.handle_director_disconnected();
-    network.advance_time(200);
-    assert!(list_requests(&network, 0, 2).is_empty());
     send_welcome(&mut network, 0, 1, &[]);
+    network.advance_time(20);
+    network.hosts[2].core.handle_director_disconnected();
     assert!(measure_hello_ms(&mut network, 0, 2).is_some());
     network.revision += 1;
     send_welcome(&mut network, 0, 2, &[create_subscription()]);

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use trackmesh_checker::Event;
 use trackmesh_director_core::{
     Action, Command, CommandResult, ForwardedReport, Leader, LeaderOutput, PLAN_REJECTION_MESSAGE,
-    PlanOutcome,
+    PlanOutcome, find_session_with_hosts, has_reporting_host,
 };
 use trackmesh_protocol::control::Hello;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -67,6 +67,17 @@ impl Proposal {
     }
 }
 
+fn must_await_hosts(
+    now: MonotonicTime,
+    replica: &Replica,
+    leader: &Leader,
+    action: &Action,
+) -> bool {
+    (replica.rollback_guard.find_guarded_session(now, action))
+        .and_then(|name| find_session_with_hosts(&replica.state, name))
+        .is_some_and(|session| !has_reporting_host(&leader.get_measurements(now, session)))
+}
+
 pub(super) struct DirectorGroup {
     pub last_leader: usize,
     leader: Option<Leader>,
@@ -116,6 +127,16 @@ impl DirectorGroup {
             (GroupInput::Report(report), Some(leader)) => {
                 world.record_director_trace("report", &report)?;
                 leader.handle_report(now, report)
+            }
+            (GroupInput::Propose(proposal), Some(leader))
+                if must_await_hosts(
+                    now,
+                    &self.replicas[self.last_leader],
+                    leader,
+                    &proposal.action,
+                ) =>
+            {
+                world.schedule_after(HEARTBEAT_INTERVAL_US, GroupInput::Propose(proposal));
             }
             (GroupInput::Propose(Proposal { mut action, proposer, .. }), Some(leader)) => {
                 let state = &self.replicas[self.last_leader].state;

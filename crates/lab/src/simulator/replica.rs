@@ -7,7 +7,7 @@ use anyhow::Result;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
     CommandError, CommandResult, DirectorState, FloorState, ForwardedReport, HostConnection,
-    Notice, SessionClock, SessionId, StorageSummary, prepare_hello,
+    Notice, RollbackGuard, SessionClock, SessionId, StorageSummary, prepare_hello,
 };
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -69,6 +69,7 @@ pub(super) struct Replica {
     pub backup: Storage,
     stage: ProcessStage,
     floor: FloorState<usize, LogId>,
+    pub rollback_guard: RollbackGuard,
     pub leader_contact_us: i64,
     faults: Vec<FaultKind>,
     connections: BTreeMap<ConnectionId, Connection>,
@@ -80,12 +81,15 @@ pub(super) struct Replica {
 
 impl Replica {
     pub fn new(world: &World) -> Self {
+        let mut rollback_guard = RollbackGuard::default();
+        rollback_guard.handle_ready(MonotonicTime(world.now_us));
         Self {
             state: DirectorState::default(),
             storage: Storage::default(),
             backup: Storage::default(),
             stage: ProcessStage::Ready,
             floor: FloorState::default(),
+            rollback_guard,
             leader_contact_us: world.now_us,
             faults: Vec::new(),
             connections: BTreeMap::new(),
@@ -132,6 +136,7 @@ impl Replica {
     /// The replica must hold the leader's log, which is at or above any floor.
     pub fn start_serving(&mut self, world: &mut World) {
         (self.stage, self.floor) = (ProcessStage::Ready, FloorState::default());
+        self.rollback_guard.handle_ready(MonotonicTime(world.now_us));
         self.update_hosts(world, None, None);
     }
 
@@ -309,7 +314,8 @@ impl Replica {
             self.faults.remove(index);
         }
         if self.stage == ProcessStage::Stopped && !self.faults.iter().copied().any(prevents_start) {
-            self.stage = ProcessStage::AwaitingFloor;
+            (self.stage, self.rollback_guard) =
+                (ProcessStage::AwaitingFloor, RollbackGuard::default());
             self.state = self.storage.load_state()?;
             self.clock =
                 SessionClock::new(MonotonicTime(world.now_us), self.read_wall_clock(world));

@@ -82,9 +82,25 @@ fn only_the_replica_that_reaches_the_floor_is_elected() {
 }
 
 #[test]
-fn a_rollback_of_all_replicas_loses_a_saved_change() {
+fn hosts_reveal_a_rollback_of_all_replicas_before_a_version_is_issued_twice() {
     let fault = r#"{ at = "3s", duration = "1s", kind = "director_disk_rollback", victim = "all_replicas" }"#;
-    assert_lost_change(&check_faults(fault, false));
+    for seed in 1..=8 {
+        let workload = create_workload(fault, seed);
+        let mut simulation = Simulation::new(&workload, None).unwrap();
+        let mut read_session = |time_us| {
+            simulation.run_until(time_us).unwrap();
+            simulation.group.replicas[0].state.list_sessions().next().unwrap().clone()
+        };
+        let (lost, current) = (read_session(2_990_000), read_session(9_000_000));
+        let backup_version = current
+            .history
+            .list_after(0)
+            .take_while(|change| lost.history.get(change.version) == Some(change));
+        let backup_version = backup_version.last().unwrap().version;
+        let next = current.history.list_after(backup_version).next().unwrap();
+        assert!(backup_version < lost.manifest.version, "seed={seed}: no change was lost");
+        assert!(next.version > lost.manifest.version, "seed={seed}: next={next:?}");
+    }
 }
 
 #[test]
