@@ -1,10 +1,12 @@
 //! The manifest changes of a run, and the subscription lifetimes that follow from them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::event::*;
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, SECOND_US};
+use crate::restore::Restore;
 use crate::run::Run;
 
 /// A director outage lasts until the replicas serve again, at most this long after their restart.
@@ -12,17 +14,22 @@ use crate::run::Run;
 const DIRECTOR_RECOVERY_US: i64 = 5 * SECOND_US;
 
 pub struct ChangeHistory<'a> {
-    /// The saved and unresolved changes of each session, in the order in which they apply.
+    /// The saved and unresolved changes and the restores of each session, in the order in which
+    /// they apply.
     pub sessions: BTreeMap<SessionIndex, Vec<ChangeResult<'a>>>,
     pub rejected_count: u64,
 }
 
 /// A change with the replies to all its attempts.
 pub struct ChangeResult<'a> {
-    pub change: &'a Change,
+    pub change: Cow<'a, Change>,
     pub timing: ChangeTiming,
     /// The version in each successful reply. Empty if the change is unresolved.
     pub versions: Vec<u64>,
+    /// The number of earlier restores.
+    pub epoch: usize,
+    /// Whether this is a restore, which sets the subscriptions and the version to its backup's.
+    pub is_restore: bool,
     /// Attempts that were not rejected.
     open_attempt_count: u32,
 }
@@ -72,6 +79,11 @@ impl Change {
         removals
     }
 
+    pub(crate) fn apply(&self, active: &mut BTreeSet<Subscription>) {
+        *active = &*active - &self.find_removals(active);
+        active.extend(&self.subscribed);
+    }
+
     pub(crate) fn affects(&self, subscription: &Subscription) -> bool {
         self.cleared_hosts.contains(&subscription.host)
             || self.unsubscribed.contains(subscription)
@@ -90,11 +102,19 @@ impl<'a> ChangeHistory<'a> {
             sessions.entry(result.change.session).or_default().push(result);
         }
         sessions.values_mut().for_each(|results| sort_by_application(results));
+        for restore in &run.restores {
+            insert_restore(run, restore, sessions.entry(restore.session).or_default());
+        }
         Self { sessions, rejected_count: rejected.len() as u64 }
     }
 
+    /// Iterates over the changes that clients submitted.
+    pub fn results(&self) -> impl Iterator<Item = &ChangeResult<'a>> {
+        self.sessions.values().flatten().filter(|result| !result.is_restore)
+    }
+
     pub fn timings(&self) -> impl Iterator<Item = ChangeTiming> {
-        self.sessions.values().flatten().map(|result| result.timing)
+        self.results().map(|result| result.timing)
     }
 
     /// Replays all changes and returns each subscription's lifetimes, in order.
@@ -137,8 +157,16 @@ fn collect_results<'a>(run: &Run<'a>, findings: &mut Findings) -> BTreeMap<u32, 
             saved_us: INFINITY_US,
             met_director_fault: false,
         };
-        let result = ChangeResult { change, timing, versions: vec![], open_attempt_count: 0 };
-        results.entry(change.change).or_insert(result).open_attempt_count += 1;
+        let result = results.entry(change.change).or_insert(ChangeResult {
+            change: Cow::Borrowed(&**change),
+            timing,
+            versions: vec![],
+            epoch: 0,
+            is_restore: false,
+            open_attempt_count: 0,
+        });
+        result.epoch = run.find_epoch(change.session, time_us);
+        result.open_attempt_count += 1;
     }
     for (time_us, event) in run.events() {
         let Event::ChangeAnswered { change, outcome } = event else { continue };
@@ -149,6 +177,7 @@ fn collect_results<'a>(run: &Run<'a>, findings: &mut Findings) -> BTreeMap<u32, 
         match outcome {
             ChangeOutcome::Saved { version } => {
                 result.timing.saved_us = result.timing.saved_us.min(time_us);
+                result.epoch = run.find_epoch(result.change.session, result.timing.saved_us);
                 result.versions.push(*version);
             }
             ChangeOutcome::Rejected { .. } => {
@@ -188,7 +217,46 @@ fn sort_by_application(results: &mut [ChangeResult]) {
     for result in results.iter() {
         let version = result.version();
         max_version = max_version.max(version);
-        keys.insert(result.change.change, (version.or(max_version), version.is_none()));
+        keys.insert(
+            result.change.change,
+            (result.epoch, version.or(max_version), version.is_none()),
+        );
     }
     results.sort_by_key(|result| keys[&result.change.change]);
+}
+
+/// Inserts `restore` into the sorted `results` of its session, as the first step of its epoch.
+fn insert_restore(run: &Run, restore: &Restore, results: &mut Vec<ChangeResult>) {
+    let Restore { session, backup_version, lost_period, completed_us } = *restore;
+    let epoch = run.find_epoch(session, completed_us);
+    let index = results.partition_point(|result| result.epoch < epoch);
+    let mut subscriptions = BTreeSet::new();
+    for result in
+        results[..index].iter().take_while(|result| result.version() <= Some(backup_version))
+    {
+        if result.version().is_some() || result.timing.submitted_us < lost_period.start_us {
+            result.change.apply(&mut subscriptions);
+        }
+    }
+    let hosts = run.hosts.values().filter(|host| host.session == session);
+    let change = Change {
+        session,
+        cleared_hosts: hosts.map(|host| host.host).collect(),
+        subscribed: Vec::from_iter(subscriptions),
+        ..Change::default()
+    };
+    let timing = ChangeTiming {
+        submitted_us: lost_period.end_us,
+        saved_us: completed_us,
+        met_director_fault: true,
+    };
+    let result = ChangeResult {
+        change: Cow::Owned(change),
+        timing,
+        versions: vec![backup_version],
+        epoch,
+        is_restore: true,
+        open_attempt_count: 0,
+    };
+    results.insert(index, result);
 }

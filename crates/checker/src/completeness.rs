@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use crate::Analysis;
-use crate::event::Event;
+use crate::event::{Event, MediaKind};
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, MILLISECOND_US, to_milliseconds};
+use crate::metrics::compute_expected_share;
 use crate::report::Rule;
 use crate::run::Track;
+
+/// A run that excludes more of its audio or its video is inconclusive.
+const MIN_EXPECTED_SHARE: f64 = 0.05;
 
 pub fn check_completeness(analysis: &Analysis, findings: &mut Findings) {
     let run = analysis.run;
@@ -34,6 +38,14 @@ pub fn check_completeness(analysis: &Analysis, findings: &mut Findings) {
         if let Event::HarnessError { message } = event {
             findings.reject_recording(time_us, || message.clone());
         }
+    }
+    for kind in [MediaKind::Audio, MediaKind::Video] {
+        let share = compute_expected_share(analysis, kind).unwrap_or(1.0);
+        findings.require(Rule::Recording, share >= MIN_EXPECTED_SHARE, run.measurement.end_us, || {
+            format!(
+                "faults and shedding exclude all but share={share:.3} of the subscribed frames of kind={kind:?}, expected at least {MIN_EXPECTED_SHARE}"
+            )
+        });
     }
     check_published_frames(analysis, findings);
     check_rejected_changes(analysis, findings);

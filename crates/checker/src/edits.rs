@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::event::{EditCommand, EditVerdict, Event};
 use crate::findings::Findings;
+use crate::interval::INFINITY_US;
 use crate::run::Run;
 
 pub struct EditHistory<'a> {
@@ -13,6 +14,8 @@ pub struct EditHistory<'a> {
 pub struct EditResult<'a> {
     pub command: &'a EditCommand,
     pub submitted_us: i64,
+    /// When a restore discarded the command, or [`INFINITY_US`].
+    pub discarded_us: i64,
     /// In order of time.
     pub replies: Vec<EditReply>,
 }
@@ -41,7 +44,11 @@ impl<'a> EditHistory<'a> {
         let mut results = BTreeMap::new();
         for (submitted_us, event) in run.events() {
             if let Event::EditSubmitted(command) = event {
-                let result = EditResult { command, submitted_us, replies: vec![] };
+                let publisher = run.get_track_declaration(command.track).publisher;
+                let discarded_us = (run.find_restores(run.hosts[&publisher].session))
+                    .find(|restore| restore.lost_period.contains(submitted_us))
+                    .map_or(INFINITY_US, |restore| restore.completed_us);
+                let result = EditResult { command, submitted_us, discarded_us, replies: vec![] };
                 results.entry(command.command).or_insert(result);
             }
         }

@@ -149,6 +149,15 @@ pub enum Event {
         change: u32,
         host: HostIndex,
     },
+    /// A new process of `host` starts after a fault or as a replacement. It needs a director to join.
+    HostRestarted {
+        host: HostIndex,
+    },
+    /// The two hosts never have a link, because of their networks or because one is private.
+    PeersUnreachable {
+        host: HostIndex,
+        peer: HostIndex,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -341,16 +350,31 @@ pub enum FaultScope {
     Director,
     /// A degraded link, uplink or clock. Excludes nothing.
     Network,
-    /// The host's director connection is slow. Excludes no frame, and extends the time in which
-    /// the host must apply a change.
+    /// The host's director connection is slow. Excludes no frame. While no neighbor has a director,
+    /// it extends the time in which the host must apply a change.
     DirectorLink(HostIndex),
     /// No media passes between two hosts. With [`crate::Recovery`] criteria, it excludes their
-    /// subscriptions to each other's tracks, which may have no other path.
+    /// subscriptions to each other's tracks while no third host may relay them.
     Link(HostIndex, HostIndex),
-    /// The host cannot connect to any director. Its links to other hosts work.
+    /// As `DirectorLink`, but the host reaches no director. A fault that also has `Link` records is a
+    /// partition, in which each host with this scope has failed.
     ControlLink(HostIndex),
     /// A second process of the host has started, and the first still runs.
     Replacement(HostIndex),
+}
+
+impl FaultScope {
+    pub(crate) fn list_hosts(self) -> Vec<HostIndex> {
+        match self {
+            Self::Host(host)
+            | Self::Reader(host)
+            | Self::DirectorLink(host)
+            | Self::ControlLink(host)
+            | Self::Replacement(host) => vec![host],
+            Self::Link(host, peer) => vec![host, peer],
+            Self::Director | Self::Network => vec![],
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

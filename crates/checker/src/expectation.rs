@@ -6,6 +6,7 @@ use crate::changes::{ChangeHistory, Lifetime, UnresolvedEffects};
 use crate::criteria::{Criteria, Recovery};
 use crate::event::{Event, FaultScope, PlanObservation, SessionIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, MILLISECOND_US, RECOVERY_US, SECOND_US};
+use crate::propagation::Propagation;
 use crate::run::Run;
 use crate::shedding::find_needless_shedding;
 
@@ -22,6 +23,7 @@ pub struct Expectation {
     /// From each plan that first listed the subscription as shed to the next that did not.
     pub shed_periods: Vec<Interval>,
     pub staged_periods: Vec<Interval>,
+    pub unprotected_periods: Vec<Interval>,
     /// Capture times that faults, and shedding if the criteria say so, exclude.
     pub exclusions: Vec<Interval>,
     /// The capture times of the expected frames, in order.
@@ -65,10 +67,12 @@ impl Lifetime {
 pub fn compute_expectations(
     run: &Run,
     changes: &ChangeHistory,
+    propagation: &Propagation,
     criteria: &Criteria,
 ) -> Vec<Expectation> {
     let mut all_shed_periods = collect_periods(run, |plan| &plan.shed);
     let mut all_staged_periods = collect_periods(run, |plan| &plan.staged);
+    let mut all_unprotected_periods = collect_periods(run, |plan| &plan.unprotected);
     let recovery = criteria.recovery.filter(|recovery| recovery.exclude_fault_period);
     let fault_period = recovery.map(|recovery| recovery.compute_fault_period(run));
     let all_lifetimes = changes.compute_lifetimes(UnresolvedEffects::All);
@@ -76,23 +80,24 @@ pub fn compute_expectations(
         .map(|ratio| find_needless_shedding(run, &all_lifetimes, ratio))
         .unwrap_or_default();
     let mut expectations = Vec::new();
-    for (subscription, lifetimes) in all_lifetimes {
+    for (&subscription, lifetimes) in &all_lifetimes {
         let subscriber = subscription.host;
         let publisher = run.get_track_declaration(subscription.track).publisher;
         if !(run.hosts[&subscriber].carries_media && run.hosts[&publisher].carries_media) {
             continue;
         }
         let shed_periods = all_shed_periods.remove(&subscription).unwrap_or_default();
-        let mut exclusions: Vec<_> = [
-            FaultScope::Host(publisher),
-            FaultScope::Host(subscriber),
-            FaultScope::Reader(subscriber),
-        ]
-        .into_iter()
-        .flat_map(|scope| run.find_faults(scope))
-        .map(|fault| fault.extend(DEADLINE_US, RECOVERY_US))
-        .chain(fault_period)
-        .collect();
+        let mut exclusions: Vec<_> = [publisher, subscriber]
+            .into_iter()
+            .flat_map(|host| propagation.find_failures(host))
+            .chain(run.find_faults(FaultScope::Reader(subscriber)))
+            .map(|fault| fault.extend(DEADLINE_US, RECOVERY_US))
+            .chain(fault_period)
+            .collect();
+        if criteria.recovery.is_some() {
+            let periods = list_unreachable_periods(run, propagation, &all_lifetimes, subscription);
+            exclusions.extend(periods.iter().map(|period| period.extend(DEADLINE_US, 0)));
+        }
         if criteria.exclude_shed {
             let grace_us = criteria.subscription_grace_us();
             let needless_periods = all_needless_periods.remove(&subscription).unwrap_or_default();
@@ -102,14 +107,15 @@ pub fn compute_expectations(
         let staged_periods = all_staged_periods.remove(&subscription).unwrap_or_default();
         let mut expectation = Expectation {
             subscription,
-            lifetimes,
+            lifetimes: lifetimes.clone(),
             shed_periods,
             staged_periods,
+            unprotected_periods: all_unprotected_periods.remove(&subscription).unwrap_or_default(),
             exclusions,
             windows: Vec::new(),
         };
         if let Some(recovery) = criteria.recovery {
-            expectation.exclude_unservable_periods(run, criteria, recovery);
+            expectation.exclude_planning_waits(run, criteria, recovery);
         }
         expectation.windows = (expectation.lifetimes.iter())
             .flat_map(|lifetime| {
@@ -121,16 +127,33 @@ pub fn compute_expectations(
     expectations
 }
 
+/// Returns the periods in which the link between the publisher and the subscriber has failed, and
+/// no relay node or other subscriber reaches both.
+fn list_unreachable_periods(
+    run: &Run,
+    propagation: &Propagation,
+    all_lifetimes: &BTreeMap<Subscription, Vec<Lifetime>>,
+    Subscription { host, track }: Subscription,
+) -> Vec<Interval> {
+    let publisher = run.get_track_declaration(track).publisher;
+    let subtract_relays = |fault: Interval| {
+        let relayed_periods = run.hosts.values().flat_map(|relay| {
+            let outages =
+                [host, publisher].map(|end| propagation.list_peer_outages(end, relay.host));
+            let lifetimes = all_lifetimes.get(&Subscription { host: relay.host, track });
+            (lifetimes.into_iter().flatten().map(Lifetime::requested_interval))
+                .chain(relay.relay_node.then_some(Interval::ALL))
+                .flat_map(move |permitted| permitted.intersect(fault).subtract(&outages.concat()))
+        });
+        fault.subtract(&Vec::from_iter(relayed_periods))
+    };
+    run.find_link_faults(host, publisher).flat_map(subtract_relays).collect()
+}
+
 impl Expectation {
-    /// Excludes what a random schedule can make impossible, although both hosts are up.
-    fn exclude_unservable_periods(&mut self, run: &Run, criteria: &Criteria, recovery: Recovery) {
-        let Subscription { host, track } = self.subscription;
-        let publisher = run.get_track_declaration(track).publisher;
-        for scope in [FaultScope::Link(publisher, host), FaultScope::Link(host, publisher)] {
-            self.exclusions
-                .extend(run.find_faults(scope).map(|fault| fault.extend(DEADLINE_US, 0)));
-        }
-        // Only a director can complete a transition, or plan a subscription that was just saved.
+    /// Excludes the waits for a director, which alone can complete a transition or plan a
+    /// subscription that was just saved.
+    fn exclude_planning_waits(&mut self, run: &Run, criteria: &Criteria, recovery: Recovery) {
         let outages = || run.find_faults(FaultScope::Director);
         for staged in &self.staged_periods {
             if recovery.allow_shedding || outages().any(|outage| outage.overlaps(*staged)) {

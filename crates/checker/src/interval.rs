@@ -16,12 +16,18 @@ pub struct Interval {
 }
 
 impl Interval {
+    pub const ALL: Self = Self { start_us: -INFINITY_US, end_us: INFINITY_US };
+
     pub fn new(start_us: i64, end_us: i64) -> Self {
         Self { start_us, end_us }
     }
 
     pub fn duration_us(self) -> i64 {
         (self.end_us - self.start_us).max(0)
+    }
+
+    pub fn get_finite_end_us(self) -> Option<i64> {
+        Some(self.end_us).filter(|end_us| *end_us != INFINITY_US)
     }
 
     pub fn is_empty(self) -> bool {

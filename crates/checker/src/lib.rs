@@ -10,6 +10,7 @@ mod criteria;
 mod edits;
 mod event;
 mod expectation;
+mod fault_scopes;
 mod findings;
 mod html_report;
 mod interval;
@@ -19,6 +20,7 @@ mod promises;
 mod propagation;
 mod recording;
 mod report;
+mod restore;
 mod run;
 mod shedding;
 mod text_report;
@@ -67,11 +69,11 @@ fn analyze_recording<T>(
     let run = &Run::new(recording, &mut findings);
     let changes = &ChangeHistory::new(run, &mut findings);
     let edits = &EditHistory::new(run, &mut findings);
-    let outcomes: Vec<_> = expectation::compute_expectations(run, changes, criteria)
+    let propagation = Propagation::new(run, changes, criteria);
+    let outcomes: Vec<_> = expectation::compute_expectations(run, changes, &propagation, criteria)
         .into_iter()
         .map(|expectation| SubscriptionOutcome::new(run, expectation))
         .collect();
-    let propagation = Propagation::new(run, changes, criteria);
     let analysis = Analysis { run, criteria, changes, edits, outcomes: &outcomes, propagation };
 
     completeness::check_completeness(&analysis, &mut findings);

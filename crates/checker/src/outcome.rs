@@ -13,7 +13,6 @@ pub struct SubscriptionOutcome {
     pub kind: MediaKind,
     pub frames: Vec<FrameOutcome>,
     pub freezes: Vec<FreezePeriod>,
-    pub decodable_freezes: Vec<FreezePeriod>,
     pub max_delivery_gap_us: i64,
 }
 
@@ -26,10 +25,12 @@ pub struct FrameOutcome {
     pub delivered_bytes: u32,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct FreezePeriod {
     pub interval: Interval,
     pub frame_count: u64,
+    /// The duration of the decodable freeze that contains this one.
+    pub decodable_duration_us: i64,
 }
 
 impl FrameOutcome {
@@ -75,7 +76,12 @@ impl SubscriptionOutcome {
             max_delivery_gap_us =
                 max_delivery_gap_us.max(measure_delivery_gap(&frames[first_index..]));
         }
-        Self { expectation, kind, frames, freezes, decodable_freezes, max_delivery_gap_us }
+        for freeze in &mut freezes {
+            let index = decodable_freezes
+                .partition_point(|decodable| decodable.interval.end_us < freeze.interval.end_us);
+            freeze.decodable_duration_us = decodable_freezes[index].interval.duration_us();
+        }
+        Self { expectation, kind, frames, freezes, max_delivery_gap_us }
     }
 }
 
@@ -101,7 +107,11 @@ fn add_frozen_frame(freezes: &mut Vec<FreezePeriod>, capture: Interval) {
             last.interval.end_us = capture.end_us;
             last.frame_count += 1;
         }
-        _ => freezes.push(FreezePeriod { interval: capture, frame_count: 1 }),
+        _ => freezes.push(FreezePeriod {
+            interval: capture,
+            frame_count: 1,
+            decodable_duration_us: 0,
+        }),
     }
 }
 

@@ -97,12 +97,17 @@ pub struct Metrics {
     pub total_on_time_share: Option<f64>,
     pub delay_p50_ms: PerClass<Option<f64>>,
     pub delay_p99_ms: PerClass<Option<f64>>,
+    pub delay_p9999_ms: PerClass<Option<f64>>,
     pub delay_max_ms: PerClass<Option<f64>>,
     pub max_freeze_ms: f64,
     pub max_decodable_freeze_ms: f64,
     pub max_delivery_gap_ms: f64,
     /// The longest freeze of a subscription whose path did not include a failed host.
     pub max_unaffected_freeze_ms: f64,
+    pub max_unaffected_decodable_freeze_ms: f64,
+    /// The longest freeze of a subscription that was not unprotected, staged or shed at its start.
+    pub max_protected_freeze_ms: f64,
+    pub max_protected_decodable_freeze_ms: f64,
     /// Missed frames captured before the second host fault could affect them.
     pub missed_frames_before_second_host_fault: u64,
     /// What the victim of the first host fault relayed for other publishers.
@@ -127,6 +132,8 @@ pub struct Metrics {
     /// From the end of a director fault to the next saved change.
     pub changes_resume_after_restart_ms: Option<f64>,
 
+    /// The share of the subscribed video frames that are expected, after all exclusions.
+    pub expected_video_share: Option<f64>,
     pub shed_subscriptions: u64,
     pub shed_audio_subscriptions: u64,
     pub downgraded_subscriptions: u64,
@@ -181,6 +188,8 @@ pub struct Freeze {
     pub track: String,
     pub start_s: f64,
     pub duration_ms: f64,
+    /// The duration of the decodable freeze that contains this one.
+    pub decodable_duration_ms: f64,
     pub missed_frames: u64,
 }
 
@@ -192,4 +201,5 @@ pub struct FaultSummary {
     pub end_s: Option<f64>,
     pub missed_frames: u64,
     pub max_freeze_ms: f64,
+    pub max_decodable_freeze_ms: f64,
 }

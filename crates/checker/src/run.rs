@@ -3,12 +3,14 @@
 //! Records that refer to an undeclared host or track are reported and omitted, so every index in
 //! a [`Run`] is valid.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::event::*;
+use crate::fault_scopes::derive_scopes;
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, to_seconds};
 use crate::recording::Recording;
+use crate::restore::{Restore, collect_restores};
 
 #[derive(Default)]
 pub struct Run<'a> {
@@ -16,11 +18,17 @@ pub struct Run<'a> {
     pub tracks: BTreeMap<TrackIndex, Track<'a>>,
     /// In order of time.
     pub deliveries: BTreeMap<Subscription, Vec<Delivery<'a>>>,
+    /// Those of the old process during a replacement.
+    pub superseded_deliveries: BTreeMap<Subscription, Vec<Delivery<'a>>>,
     /// All records other than frames, in order of time.
     records: Vec<&'a Record>,
     pub measurement: Interval,
-    /// In order of start.
+    /// As recorded, in order of start.
     pub faults: Vec<FaultPeriod<'a>>,
+    scopes: Vec<(FaultScope, Interval)>,
+    pub restores: Vec<Restore>,
+    /// When the removal of each host was submitted, unless it was rejected.
+    pub removal_times: BTreeMap<HostIndex, i64>,
     /// Bounds the error of the difference between two recorded times.
     pub clock_error_us: i64,
 }
@@ -35,6 +43,14 @@ pub struct Track<'a> {
 pub struct Capture {
     pub time_us: i64,
     pub frame: PublishedFrame,
+    /// The timestamp that an old process of the publisher got for this frame.
+    pub superseded_timestamp_us: Option<u64>,
+}
+
+impl Capture {
+    pub fn list_timestamps(&self) -> impl Iterator<Item = u64> + use<> {
+        self.frame.timestamp_us.into_iter().chain(self.superseded_timestamp_us)
+    }
 }
 
 pub struct Delivery<'a> {
@@ -49,16 +65,14 @@ pub struct FaultPeriod<'a> {
     pub interval: Interval,
 }
 
-impl FaultPeriod<'_> {
-    pub fn end_us(&self) -> Option<i64> {
-        Some(self.interval.end_us).filter(|end_us| *end_us != INFINITY_US)
-    }
-}
-
 impl Track<'_> {
     /// Returns the index of the first capture at or after `time_us`.
     pub fn find_capture_index(&self, time_us: i64) -> usize {
         self.captures.partition_point(|capture| capture.time_us < time_us)
+    }
+
+    fn find_frame_index(&self, frame: u32) -> Option<usize> {
+        self.captures.binary_search_by_key(&frame, |capture| capture.frame.frame).ok()
     }
 }
 
@@ -77,6 +91,10 @@ impl<'a> Run<'a> {
         }
         run.records.sort_by_key(|record| record.time_us);
         run.index_periods();
+        run.scopes = derive_scopes(&run.faults);
+        run.restores = collect_restores(&run);
+        run.index_removals();
+        run.index_captures();
         run.match_deliveries();
         run
     }
@@ -95,15 +113,24 @@ impl<'a> Run<'a> {
 
     /// Iterates over the victim and the interval of each host fault.
     pub fn host_faults(&self) -> impl Iterator<Item = (HostIndex, Interval)> {
-        self.faults.iter().filter_map(|period| match period.fault.scope {
-            FaultScope::Host(host) => Some((host, period.interval)),
+        self.scopes.iter().filter_map(|&(scope, interval)| match scope {
+            FaultScope::Host(host) => Some((host, interval)),
             _ => None,
         })
     }
 
     pub fn find_faults(&self, scope: FaultScope) -> impl Iterator<Item = Interval> {
-        let matching = self.faults.iter().filter(move |period| period.fault.scope == scope);
-        matching.map(|period| period.interval)
+        self.scopes.iter().filter(move |entry| entry.0 == scope).map(|entry| entry.1)
+    }
+
+    /// Iterates over the faults of the link between two hosts, in either direction.
+    pub fn find_link_faults(
+        &self,
+        host: HostIndex,
+        peer: HostIndex,
+    ) -> impl Iterator<Item = Interval> {
+        let scopes = [FaultScope::Link(host, peer), FaultScope::Link(peer, host)];
+        scopes.into_iter().flat_map(|scope| self.find_faults(scope))
     }
 
     pub fn get_deliveries(&self, subscription: Subscription) -> &[Delivery<'a>] {
@@ -158,17 +185,10 @@ impl<'a> Run<'a> {
             Event::PlanObserved(plan) => {
                 has_all(&plan.shed) && plan.routes.iter().all(|route| has_track(&route.track))
             }
-            Event::FaultStarted(fault) => match &fault.scope {
-                FaultScope::Host(host)
-                | FaultScope::Reader(host)
-                | FaultScope::DirectorLink(host)
-                | FaultScope::ControlLink(host)
-                | FaultScope::Replacement(host) => has_host(host),
-                FaultScope::Link(host, peer) => has_host(host) && has_host(peer),
-                FaultScope::Director | FaultScope::Network => true,
-            },
+            Event::FaultStarted(fault) => fault.scope.list_hosts().iter().all(has_host),
             Event::HostReported { host, .. }
             | Event::HostRemoved { host, .. }
+            | Event::HostRestarted { host }
             | Event::ManifestApplied { host, .. }
             | Event::RoutesReceived { host, .. }
             | Event::WireSent { host, .. } => has_host(host),
@@ -181,12 +201,20 @@ impl<'a> Run<'a> {
         match &record.event {
             Event::FramePublished(frame) => {
                 let track = self.tracks.get_mut(&frame.track).expect("the track is declared");
-                track.captures.push(Capture { time_us, frame: *frame });
+                track.captures.push(Capture {
+                    time_us,
+                    frame: *frame,
+                    superseded_timestamp_us: None,
+                });
             }
-            Event::FrameDelivered(frame) => {
+            Event::FrameDelivered(frame) | Event::SupersededFrameDelivered(frame) => {
+                let deliveries = match record.event {
+                    Event::FrameDelivered(_) => &mut self.deliveries,
+                    _ => &mut self.superseded_deliveries,
+                };
                 let subscription = Subscription { host: frame.host, track: frame.track };
                 let delivery = Delivery { time_us, frame, capture_index: None };
-                self.deliveries.entry(subscription).or_default().push(delivery);
+                deliveries.entry(subscription).or_default().push(delivery);
             }
             _ => self.records.push(record),
         }
@@ -218,24 +246,54 @@ impl<'a> Run<'a> {
         self.measurement = Interval::new(start_us, end_us.unwrap_or(start_us));
     }
 
-    fn match_deliveries(&mut self) {
-        let mut timestamp_indices = HashMap::new();
-        for (&index, track) in &mut self.tracks {
-            track.captures.sort_by_key(|capture| capture.time_us);
-            for (capture_index, capture) in track.captures.iter().enumerate() {
-                timestamp_indices.insert((index, capture.frame.timestamp_us), capture_index);
+    fn index_removals(&mut self) {
+        let mut rejected_changes = BTreeSet::new();
+        for &&Record { time_us, ref event } in self.records.iter().rev() {
+            match *event {
+                Event::ChangeAnswered { change, outcome: ChangeOutcome::Rejected { .. } } => {
+                    rejected_changes.insert(change);
+                }
+                Event::HostRemoved { change, host } if !rejected_changes.contains(&change) => {
+                    self.removal_times.insert(host, time_us);
+                }
+                _ => {}
             }
         }
-        for (subscription, deliveries) in &mut self.deliveries {
-            let captures = &self.tracks[&subscription.track].captures;
+    }
+
+    fn index_captures(&mut self) {
+        for track in self.tracks.values_mut() {
+            track.captures.sort_by_key(|capture| capture.time_us);
+        }
+        for record in &self.records {
+            if let Event::SupersededFramePublished(frame) = record.event
+                && let Some(track) = self.tracks.get_mut(&frame.track)
+                && let Some(index) = track.find_frame_index(frame.frame)
+            {
+                let timestamp_us = &mut track.captures[index].superseded_timestamp_us;
+                *timestamp_us = timestamp_us.or(frame.timestamp_us);
+            }
+        }
+    }
+
+    fn match_deliveries(&mut self) {
+        let mut timestamp_indices = HashMap::new();
+        for (&index, track) in &self.tracks {
+            for (capture_index, capture) in track.captures.iter().enumerate() {
+                let keys = capture.list_timestamps().map(|timestamp_us| (index, timestamp_us));
+                timestamp_indices.extend(keys.map(|key| (key, capture_index)));
+            }
+        }
+        for (subscription, deliveries) in
+            self.deliveries.iter_mut().chain(&mut self.superseded_deliveries)
+        {
+            let track = &self.tracks[&subscription.track];
             deliveries.sort_by_key(|delivery| delivery.time_us);
             for delivery in deliveries {
                 delivery.capture_index = match delivery.frame.payload {
-                    Payload::Valid { frame } => {
-                        captures.binary_search_by_key(&frame, |capture| capture.frame.frame).ok()
-                    }
+                    Payload::Valid { frame } => track.find_frame_index(frame),
                     Payload::Empty => {
-                        let key = (subscription.track, Some(delivery.frame.timestamp_us));
+                        let key = (subscription.track, delivery.frame.timestamp_us);
                         timestamp_indices.get(&key).copied()
                     }
                     Payload::Corrupt => None,

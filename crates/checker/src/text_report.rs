@@ -53,18 +53,20 @@ impl Report {
         write_section(output, "Faults", &self.faults, |fault| {
             let end = fault.end_s.map_or(String::new(), |end_s| format!(" until {end_s:.2} s"));
             format!(
-                "{:7.2} s  {}{end}: {} missed frames, longest freeze {:.0} ms",
+                "{:7.2} s  {}{end}: {} missed frames, longest freeze {:.0} ms, decodable {:.0} ms",
                 fault.start_s,
                 escape_controls(&fault.description),
                 fault.missed_frames,
-                fault.max_freeze_ms
+                fault.max_freeze_ms,
+                fault.max_decodable_freeze_ms
             )
         })?;
         write_section(output, "Worst freezes", &self.worst_freezes, |freeze| {
             format!(
-                "{:7.2} s  {:5.0} ms  {} at {} ({} frames)",
+                "{:7.2} s  {:5.0} ms, decodable {:5.0} ms  {} at {} ({} frames)",
                 freeze.start_s,
                 freeze.duration_ms,
+                freeze.decodable_duration_ms,
                 escape_controls(&freeze.track),
                 escape_controls(&freeze.host),
                 freeze.missed_frames
@@ -141,6 +143,7 @@ fn write_frame_table(output: &mut Formatter<'_>, metrics: &Metrics) -> fmt::Resu
         ("on-time share", metrics.on_time_share),
         ("delay p50 (ms)", metrics.delay_p50_ms),
         ("delay p99 (ms)", metrics.delay_p99_ms),
+        ("delay p99.99 (ms)", metrics.delay_p9999_ms),
         ("delay max (ms)", metrics.delay_max_ms),
     ];
     write_section(output, &title, &rows, |&(label, PerClass { audio, video, keyframe })| {

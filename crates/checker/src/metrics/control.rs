@@ -34,8 +34,8 @@ pub fn measure_subscribe_latency(analysis: &Analysis, metrics: &mut Metrics) {
             latencies.push(first.map_or(INFINITY_US, |first| first.time_us - requested.start_us));
         }
     }
-    metrics.subscribe_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
-    metrics.subscribe_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
+    metrics.subscribe_latency_p50_ms = compute_percentile_ms(&mut latencies, 50.0);
+    metrics.subscribe_latency_p99_ms = compute_percentile_ms(&mut latencies, 99.0);
 }
 
 pub fn measure_changes(analysis: &Analysis, metrics: &mut Metrics) {
@@ -46,9 +46,10 @@ pub fn measure_changes(analysis: &Analysis, metrics: &mut Metrics) {
         list.push(timing.saved_us - timing.submitted_us);
         saved_count += u32::from(timing.saved_us != INFINITY_US);
     }
-    metrics.commit_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
-    metrics.commit_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
-    metrics.director_fault_commit_latency_max_ms = compute_percentile_ms(&mut fault_latencies, 100);
+    metrics.commit_latency_p50_ms = compute_percentile_ms(&mut latencies, 50.0);
+    metrics.commit_latency_p99_ms = compute_percentile_ms(&mut latencies, 99.0);
+    metrics.director_fault_commit_latency_max_ms =
+        compute_percentile_ms(&mut fault_latencies, 100.0);
     metrics.changes_per_second =
         compute_ratio(saved_count.into(), metrics.duration_s).unwrap_or(0.0);
     metrics.rejected_changes = changes.rejected_count;

@@ -42,8 +42,8 @@ pub fn measure_plan_latency(analysis: &Analysis, metrics: &mut Metrics) {
             }
         }
     }
-    metrics.plan_latency_p50_ms = compute_percentile_ms(&mut latencies, 50);
-    metrics.plan_latency_p99_ms = compute_percentile_ms(&mut latencies, 99);
+    metrics.plan_latency_p50_ms = compute_percentile_ms(&mut latencies, 50.0);
+    metrics.plan_latency_p99_ms = compute_percentile_ms(&mut latencies, 99.0);
 }
 
 /// No route changes for a subscription whose subscriber or publisher has failed.

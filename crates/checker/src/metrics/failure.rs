@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::delivery::find_max_freeze_ms;
+use super::delivery::find_max_freezes_ms;
 use crate::Analysis;
 use crate::event::{HostIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, RECOVERY_US, to_finite_milliseconds};
@@ -37,7 +37,8 @@ pub fn measure_host_failures(analysis: &Analysis, metrics: &mut Metrics) {
             })
         })
     });
-    metrics.max_unaffected_freeze_ms = find_max_freeze_ms(unaffected_freezes);
+    (metrics.max_unaffected_freeze_ms, metrics.max_unaffected_decodable_freeze_ms) =
+        find_max_freezes_ms(unaffected_freezes);
 
     let second_us = failures.get(1).map_or(INFINITY_US, |failure| failure.start_us - DEADLINE_US);
     metrics.missed_frames_before_second_host_fault =
@@ -100,20 +101,24 @@ fn count_missed_frames(analysis: &Analysis, captures: Interval) -> u64 {
 
 pub fn summarize_faults(analysis: &Analysis) -> Vec<FaultSummary> {
     let run = analysis.run;
-    let summaries = run.faults.iter().map(|period| {
+    let mut indices = BTreeSet::new();
+    let faults = run.faults.iter().filter(|period| indices.insert(period.fault.fault));
+    let summaries = faults.map(|period| {
         let start_us = period.interval.start_us;
         let mut starts = run.faults.iter().map(|other| other.interval.start_us);
         let next_us = starts.find(|other_us| *other_us > start_us).unwrap_or(INFINITY_US);
         let captures = Interval::new(start_us - DEADLINE_US, next_us - DEADLINE_US);
         let freezes = analysis.outcomes.iter().flat_map(|outcome| &outcome.freezes);
+        let (max_freeze_ms, max_decodable_freeze_ms) = find_max_freezes_ms(
+            freezes.filter(|freeze| captures.contains(freeze.interval.start_us)),
+        );
         FaultSummary {
             description: period.fault.description.clone(),
             start_s: run.to_report_time(start_us),
-            end_s: period.end_us().map(|end_us| run.to_report_time(end_us)),
+            end_s: period.interval.get_finite_end_us().map(|end_us| run.to_report_time(end_us)),
             missed_frames: count_missed_frames(analysis, captures),
-            max_freeze_ms: find_max_freeze_ms(
-                freezes.filter(|freeze| captures.contains(freeze.interval.start_us)),
-            ),
+            max_freeze_ms,
+            max_decodable_freeze_ms,
         }
     });
     summaries.collect()

@@ -7,7 +7,7 @@ mod director;
 mod failure;
 mod resources;
 
-pub use delivery::{collect_delays, list_worst_freezes};
+pub use delivery::{collect_delays, compute_expected_share, list_worst_freezes};
 pub use failure::summarize_faults;
 
 use crate::Analysis;
@@ -47,8 +47,9 @@ pub fn compute_metrics(analysis: &Analysis) -> Metrics {
 }
 
 /// Returns the nearest-rank percentile, or `None` if it is infinite or `durations_us` is empty.
-fn compute_percentile_ms(durations_us: &mut [i64], percent: usize) -> Option<f64> {
-    let index = (durations_us.len() * percent).div_ceil(100).checked_sub(1)?;
+fn compute_percentile_ms(durations_us: &mut [i64], percent: f64) -> Option<f64> {
+    let basis_points = (percent * 100.0).round() as usize;
+    let index = (durations_us.len() * basis_points).div_ceil(10_000).checked_sub(1)?;
     to_finite_milliseconds(*durations_us.select_nth_unstable(index).1)
 }
 

@@ -3,6 +3,7 @@
 use crate::Analysis;
 use crate::findings::Findings;
 use crate::interval::{Interval, RECOVERY_US, to_milliseconds};
+use crate::outcome::FreezePeriod;
 use crate::report::Rule;
 
 /// Checks the longest freeze that overlaps `period` on each subscription that expects frames in it.
@@ -11,16 +12,16 @@ pub fn check_freezes(analysis: &Analysis, rule: Rule, period: Interval, findings
         if !outcome.expectation.windows.iter().any(|window| window.overlaps(period)) {
             continue;
         }
-        let freezes = outcome.freezes.iter().map(|freeze| freeze.interval);
-        let longest = freezes
-            .filter(|freeze| freeze.overlaps(period))
-            .max_by_key(|freeze| freeze.duration_us())
-            .unwrap_or_default();
-        findings.require(rule, longest.duration_us() <= RECOVERY_US, longest.start_us, || {
+        let freezes = outcome.freezes.iter().filter(|freeze| freeze.interval.overlaps(period));
+        let longest = freezes.max_by_key(|freeze| freeze.interval.duration_us());
+        let FreezePeriod { interval, decodable_duration_us, .. } =
+            longest.copied().unwrap_or_default();
+        findings.require(rule, interval.duration_us() <= RECOVERY_US, interval.start_us, || {
             format!(
-                "{} froze for {} ms, expected at most {} ms",
+                "{} froze for {} ms (decodable {} ms), expected at most {} ms",
                 analysis.run.describe_subscription(outcome.expectation.subscription),
-                to_milliseconds(longest.duration_us()),
+                to_milliseconds(interval.duration_us()),
+                to_milliseconds(decodable_duration_us),
                 to_milliseconds(RECOVERY_US)
             )
         });

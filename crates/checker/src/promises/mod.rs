@@ -1,5 +1,6 @@
 //! One check per promise.
 
+mod edit_timeline;
 mod freeze_limit;
 mod p1_manifest;
 mod p2_order;

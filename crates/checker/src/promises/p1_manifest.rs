@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::versions::{Observation, Observations, Source};
 use crate::Analysis;
 use crate::changes::ChangeResult;
-use crate::event::HostIndex;
+use crate::event::{Event, HostIndex};
 use crate::findings::Findings;
 use crate::propagation::Propagation;
 use crate::report::Rule;
@@ -14,6 +14,8 @@ use crate::run::Run;
 struct Session<'a> {
     run: &'a Run<'a>,
     observations: &'a [Observation<'a>],
+    /// With restores, in the order in which they apply.
+    steps: &'a [ChangeResult<'a>],
     /// In order of version.
     saved: Vec<(u64, &'a ChangeResult<'a>)>,
     unresolved: Vec<&'a ChangeResult<'a>>,
@@ -21,18 +23,34 @@ struct Session<'a> {
 
 pub fn check_manifest(analysis: &Analysis, observations: &Observations, findings: &mut Findings) {
     for (index, observations) in observations {
-        let results = || analysis.changes.sessions.get(index).into_iter().flatten();
-        let session = Session {
+        let steps = analysis.changes.sessions.get(index).map_or(&[][..], Vec::as_slice);
+        let results = || steps.iter().filter(|result| !result.is_restore);
+        let mut session = Session {
             run: analysis.run,
             observations,
+            steps,
             saved: results().filter_map(|result| Some((result.version()?, result))).collect(),
             unresolved: results().filter(|result| result.version().is_none()).collect(),
         };
+        session.saved.sort_by_key(|(version, _)| *version);
         session.check_unique_versions(findings);
         session.check_version_origins(findings);
         session.check_real_time_order(findings);
         session.check_read_contents(findings);
         session.check_hosts(&analysis.propagation, findings);
+    }
+    check_digests(analysis.run, findings);
+}
+
+/// One version names one manifest, at every host and director.
+fn check_digests(run: &Run, findings: &mut Findings) {
+    let mut digests = BTreeMap::new();
+    for (time_us, event) in run.events() {
+        let Event::ManifestDigestObserved { session, version, digest } = *event else { continue };
+        let first_digest = *digests.entry((session, version)).or_insert(digest);
+        findings.require(Rule::P1, digest == first_digest, time_us, || {
+            format!("version={version} of session={session} names two manifests")
+        });
     }
 }
 
@@ -53,14 +71,15 @@ impl Session<'_> {
         }
     }
 
-    /// Counts the versions after the first saved one, up to `version`, that no reply named.
-    fn count_unattributed_versions(&self, version: u64) -> u64 {
-        let saved_count = self.saved.partition_point(|(saved, _)| *saved <= version) as u64;
-        match self.saved.first() {
-            Some((first, _)) if saved_count > 0 => {
-                (version - first).saturating_sub(saved_count - 1)
-            }
-            _ => 0,
+    /// Counts the versions up to that of `observation` that no reply named, from the first saved
+    /// one of its epoch. The version jumps between epochs.
+    fn count_unattributed_versions(&self, observation: &Observation) -> u64 {
+        let first_index =
+            self.saved.partition_point(|(_, result)| result.epoch < observation.epoch);
+        let saved = &self.saved[first_index..];
+        match saved.partition_point(|(version, _)| *version <= observation.version) {
+            0 => 0,
+            count => (observation.version - saved[0].0).saturating_sub(count as u64 - 1),
         }
     }
 
@@ -73,7 +92,7 @@ impl Session<'_> {
             let unresolved_count =
                 self.unresolved.iter().filter(|result| was_submitted(result)).count();
             let has_origin = origin.ok().is_none_or(|index| was_submitted(self.saved[index].1))
-                && self.count_unattributed_versions(observation.version) <= unresolved_count as u64;
+                && self.count_unattributed_versions(observation) <= unresolved_count as u64;
             findings.require(Rule::P1, has_origin, observation.completed_us, || {
                 format!(
                     "{}, but too few changes were submitted to reach it",
@@ -111,16 +130,19 @@ impl Session<'_> {
     /// A read lists exactly the subscriptions that the changes up to its version produce.
     fn check_read_contents(&self, findings: &mut Findings) {
         let mut observations: Vec<_> = self.observations.iter().collect();
-        observations.sort_by_key(|observation| observation.version);
-        let mut saved = self.saved.iter().peekable();
+        observations.sort_by_key(|observation| (observation.epoch, observation.version));
+        let mut saved = self.steps.iter().filter(|result| result.version().is_some()).peekable();
         let mut expected = BTreeSet::new();
         for observation in observations {
             let Source::Read(read) = observation.source else { continue };
-            while let Some((_, result)) = saved.next_if(|(version, _)| *version <= read.version) {
-                expected = &expected - &result.change.find_removals(&expected);
-                expected.extend(&result.change.subscribed);
+            let position = (observation.epoch, Some(read.version));
+            while let Some(result) = saved.next_if(|next| (next.epoch, next.version()) <= position)
+            {
+                result.change.apply(&mut expected);
             }
-            let may_include_unresolved = self.count_unattributed_versions(read.version) > 0;
+            // A jump of the version can hide that of an unresolved change.
+            let may_include_unresolved =
+                observation.epoch > 0 || self.count_unattributed_versions(observation) > 0;
             let actual = read.subscriptions.iter().copied().collect();
             let mismatches: Vec<_> = expected
                 .symmetric_difference(&actual)
@@ -168,10 +190,11 @@ impl Session<'_> {
         propagation: &Propagation,
         findings: &mut Findings,
     ) {
-        let measurement = self.run.measurement;
+        let removal_us = self.run.removal_times.get(&host).copied();
+        let end_us = self.run.measurement.end_us.min(removal_us.unwrap_or(i64::MAX));
         for &(due_version, result) in &self.saved {
             let deadline_us = propagation.compute_deadline_us(host, result.timing.saved_us);
-            if deadline_us > measurement.end_us {
+            if deadline_us > end_us {
                 continue;
             }
             // Sessions are set up before their hosts start.

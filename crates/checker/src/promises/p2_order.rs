@@ -14,7 +14,7 @@ pub fn check_delivery_order(analysis: &Analysis, findings: &mut Findings) {
         let mut previous = None;
         for delivery in deliveries {
             let defect = find_frame_defect(analysis, track, delivery)
-                .or_else(|| find_order_defect(previous?, delivery))
+                .or_else(|| find_order_defect(track, previous?, delivery))
                 .or_else(|| find_keyframe_defect(track, delivery));
             findings.require(Rule::P2, defect.is_none(), delivery.time_us, || {
                 format!(
@@ -55,11 +55,15 @@ fn find_frame_defect(analysis: &Analysis, track: &Track, delivery: &Delivery) ->
         .then(|| format!("was replayed {} ms after its capture", to_milliseconds(delay_us)))
 }
 
-fn find_order_defect(previous: &Delivery, delivery: &Delivery) -> Option<String> {
+fn find_order_defect(track: &Track, previous: &Delivery, delivery: &Delivery) -> Option<String> {
     let DeliveredFrame { incarnation, sequence, .. } = *previous.frame;
     let frame = delivery.frame;
+    // Two processes that both got a capture each made a frame of it. P7 orders their timestamps.
+    let is_other_process = frame.incarnation > incarnation
+        && (delivery.capture_index)
+            .is_some_and(|index| track.captures[index].superseded_timestamp_us.is_some());
     if (frame.incarnation, frame.sequence) <= (incarnation, sequence)
-        || delivery.capture_index <= previous.capture_index
+        || (delivery.capture_index <= previous.capture_index && !is_other_process)
     {
         return Some(format!(
             "repeats or precedes the frame delivered before it, incarnation={incarnation} sequence={sequence}"

@@ -7,13 +7,10 @@ use crate::report::Rule;
 use crate::run::Run;
 
 pub fn check_restarts(run: &Run, observations: &Observations, findings: &mut Findings) {
-    for period in &run.faults {
-        let host = match period.fault.scope {
-            FaultScope::Host(host) => Some(host),
-            FaultScope::Director => None,
-            _ => continue,
-        };
-        let Some(returned_us) = period.end_us() else { continue };
+    let host_faults = run.host_faults().map(|(host, fault)| (Some(host), fault));
+    let director_faults = run.find_faults(FaultScope::Director).map(|fault| (None, fault));
+    for (host, fault) in host_faults.chain(director_faults) {
+        let Some(returned_us) = fault.get_finite_end_us() else { continue };
         for observations in observations.values() {
             check_versions(run, observations, host, returned_us, findings);
         }

@@ -66,18 +66,24 @@ fn check_subscriptions(
     }
 }
 
-/// In `period`, each host reports as much uplink and as many peers as it ever did before.
+/// In `period`, each host reports as much uplink and as many peers as it ever did before,
+/// apart from the hosts that were removed.
 fn check_measurements(run: &Run, period: Interval, findings: &mut Findings) {
     let (mut maxima, mut recovered_hosts) = (BTreeMap::<_, (u64, u32)>::new(), BTreeSet::new());
     for (time_us, event) in run.events() {
         let Event::HostReported { host, uplink_estimate_bps, reachable_peer_count } = *event else {
             continue;
         };
+        if run.removal_times.contains_key(&host) {
+            continue;
+        }
         let (max_bps, max_count) = maxima.entry(host).or_default();
         if time_us < period.start_us {
             *max_bps = uplink_estimate_bps.max(*max_bps);
             *max_count = reachable_peer_count.max(*max_count);
-        } else if uplink_estimate_bps >= *max_bps && reachable_peer_count >= *max_count {
+        } else if uplink_estimate_bps >= *max_bps
+            && reachable_peer_count + run.removal_times.len() as u32 >= *max_count
+        {
             recovered_hosts.insert(host);
         }
     }
@@ -91,7 +97,7 @@ fn check_measurements(run: &Run, period: Interval, findings: &mut Findings) {
 
 /// Every change and edit command submitted before `period` gets its final answer.
 fn check_requests(analysis: &Analysis, period: Interval, findings: &mut Findings) {
-    for result in analysis.changes.sessions.values().flatten() {
+    for result in analysis.changes.results() {
         let timing = result.timing;
         let is_overdue = timing.submitted_us < period.start_us && timing.saved_us == INFINITY_US;
         findings.require(Rule::Recovery, !is_overdue, timing.submitted_us, || {
@@ -99,8 +105,9 @@ fn check_requests(analysis: &Analysis, period: Interval, findings: &mut Findings
         });
     }
     for result in &analysis.edits.results {
-        let is_overdue =
-            result.submitted_us < period.start_us && result.verdict() == EditVerdict::Pending;
+        let is_overdue = result.submitted_us < period.start_us
+            && result.verdict() == EditVerdict::Pending
+            && result.discarded_us == INFINITY_US;
         findings.require(Rule::Recovery, !is_overdue, result.submitted_us, || {
             format!("edit command={} has no final verdict", result.command.command)
         });

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::Analysis;
 use crate::event::{Event, HostIndex, ManifestRead, SessionIndex};
+use crate::interval::INFINITY_US;
 use crate::run::Run;
 
 /// The observations of each session, in order of `completed_us`.
@@ -15,6 +16,9 @@ pub struct Observation<'a> {
     pub started_us: i64,
     pub completed_us: i64,
     pub version: u64,
+    pub epoch: usize,
+    /// A read that returned a restored backup's version before any client saw a later one.
+    is_backup: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +33,7 @@ impl Observation<'_> {
     pub fn may_follow(&self, version: u64) -> bool {
         match self.source {
             Source::Change(_) => self.version > version,
-            Source::Read(_) | Source::Host(_) => self.version >= version,
+            Source::Read(_) | Source::Host(_) => self.version >= version || self.is_backup,
         }
     }
 
@@ -54,10 +58,12 @@ impl Observation<'_> {
 pub fn collect_observations<'a>(analysis: &Analysis<'a>) -> Observations<'a> {
     let mut observations = Observations::new();
     let mut add_observation = |session, source, started_us, completed_us, version| {
-        let observation = Observation { source, started_us, completed_us, version };
+        let epoch = analysis.run.find_epoch(session, completed_us);
+        let observation =
+            Observation { source, started_us, completed_us, version, epoch, is_backup: false };
         observations.entry(session).or_default().push(observation);
     };
-    for result in analysis.changes.sessions.values().flatten() {
+    for result in analysis.changes.results() {
         if let Some(version) = result.version() {
             let (source, timing) = (Source::Change(result.change.change), result.timing);
             add_observation(
@@ -88,8 +94,26 @@ pub fn collect_observations<'a>(analysis: &Analysis<'a>) -> Observations<'a> {
             _ => {}
         }
     }
-    for session in observations.values_mut() {
-        session.sort_by_key(|observation| observation.completed_us);
+    for (&session, observations) in &mut observations {
+        observations.sort_by_key(|observation| observation.completed_us);
+        for (restore, epoch) in analysis.run.find_restores(session).zip(1..) {
+            mark_backup_reads(observations, epoch, restore.backup_version);
+        }
     }
     observations
+}
+
+fn mark_backup_reads(observations: &mut [Observation], epoch: usize, backup_version: u64) {
+    let mut advanced_us = INFINITY_US;
+    for entry in observations.iter_mut().filter(|entry| entry.epoch == epoch) {
+        match entry.source {
+            Source::Read(_) if entry.version == backup_version => {
+                entry.is_backup = entry.started_us <= advanced_us
+            }
+            Source::Read(_) | Source::Change(_) => {
+                advanced_us = advanced_us.min(entry.completed_us)
+            }
+            Source::Host(_) => {}
+        }
+    }
 }
