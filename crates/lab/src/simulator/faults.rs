@@ -68,6 +68,10 @@ impl Simulation<'_> {
         ControlNetwork::end_fault(world, index);
         match fault.target {
             FaultTarget::Host { host, .. } => {
+                if matches!(fault.kind, FaultKind::Crash | FaultKind::Hang | FaultKind::Leave) {
+                    let host = world.machine_hosts[host as usize];
+                    world.record_event(Event::HostRestarted { host });
+                }
                 self.hosts[host as usize].end_fault(world, fault.kind)
             }
             FaultTarget::Replicas(replicas) => self.group.end_fault(world, &replicas, fault.kind),
@@ -97,6 +101,7 @@ impl Simulation<'_> {
         let mut network = NetworkConfig::clone(&self.hosts[0].uplink.config);
         self.current_machines[host as usize] = network.add_machine(old_machine);
         self.world.machine_hosts.push(host);
+        self.world.record_event(Event::HostRestarted { host });
         self.hosts[old_machine as usize].is_superseded = true;
         let network = Arc::new(network);
         self.hosts.iter_mut().for_each(|host| host.uplink.config = network.clone());

@@ -49,8 +49,23 @@ impl Workload {
         });
         let bounds =
             [(self.warm_up_us, Event::MeasurementStarted), (self.end_us, Event::MeasurementEnded)];
-        let events = sessions.chain(hosts).chain(tracks).map(|event| (0, event)).chain(bounds);
+        let pairs = self.list_unreachable_pairs();
+        let pairs = pairs.map(|(host, peer)| Event::PeersUnreachable { host, peer });
+        let declarations = sessions.chain(hosts).chain(tracks).chain(pairs);
+        let events = declarations.map(|event| (0, event)).chain(bounds);
         events.map(|(time_us, event)| Record { time_us, event }).collect()
+    }
+
+    /// A private host links only to relay nodes.
+    fn list_unreachable_pairs(&self) -> impl Iterator<Item = (HostIndex, HostIndex)> {
+        let private_hosts = self.hosts.iter().zip(0..).filter(|(host, _)| host.private);
+        let private_pairs = private_hosts.flat_map(|(_, host)| {
+            let peers = self.get_host_session(host).hosts.values();
+            let performers =
+                peers.filter(|&&peer| self.hosts[peer as usize].role != HostRole::Relay);
+            performers.map(move |&peer| (host, peer))
+        });
+        self.network.unreachable_pairs.iter().copied().chain(private_pairs)
     }
 
     pub fn get_host_session(&self, host: HostIndex) -> &Session {
