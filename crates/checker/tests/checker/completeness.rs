@@ -79,3 +79,12 @@ fn a_rejected_change_fails_the_run_unless_a_gate_allows_it() {
     run.criteria.gates = vec![Threshold::at_most("rejected_changes", 1.0)];
     run.assert_passes();
 }
+
+#[test]
+fn a_run_that_sheds_all_video_fails() {
+    let mut run = Fixture::new();
+    run.criteria.exclude_shed = true;
+    let shed = vec![LEAF_VIDEO, Subscription { host: RELAY, track: VIDEO }];
+    run.add_plan(3200, PlanObservation { shed, ..Default::default() });
+    run.assert_violates(Rule::Recording, "share=0.020 of the subscribed frames of kind=Video");
+}

@@ -160,9 +160,19 @@ impl Fixture {
     }
 
     pub fn add_fault(&mut self, scope: FaultScope, period_ms: Range<i64>) {
+        self.add_fault_with_scopes([scope], period_ms);
+    }
+
+    pub fn add_fault_with_scopes(
+        &mut self,
+        scopes: impl IntoIterator<Item = FaultScope>,
+        period_ms: Range<i64>,
+    ) {
         let fault = self.recording.records.len() as u32;
-        let started = Fault { fault, description: format!("{scope:?}"), scope };
-        self.add_event(period_ms.start, Event::FaultStarted(Box::new(started)));
+        for scope in scopes {
+            let started = Fault { fault, description: format!("{scope:?}"), scope };
+            self.add_event(period_ms.start, Event::FaultStarted(Box::new(started)));
+        }
         self.add_event(period_ms.end, Event::FaultEnded { fault });
     }
 

@@ -5,5 +5,7 @@ mod files;
 mod fixture;
 mod html_report;
 mod metrics;
+mod partitions;
 mod promises;
 mod recovery;
+mod restores;

@@ -255,3 +255,32 @@ fn shedding_a_subscription_does_not_restore_its_protection() {
     run.add_plan(5500, restored);
     assert_eq!(run.assert_passes().protection_restore_ms, Some(1500.0));
 }
+
+#[test]
+fn each_freeze_is_reported_with_its_decodable_freeze() {
+    let mut run = Fixture::new();
+    run.add_fault(FaultScope::Network, 4000..5000);
+    run.add_plan(8000, PlanObservation { unprotected: vec![LEAF_VIDEO], ..Default::default() });
+    run.remove_deliveries(LEAF_VIDEO, 4400..4440);
+    run.remove_deliveries(LEAF_VIDEO, 8200..8400);
+    let Report { metrics, worst_freezes, faults, .. } = run.build_report();
+    let durations =
+        worst_freezes.iter().map(|freeze| (freeze.duration_ms, freeze.decodable_duration_ms));
+    assert_eq!(Vec::from_iter(durations), [(200.0, 1800.0), (40.0, 1600.0)]);
+    assert_eq!((faults[0].max_freeze_ms, faults[0].max_decodable_freeze_ms), (200.0, 1800.0));
+    assert_eq!(
+        (metrics.max_protected_freeze_ms, metrics.max_protected_decodable_freeze_ms),
+        (40.0, 1600.0)
+    );
+}
+
+#[test]
+fn one_slow_frame_in_a_thousand_shows_in_p9999_and_not_in_p99() {
+    let mut run = Fixture::new();
+    run.alter_deliveries(LEAF_AUDIO, 4000..4001, |time_us, _| *time_us += 15_000);
+    let metrics = run.assert_passes();
+    assert_eq!(
+        (metrics.delay_p99_ms.audio, metrics.delay_p9999_ms.audio),
+        (Some(50.0), Some(65.0))
+    );
+}

@@ -1,0 +1,125 @@
+//! Partitions, failed control links, replaced processes and removed hosts.
+
+use std::ops::Range;
+
+use trackmesh_checker::*;
+
+use crate::fixture::*;
+
+const BLANK_ID: u64 = 7;
+
+/// Cuts `isolated` from the directors and from the other hosts.
+fn add_partition(run: &mut Fixture, isolated: &[HostIndex], period_ms: Range<i64>) {
+    let others = [PUBLISHER, RELAY, LEAF].into_iter().filter(|host| !isolated.contains(host));
+    let links =
+        others.flat_map(|peer| isolated.iter().map(move |&host| FaultScope::Link(host, peer)));
+    let control_links = isolated.iter().map(|&host| FaultScope::ControlLink(host));
+    run.add_fault_with_scopes(links.chain(control_links), period_ms);
+}
+
+/// A blank applies from 6 s. `LEAF` delivers the old process's frames without it until `end_ms`.
+fn build_leaking_run(verdict: EditVerdict, end_ms: i64) -> Fixture {
+    let mut run = Fixture::new();
+    run.add_edit(BLANK_ID, (5500, 6000), EditEffect::RemovePayload, verdict);
+    for (host, start_ms) in [(RELAY, 6000), (LEAF, end_ms)] {
+        run.alter_deliveries(Subscription { host, track: VIDEO }, start_ms..END_MS, |_, frame| {
+            (frame.incarnation, frame.edit_ids, frame.payload) =
+                (2, [BLANK_ID].into(), Payload::Empty);
+        });
+    }
+    run
+}
+
+fn build_indeterminate() -> EditVerdict {
+    EditVerdict::Indeterminate { target_timestamp_us: to_timestamp(6000) }
+}
+
+fn build_accepted() -> EditVerdict {
+    EditVerdict::Accepted { target_timestamp_us: to_timestamp(6000) }
+}
+
+#[test]
+fn an_accepted_edit_binds_an_isolated_host_and_an_indeterminate_one_does_not() {
+    let [indeterminate, accepted] = [build_indeterminate(), build_accepted()].map(|verdict| {
+        let mut run = build_leaking_run(verdict, 8000);
+        add_partition(&mut run, &[LEAF], 4000..8000);
+        run
+    });
+    indeterminate.assert_passes();
+    accepted.assert_violates(Rule::P4, r#"host="leaf""#);
+}
+
+#[test]
+fn an_indeterminate_edit_binds_a_host_that_has_returned_or_hears_a_neighbor() {
+    let mut run = build_leaking_run(build_indeterminate(), 10_000);
+    add_partition(&mut run, &[LEAF], 4000..6500);
+    run.assert_violates(Rule::P4, r#"host="leaf""#);
+
+    let mut run = build_leaking_run(build_indeterminate(), 7000);
+    run.add_fault(FaultScope::ControlLink(LEAF), 4000..8000);
+    run.assert_violates(Rule::P4, r#"host="leaf""#);
+}
+
+#[test]
+fn an_accepted_edit_binds_a_superseded_process() {
+    let [indeterminate, accepted] = [build_indeterminate(), build_accepted()].map(|verdict| {
+        let mut run = build_leaking_run(verdict, 6000);
+        run.add_fault(FaultScope::Replacement(LEAF), 4000..8000);
+        for Record { time_us, event } in Fixture::new().recording.records {
+            if let Event::FrameDelivered(frame @ DeliveredFrame { host: LEAF, .. }) = event {
+                run.recording.push(time_us, Event::SupersededFrameDelivered(frame));
+            }
+        }
+        run
+    });
+    indeterminate.assert_passes();
+    accepted.assert_violates(Rule::P4, r#"host="leaf""#);
+}
+
+#[test]
+fn a_partition_excuses_only_the_isolated_hosts_until_they_are_replaced() {
+    let mut run = Fixture::new();
+    add_partition(&mut run, &[RELAY], 3000..9000);
+    run.remove_deliveries(Subscription { host: RELAY, track: VIDEO }, 3000..9000);
+    assert_eq!(run.build_report().faults.len(), 1);
+    run.assert_passes();
+    run.add_fault(FaultScope::Replacement(RELAY), 4000..9000);
+    run.assert_violates(Rule::Gate, r#"host="relay" track="publisher/video" froze for 3000 ms"#);
+    run.remove_deliveries(LEAF_VIDEO, 3000..9000);
+    run.assert_violates(Rule::P3, r#"host="leaf""#);
+}
+
+#[test]
+fn a_removal_is_due_while_the_publisher_has_a_neighbor_with_a_director() {
+    let mut run = Fixture::new();
+    run.save_change(3000, 2, build_unsubscribe(1));
+    run.add_event(3000, Event::HostRemoved { change: 1, host: LEAF });
+    run.add_event(100, Event::ManifestApplied { host: LEAF, version: 1 });
+    run.add_fault(FaultScope::ControlLink(PUBLISHER), 2000..END_MS);
+    run.assert_violates(Rule::P8, r#"host="leaf""#);
+    run.add_event(0, Event::PeersUnreachable { host: RELAY, peer: PUBLISHER });
+    run.assert_passes();
+}
+
+#[test]
+fn only_a_restarted_host_may_wait_for_the_directors() {
+    let mut run = Fixture::new();
+    run.add_fault(FaultScope::Host(LEAF), 3000..3300);
+    run.add_fault(FaultScope::Director, 3200..8000);
+    run.remove_deliveries(LEAF_VIDEO, 3000..9000);
+    run.assert_violates(Rule::P5, r#"host="leaf""#);
+    run.add_event(3300, Event::HostRestarted { host: LEAF });
+    run.assert_passes();
+}
+
+#[test]
+fn a_failed_link_excuses_a_freeze_only_if_no_third_host_may_relay() {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 2000, exclude_fault_period: false, allow_shedding: false });
+    run.add_fault(FaultScope::Link(LEAF, PUBLISHER), 3000..7000);
+    run.remove_deliveries(LEAF_VIDEO, 3000..7000);
+    run.assert_violates(Rule::Gate, "froze for 4000 ms");
+    run.add_fault(FaultScope::Link(LEAF, RELAY), 3000..7000);
+    run.assert_passes();
+}
