@@ -180,7 +180,7 @@ impl DirectorConnection {
             }
             return true;
         }
-        if now >= self.next_ping_at {
+        if self.is_established() && now >= self.next_ping_at {
             self.send_ping(now);
         }
         false

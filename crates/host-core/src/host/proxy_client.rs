@@ -62,8 +62,9 @@ impl ProxyClient {
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        let announcement = self.announcement.as_ref();
-        announcement.map_or(MonotonicTime::MAX, |missing| missing.received_at + MAX_UPDATE_SKEW)
+        let deadline =
+            self.announcement.iter().map(|missing| missing.received_at + MAX_UPDATE_SKEW);
+        deadline.fold(self.next_solicitation_at, MonotonicTime::min)
     }
 }
 

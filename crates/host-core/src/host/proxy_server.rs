@@ -26,12 +26,13 @@ impl Member {
     ) {
         let paths = &mut outputs.director;
         let is_direct = paths.direct.is_responsive(now);
-        let next_proxy = paths.get_responsive_proxy(now).map(|proxied| proxied.proxy);
+        let next_proxy = paths.proxied.as_ref().map(|proxied| proxied.proxy);
         let next_proxy = next_proxy.filter(|proxy| *proxy != peer);
+        let is_proxied = next_proxy.is_some() && paths.get_responsive_proxy(now).is_some();
         match message {
             ProxyMessage::Solicitation => {
                 if let Some(revision) = self.get_revision()
-                    && (is_direct || next_proxy.is_some())
+                    && (is_direct || is_proxied)
                 {
                     let (mut links, ..) = self.split_media_path(outputs, now);
                     links.send_proxy_message(peer, &ProxyMessage::Offer { revision });
