@@ -44,33 +44,21 @@ test("the mix has the others' Opus and AAC voices with their edits, and not the 
   await waitForGains(compositor, ["silent", 0, "silent"]);
 });
 
-test("a silent mix stays inaudible, but above the level at which OBS stops capturing", async (context) => {
+// CEF stops OBS's capture of a page some seconds after Chromium's audio service finds it inaudible.
+test("a silent mix is a faint constant, which Chromium counts as audible", async (context) => {
   const show = await Show.start(context, { publishers: [] });
+  await show.browser.startTracing(undefined, { categories: ["audio"] });
   const { page } = await show.openPage("host-02", { media: "audio" });
-  const samples = await retryAssertion(async () => {
-    const recent = await page.evaluate(() => {
-      const buffer = new Float32Array(window.probe.analyser.fftSize);
-      window.probe.analyser.getFloatTimeDomainData(buffer);
-      return [...buffer];
-    });
-    assert(recent[0] !== 0, "the mixer has not filled the analyser");
-    return recent;
-  });
-  assert(isAlwaysAudible(samples));
-  assert.equal(new Set(samples).size, 1);
-  assert(20 * Math.log10(Math.abs(samples[0])) < -60, `sample=${samples[0]}`);
-});
+  await page.waitForFunction(() => window.probe.analyser?.context.currentTime > 2);
+  const { traceEvents } = JSON.parse(await show.browser.stopTracing());
+  const phases = traceEvents.filter(({ name }) => name === "Audible").map(({ ph }) => ph);
+  assert.equal(phases.at(-1), "b", "the last audible span has begun and not ended");
 
-/**
- * Stands in for OBS's Browser Source, whose capture CEF stops some seconds after Chromium finds the
- * page inaudible. Follows Chromium's `AudioPowerMonitor::Scan` and `OutputStream::IsAudible`.
- */
-function isAlwaysAudible(samples) {
-  const timeConstantSamples = 480;
-  const weight = 1 - Math.exp(-1 / timeConstantSamples);
-  let power = 0;
-  return samples.every((sample, index) => {
-    power += (sample ** 2 - power) * weight;
-    return index < timeConstantSamples || 10 * Math.log10(power) >= -72.24719896;
+  const levels = await page.evaluate(() => {
+    const samples = new Float32Array(window.probe.analyser.fftSize);
+    window.probe.analyser.getFloatTimeDomainData(samples);
+    return [...new Set(samples)];
   });
-}
+  assert.equal(levels.length, 1);
+  assert(20 * Math.log10(Math.abs(levels[0])) < -60, `sample=${levels[0]}`);
+});

@@ -11,6 +11,8 @@ export function installProbe(barcodeBitCount) {
 
   /** Returns the barcode of a test picture, and the color in the middle of its left half. */
   function readPicture(image) {
+    // An empty canvas draws nothing at all.
+    context.clearRect(0, 0, barcodeBitCount, ROW_COUNT);
     context.drawImage(image, 0, 0, barcodeBitCount, ROW_COUNT);
     const bars = context
       .getImageData(0, 0, barcodeBitCount, 1)

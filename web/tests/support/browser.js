@@ -8,7 +8,10 @@ export function launchBrowser(extraArguments = []) {
   return chromium.launch({
     executablePath:
       process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+    // Audio goes to a null device. Muting would also hide it from Chromium's own level detection.
+    ignoreDefaultArgs: ["--mute-audio"],
     args: [
+      "--disable-audio-output",
       "--disable-gpu",
       "--disable-quic",
       // As in an OBS Browser Source.
