@@ -42,6 +42,9 @@ pub struct HostMeasurement {
     /// Why the host refused input that belongs to no stream, unless an encoder has started since.
     #[serde(default)]
     pub refused_input: Option<String>,
+    /// By sender, for the links that have lost a packet in the last 10 to 20 s.
+    #[serde(default)]
+    pub inbound_losses: BTreeMap<HostId, PacketLoss>,
 }
 
 impl HostMeasurement {
@@ -84,4 +87,28 @@ pub enum EncoderState {
     Stopped,
     /// The host has refused all frames for 2 s, or the latest keyframe for its size.
     Refused { reason: String },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacketLoss {
+    pub lost_count: u32,
+    /// Includes the lost packets.
+    pub sent_count: u32,
+}
+
+impl PacketLoss {
+    pub fn compute_permille(self) -> u16 {
+        (u64::from(self.lost_count) * 1000 / u64::from(self.sent_count.max(1))).min(1000) as u16
+    }
+}
+
+impl std::ops::Add for PacketLoss {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            lost_count: self.lost_count.saturating_add(other.lost_count),
+            sent_count: self.sent_count.saturating_add(other.sent_count),
+        }
+    }
 }

@@ -109,6 +109,7 @@ impl Connection {
             inbound_queue_delay: self.clock.get_inbound_queue_delay(),
             outbound_congested_at: self.outbound_congested_at,
             loss_permille: self.sent.get_loss_permille(),
+            inbound_loss: self.received.losses.get_loss(),
         }
     }
 

@@ -17,6 +17,7 @@ mod key_store;
 mod link;
 mod liveness;
 mod loss_detector;
+mod loss_window;
 mod pacer;
 mod packet;
 mod padding;

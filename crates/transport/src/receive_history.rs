@@ -7,6 +7,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use crate::clock::to_ticks;
 use crate::estimator::QUEUE_THRESHOLD;
 use crate::frame::Feedback;
+use crate::loss_window::LossWindow;
 
 const WINDOW_WORDS: usize = 32;
 const WINDOW_PACKETS: i64 = 64 * WINDOW_WORDS as i64;
@@ -31,6 +32,7 @@ pub struct ReceiveHistory {
     has_unreported_packet: bool,
     /// Whether feedback must be sent at once.
     pub feedback_required: bool,
+    pub losses: LossWindow,
 }
 
 fn locate_bit(number: i64) -> (usize, u64) {
@@ -48,6 +50,7 @@ impl ReceiveHistory {
             feedback_sent_at: MonotonicTime::MIN,
             has_unreported_packet: false,
             feedback_required: false,
+            losses: LossWindow::new(),
         }
     }
 
@@ -59,7 +62,8 @@ impl ReceiveHistory {
         datagram_bytes: usize,
     ) -> bool {
         let (word, mask) = locate_bit(number);
-        if number >= self.next_number {
+        let skipped_count = number - self.next_number;
+        if skipped_count >= 0 {
             for skipped in self.next_number.max(number - WINDOW_PACKETS)..number {
                 let (word, mask) = locate_bit(skipped);
                 self.window[word] &= !mask;
@@ -71,6 +75,7 @@ impl ReceiveHistory {
             return false;
         }
         self.window[word] |= mask;
+        self.losses.record_packet(now, skipped_count);
         self.received_bytes = self.received_bytes.wrapping_add(datagram_bytes as u32);
         true
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::PrivateKey;
+use trackmesh_protocol::measurement::PacketLoss;
 use trackmesh_protocol::time::MonotonicTime;
 
 #[derive(Clone)]
@@ -92,6 +93,8 @@ pub struct LinkStatus {
     pub outbound_congested_at: MonotonicTime,
     /// Share of the bytes recently sent to the peer that did not arrive.
     pub loss_permille: u16,
+    /// The packets from the peer in the last 10 to 20 s.
+    pub inbound_loss: PacketLoss,
 }
 
 /// Consecutive datagrams for one destination, in the layout of UDP segmentation offload.

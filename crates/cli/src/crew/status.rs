@@ -5,7 +5,10 @@ use std::process::ExitCode;
 use clap::Args;
 use futures_util::StreamExt;
 use trackmesh_client::ClientError;
-use trackmesh_protocol::api::{HostStatusView, LinkView, SessionEvent, SessionStatus};
+use trackmesh_protocol::api::{
+    EncoderStateView, EncoderView, HostState, HostStatusView, LinkView, PacketLossView,
+    SessionEvent, SessionStatus,
+};
 use trackmesh_protocol::units::Bitrate;
 
 use super::connection::Connection;
@@ -80,7 +83,39 @@ fn format_status(status: &SessionStatus, list_links: bool) -> String {
             text += &format!("The downlink of {host} carries only {bitrate:.1}.\n");
         }
     }
+    let up_hosts = status.hosts.iter().filter(|host| host.state == HostState::Up);
+    for (host, report) in up_hosts.filter_map(|host| Some((&host.host, host.measurement.as_ref()?)))
+    {
+        text.extend(report.encoders.iter().filter_map(format_encoder_failure));
+        if let Some(reason) = &report.refused_input {
+            text += &format!("{host} refused an encoder: {reason}\n");
+        }
+    }
+    text.extend(status.packet_losses.iter().map(format_packet_loss));
     text + &format_degradations(&status.degradations)
+}
+
+fn format_encoder_failure(encoder: &EncoderView) -> Option<String> {
+    let failure = match (&encoder.reason, encoder.state) {
+        (Some(reason), _) => format!("is refused: {reason}"),
+        (None, EncoderStateView::Stopped) => "has stopped.".to_owned(),
+        (None, _) => return None,
+    };
+    Some(match encoder.rendition {
+        0 => format!("The encoder of {} {failure}\n", encoder.track),
+        index => format!("The encoder of {}, rendition {index}, {failure}\n", encoder.track),
+    })
+}
+
+fn format_packet_loss(loss: &PacketLossView) -> String {
+    let [sender, receiver] =
+        [("from", &loss.sender), ("to", &loss.receiver)].map(|(preposition, host)| {
+            host.as_ref().map_or_else(String::new, |host| format!(" {preposition} {host}"))
+        });
+    format!(
+        "{}% of the packets{sender}{receiver} are lost.\n",
+        f64::from(loss.loss_permille) / 10.0
+    )
 }
 
 fn format_host(host: &HostStatusView) -> [String; 8] {

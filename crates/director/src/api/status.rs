@@ -2,11 +2,11 @@
 
 use axum::Json;
 use axum::extract::State;
-use trackmesh_director_core::{MemberStatus, Session};
+use trackmesh_director_core::{Measurements, MemberStatus, Session, attribute_packet_loss};
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::api::{
-    EncoderStateView, EncoderView, HostState, HostStatusView, LinkView, MeasurementView, Problem,
-    SessionStatus,
+    EncoderStateView, EncoderView, HostState, HostStatusView, LinkView, MeasurementView,
+    PacketLossView, Problem, SessionStatus,
 };
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::manifest::Manifest;
@@ -37,7 +37,7 @@ pub(super) async fn get_status(
             reserve_bps: loads.get(id).map_or(0, |load| load.reserve_bps),
             measurement: measurements
                 .get(id)
-                .map(|report| describe_measurement(manifest, *id, report)),
+                .map(|report| describe_measurement(manifest, &measurements, *id, report)),
         }
     });
     Ok(Json(SessionStatus {
@@ -47,6 +47,7 @@ pub(super) async fn get_status(
         plan_version: session.plan.version,
         current_scene: manifest.current_scene.clone(),
         hosts: hosts.collect(),
+        packet_losses: describe_packet_losses(&session, &measurements),
         degradations: describe_degradations(manifest, &session.plan),
     }))
 }
@@ -62,17 +63,37 @@ pub(super) fn get_host_state(session: &Session, id: HostId) -> (HostState, Optio
     (state, Some(member.peer.incarnation))
 }
 
+fn describe_packet_losses(session: &Session, measurements: &Measurements) -> Vec<PacketLossView> {
+    let mut measurements = measurements.clone();
+    measurements.retain(|host, _| get_host_state(session, *host).0 == HostState::Up);
+    // `None` if the host has been removed.
+    let get_name = |host: Option<HostId>| match host {
+        Some(host) => Some(Some(session.manifest.hosts.get(&host)?.name.clone())),
+        None => Some(None),
+    };
+    let losses = attribute_packet_loss(&measurements).into_iter().filter_map(|(source, loss)| {
+        Some(PacketLossView {
+            sender: get_name(source.sender)?,
+            receiver: get_name(source.receiver)?,
+            loss_permille: loss.compute_permille(),
+        })
+    });
+    losses.collect()
+}
+
 fn describe_measurement(
     manifest: &Manifest,
+    measurements: &Measurements,
     host: HostId,
     report: &HostMeasurement,
 ) -> MeasurementView {
     let links = report.links.iter().filter_map(|(peer, link)| {
+        let loss = measurements.get(peer).and_then(|report| report.inbound_losses.get(&host));
         Some(LinkView {
             peer: manifest.hosts.get(peer)?.name.clone(),
             reachable: link.reachable,
             round_trip_us: link.round_trip_us,
-            loss_permille: link.loss_permille,
+            loss_permille: loss.map_or(0, |loss| loss.compute_permille()),
         })
     });
     let tracks = report.tracks_over_bitrate.iter().filter_map(|id| manifest.tracks.get(id));

@@ -347,8 +347,11 @@ impl Member {
     }
 
     fn take_measurement(&self, now: MonotonicTime) -> HostMeasurement {
+        let inbound_losses = (self.peers.keys())
+            .filter_map(|&peer| Some((peer, self.endpoint.get_link_status(peer)?.inbound_loss)));
         HostMeasurement {
             links: self.iter_links().collect(),
+            inbound_losses: inbound_losses.filter(|(_, loss)| loss.lost_count > 0).collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
             encoders: self.encoder_monitor.list_states(now, &self.manifest, self.host),
             refused_input: self.encoder_monitor.refused_input.clone(),

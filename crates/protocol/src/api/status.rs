@@ -22,6 +22,9 @@ pub struct SessionStatus {
     pub plan_version: u64,
     pub current_scene: Option<String>,
     pub hosts: Vec<HostStatusView>,
+    /// Where at least 2% of the packets of the last 10 to 20 s were lost.
+    #[serde(default)]
+    pub packet_losses: Vec<PacketLossView>,
     #[serde(flatten)]
     pub degradations: Degradations,
 }
@@ -97,5 +100,16 @@ pub struct LinkView {
     pub peer: String,
     pub reachable: bool,
     pub round_trip_us: u32,
+    /// Of the packets sent to `peer` in the last 10 to 20 s.
+    pub loss_permille: u16,
+}
+
+/// A host's downlink, a host's uplink, or one link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PacketLossView {
+    /// `null` if `receiver` loses packets from most hosts.
+    pub sender: Option<String>,
+    /// `null` if the packets of `sender` to most hosts are lost.
+    pub receiver: Option<String>,
     pub loss_permille: u16,
 }

@@ -21,6 +21,27 @@ fn media_survives_loss_in_both_directions() {
 }
 
 #[test]
+fn the_inbound_loss_of_a_link_that_becomes_idle_is_forgotten_within_20_seconds() {
+    let mut network = Network::create_connected(2);
+    (network.loss_probability, network.jitter_us) = (0.1, 1000.0);
+    for _ in 0..2000 {
+        network.send_message(0, 1, MessageClass::Video, vec![0; 1000]);
+        network.advance_ms(1);
+    }
+    let loss = network.get_status(1, 0).inbound_loss;
+    assert!((80..=120).contains(&loss.compute_permille()), "loss={loss:?}");
+    network.loss_probability = 0.0;
+    network.advance_ms(21_000);
+    assert_eq!(network.get_status(1, 0).inbound_loss.lost_count, 0);
+
+    network.cuts.insert((0, 1));
+    network.advance_ms(3000);
+    network.cuts.clear();
+    network.advance_ms(1000);
+    assert_eq!(network.get_status(1, 0).inbound_loss.lost_count, 0, "an outage counts as loss");
+}
+
+#[test]
 fn control_messages_of_any_size_survive_loss_and_an_outage() {
     let mut network = Network::create_connected(2);
     network.loss_probability = 0.2;
