@@ -11,6 +11,7 @@ use trackmesh_support::tls::{KeyPin, TlsIdentity};
 use trackmesh_support::{
     generate_secret, load_or_create_secret, read_text_file, write_secret_file,
 };
+use url::{Host, Url};
 
 use crate::backup::Backup;
 use crate::consensus::storage::Disk;
@@ -30,6 +31,9 @@ pub struct GroupFile {
     administrator_token_sha256: [u8; 32],
     /// The first membership. Later it only tells a replica or a command whom to contact first.
     pub replicas: Vec<String>,
+    /// Where browsers reach the replicas, if not at their own addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub console_origins: Vec<String>,
     /// Shared by all replicas. Invitations and director URLs pin its public key.
     pub tls: TlsIdentity,
 }
@@ -47,6 +51,9 @@ impl GroupFile {
         let version = group.version;
         ensure!(version == GROUP_FILE_VERSION, "version={version} must be {GROUP_FILE_VERSION}");
         group.replicas = parse_replica_addresses(&group.replicas)?;
+        for origin in &mut group.console_origins {
+            *origin = parse_console_origin(origin)?;
+        }
         group.tls.create_server_config()?;
         Ok(group)
     }
@@ -77,6 +84,29 @@ pub fn parse_replica_address(text: &str) -> anyhow::Result<String> {
         "replica address {text:?} must be one that the other replicas can connect to"
     );
     Ok(format!("{}:{port}", host.to_ascii_lowercase()))
+}
+
+/// Returns the form in which a browser sends the origin. Tokens go to it, so it must be encrypted
+/// or on loopback.
+pub(crate) fn parse_console_origin(text: &str) -> anyhow::Result<String> {
+    let url =
+        Url::parse(text).with_context(|| format!("console_origins has {text:?}, not a URL"))?;
+    let is_loopback = match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        None => false,
+    };
+    let origin = url.origin().ascii_serialization();
+    ensure!(
+        (url.scheme() == "https" || (url.scheme() == "http" && is_loopback))
+            && url.as_str() == format!("{origin}/")
+            && origin
+                .chars()
+                .all(|symbol| symbol.is_ascii_alphanumeric() || "-._:/[]".contains(symbol)),
+        "console_origins has {text:?}, expected https://HOST[:PORT], or http:// with a loopback HOST"
+    );
+    Ok(origin)
 }
 
 fn parse_replica_addresses(texts: &[String]) -> anyhow::Result<Vec<String>> {
@@ -133,6 +163,7 @@ impl NewGroup {
             group_key: generate_secret(),
             administrator_token_sha256: load_or_create_secret(token_file)?.compute_hash().0,
             replicas,
+            console_origins: Vec::new(),
             tls,
         };
         write_secret_file(group_file, &toml::to_string(&group)?)?;
@@ -141,5 +172,26 @@ impl NewGroup {
         });
         // Without the initial state the group could never form, and the file would block a retry.
         result.inspect_err(|_| drop(std::fs::remove_file(group_file)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_console_origin;
+
+    #[test]
+    fn a_console_origin_is_normalized_and_must_be_encrypted_or_on_loopback() {
+        for (text, expected) in [
+            (" HTTPS://Crew.Example:443/ ", "https://crew.example"),
+            ("http://localhost:7401", "http://localhost:7401"),
+        ] {
+            assert_eq!(parse_console_origin(text).unwrap(), expected);
+        }
+        for text in
+            ["crew.example", "http://crew.example", "https://crew.example/a", "https://*.example"]
+        {
+            let message = parse_console_origin(text).unwrap_err().to_string();
+            assert!(message.contains("console_origins") && message.contains(text), "{message}");
+        }
     }
 }

@@ -31,6 +31,7 @@ pub async fn run_director(
         driver,
         token_hash,
         config.group.tls.compute_pin()?,
+        &config.group.console_origins,
     );
     server.serve(router, shutdown).await
 }

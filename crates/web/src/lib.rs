@@ -2,6 +2,8 @@
 
 use axum::Router;
 use axum::http::header;
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use include_dir::{Dir, DirEntry, File, include_dir};
 
@@ -9,9 +11,19 @@ static COMMON: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/common");
 static COMPOSITOR: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/compositor");
 static CONSOLE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../web/console");
 
-/// Serves the crew console at `/`, and the files that it loads.
-pub fn create_console_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    create_page_router(&["/"], "console", &CONSOLE)
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src 'self' data:";
+
+/// Serves the crew console at `/`, and the files that it loads. The page can connect only to its
+/// own origin and those of `list_origins`.
+pub fn create_console_router<S: Clone + Send + Sync + 'static>(
+    list_origins: impl Fn() -> Vec<String> + Clone + Send + Sync + 'static,
+) -> Router<S> {
+    let allow_origins = move |response: Response| {
+        let origins = list_origins().join(" ");
+        let policy = format!("{CONTENT_SECURITY_POLICY}; connect-src 'self' {origins}");
+        std::future::ready(([(header::CONTENT_SECURITY_POLICY, policy)], response).into_response())
+    };
+    create_page_router(&["/"], "console", &CONSOLE).route_layer(map_response(allow_origins))
 }
 
 /// Serves the compositor page at `/compositor`, and the files that it loads.
@@ -49,7 +61,7 @@ fn serve_file<S: Clone + Send + Sync + 'static>(file: &'static File) -> MethodRo
     let headers = [
         (header::CONTENT_TYPE, content_type.unwrap_or("application/octet-stream")),
         (header::CACHE_CONTROL, "no-cache"),
-        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src 'self' data:"),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         // A page's URL may contain a token.
         (header::REFERRER_POLICY, "strict-origin"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -1,6 +1,7 @@
 //! The HTTP API. Any replica accepts any request, and reads are linearizable.
 
 mod access;
+mod console_origins;
 mod edits;
 mod events;
 mod idempotency;
@@ -32,6 +33,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::console_origins::ConsoleOrigins;
 use crate::consensus::Consensus;
 use crate::driver::Driver;
 
@@ -53,6 +55,7 @@ struct ApiState {
     /// The token from `trackmesh director init`, which is not in the replicated state.
     administrator_token_hash: SecretHash,
     key_pin: KeyPin,
+    console_origins: ConsoleOrigins,
     /// The open event feeds, by token.
     feed_permits: PermitPool<[u8; 32]>,
     metrics: Arc<metrics::RequestMetrics>,
@@ -64,12 +67,18 @@ pub fn create_router(
     driver: Driver,
     administrator_token_hash: SecretHash,
     key_pin: KeyPin,
+    configured_origins: &[String],
 ) -> Router {
+    let console_origins = ConsoleOrigins {
+        consensus: consensus.clone(),
+        configured_origins: configured_origins.into(),
+    };
     let state = ApiState {
         consensus,
         driver,
         administrator_token_hash,
         key_pin,
+        console_origins: console_origins.clone(),
         feed_permits: PermitPool::new(events::MAX_FEEDS),
         metrics: Arc::default(),
     };
@@ -104,5 +113,7 @@ pub fn create_router(
     let control_router = state.driver.create_control_router();
     let router = add_openapi_route(router, description).with_state(state);
     let host_router = control_router.merge(crate::stun_server::create_router());
-    add_problem_responses(router.merge(host_router).merge(trackmesh_web::create_console_router()))
+    let cors_layer = console_origins.clone().create_cors_layer();
+    let pages = trackmesh_web::create_console_router(move || console_origins.list_origins());
+    add_problem_responses(router.merge(host_router).merge(pages)).layer(cors_layer)
 }

@@ -9,7 +9,7 @@ use trackmesh_protocol::http::{ApiJson, ApiPath};
 use trackmesh_protocol::manifest::Manifest;
 
 use super::ApiState;
-use super::access::{AdministratorAccess, Caller, SessionAccess, SessionPath};
+use super::access::{AdministratorAccess, Caller, SessionAccess, SessionPath, get_token_role};
 use super::idempotency::IdempotencyKey;
 
 /// Creates a session with an empty manifest. Needs the role `administrator`.
@@ -21,7 +21,7 @@ pub(super) async fn create_session(
     key: IdempotencyKey,
     ApiJson(request): ApiJson<CreateSessionRequest>,
 ) -> Result<(StatusCode, Json<SessionSummary>), Problem> {
-    let summary = summarize_session(&request.name, &Manifest::default());
+    let summary = summarize_session(&request.name, &Manifest::default(), 0);
     key.submit_action(&api, &caller, Action::CreateSession { session: request.name }).await?;
     Ok((StatusCode::CREATED, Json(summary)))
 }
@@ -35,8 +35,12 @@ pub(super) async fn list_sessions(
 ) -> Result<Json<SessionList>, Problem> {
     let state = caller.read_state(&api).await?;
     let sessions = (state.list_sessions().filter(|session| caller.may_access(&session.name)))
-        .map(|session| summarize_session(&session.name, &session.manifest));
-    Ok(Json(SessionList { sessions: sessions.collect() }))
+        .map(|session| summarize_session(&session.name, &session.manifest, session.revision));
+    Ok(Json(SessionList {
+        sessions: sessions.collect(),
+        role: get_token_role(&caller.token.role),
+        console_origins: api.console_origins.list_origins(),
+    }))
 }
 
 /// Returns the size of a session.
@@ -47,7 +51,7 @@ pub(super) async fn get_session(
     access: SessionAccess,
 ) -> Result<Json<SessionSummary>, Problem> {
     let session = access.read_session(&api).await?;
-    Ok(Json(summarize_session(&session.name, &session.manifest)))
+    Ok(Json(summarize_session(&session.name, &session.manifest, session.revision)))
 }
 
 /// Disconnects the hosts of a session and deletes it and its tokens. Needs the role `administrator`.
@@ -63,10 +67,11 @@ pub(super) async fn end_session(
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn summarize_session(name: &str, manifest: &Manifest) -> SessionSummary {
+fn summarize_session(name: &str, manifest: &Manifest, revision: u64) -> SessionSummary {
     SessionSummary {
         name: name.to_owned(),
         manifest_version: manifest.version,
+        revision,
         host_count: manifest.hosts.len(),
         track_count: manifest.tracks.len(),
         subscription_count: manifest.tracks.values().map(|track| track.subscriptions.len()).sum(),

@@ -15,6 +15,8 @@ pub struct CreateSessionRequest {
 pub struct SessionSummary {
     pub name: String,
     pub manifest_version: u64,
+    /// Advances with each change of the manifest, of a route, of an edit or of a host's state.
+    pub revision: u64,
     pub host_count: usize,
     pub track_count: usize,
     pub subscription_count: usize,
@@ -23,6 +25,10 @@ pub struct SessionSummary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SessionList {
     pub sessions: Vec<SessionSummary>,
+    /// The role of the request's token.
+    pub role: TokenRole,
+    /// Where browsers reach the replicas. Only pages of these origins may call another one.
+    pub console_origins: Vec<String>,
 }
 
 /// Invites a host of the manifest, and revokes its earlier invitation.
