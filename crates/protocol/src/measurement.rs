@@ -37,7 +37,7 @@ pub struct HostMeasurement {
     #[serde(default)]
     pub downlink_reserve_bps: u64,
     /// The host's streams for which this incarnation has been given a frame.
-    #[serde(default)]
+    #[serde(default, with = "entry_list")]
     pub encoders: BTreeMap<StreamId, EncoderState>,
     /// Why the host refused input that belongs to no stream, unless an encoder has started since.
     #[serde(default)]
@@ -110,5 +110,22 @@ impl std::ops::Add for PacketLoss {
             lost_count: self.lost_count.saturating_add(other.lost_count),
             sent_count: self.sent_count.saturating_add(other.sent_count),
         }
+    }
+}
+
+/// Writes a map as a list of pairs, because JSON, in which traces are written, has only text keys.
+mod entry_list {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    type Encoders = BTreeMap<StreamId, EncoderState>;
+
+    pub fn serialize<S: Serializer>(map: &Encoders, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(map)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Encoders, D::Error> {
+        Vec::deserialize(deserializer).map(Encoders::from_iter)
     }
 }
