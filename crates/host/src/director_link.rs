@@ -40,6 +40,7 @@ pub enum LinkEvent {
     Disconnected,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every value is the large variant")]
 enum TaskCommand {
     Send(HostMessage),
     Close,

@@ -20,6 +20,7 @@ use crate::fault::FaultKind;
 
 const RETRANSMISSION_INTERVAL_US: i64 = 1_000_000;
 
+#[expect(clippy::large_enum_variant, reason = "nearly every value is the large variant")]
 pub(super) enum ReplicaInput {
     Open,
     Message(HostMessage),
