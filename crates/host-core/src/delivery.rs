@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use trackmesh_protocol::edit::Verdict;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
@@ -205,6 +206,12 @@ impl Delivery {
             self.keyframe_requests.push(stream);
         }
         links.events.counters.delivered_frames += 1;
+        let edits = select_edits(&segment.edits, timestamp);
+        let (payload, format) = if edits.iter().any(|edit| edit.operation.removes_payload()) {
+            (Bytes::new(), payload)
+        } else {
+            (payload, Bytes::new())
+        };
         links.events.push_event(HostEvent::Frame(DeliveredFrame {
             metadata: FrameMetadata {
                 track: track.name.clone(),
@@ -212,13 +219,14 @@ impl Delivery {
                 sequence: position.sequence,
                 timestamp_us: timestamp,
                 keyframe: header.keyframe,
-                edits: select_edits(&segment.edits, timestamp),
+                edits,
                 rendition: position.rendition,
                 gap,
                 delay_us: to_microseconds_u32(links.now - frame.captured_at),
             },
             kind: segment.route.kind,
             payload,
+            format,
             expires_at: frame.captured_at + FRAME_LIFETIME,
         }));
     }

@@ -42,6 +42,8 @@ pub struct DeliveredFrame {
     pub metadata: FrameMetadata,
     pub kind: TrackKind,
     pub payload: Bytes,
+    /// The publisher's `FrameAnnotations::format` if an edit has removed the payload, else empty.
+    pub format: Bytes,
     /// The driver must not pass the frame to a reader after this time.
     pub expires_at: MonotonicTime,
 }

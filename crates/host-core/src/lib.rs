@@ -26,7 +26,7 @@ pub use control::ReconnectPolicy;
 pub use event::{DeliveredFrame, HostEvent, TraceEvent};
 pub use host::{HostConfig, HostCore, Neighbor, Topology};
 pub use message::RepairCause;
-pub use publish::{LocalFrame, PublishError, PublishReceipt};
+pub use publish::{FrameAnnotations, LocalFrame, PublishError, PublishReceipt};
 pub use reader_cursor::{ReadableFrame, ReaderCursor};
 pub use status::{HostCounters, HostStatus, PeerStatus};
 pub use trackmesh_transport::{

@@ -145,6 +145,15 @@ impl ConnectionRecord {
         status.streams = streams;
     }
 
+    pub fn list_streams(&self) -> Vec<StreamStatus> {
+        self.0.lock().streams.clone()
+    }
+
+    /// Records a warning about the whole connection on each of its streams.
+    pub fn record_warning(&self, warning: impl Display) {
+        self.0.lock().streams.iter_mut().for_each(|stream| stream.record_warning(&warning));
+    }
+
     pub fn update_stream(&self, stream_index: usize, update: impl FnOnce(&mut StreamStatus)) {
         update(&mut self.0.lock().streams[stream_index]);
     }

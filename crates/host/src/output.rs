@@ -5,6 +5,7 @@ use tokio::time::timeout;
 use trackmesh_host_core::DeliveredFrame;
 use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, WithholdReason};
 use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -14,6 +15,7 @@ use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 
 pub struct SourceOutput {
     host: HostHandle,
+    host_id: HostId,
     reader: FrameReader,
     /// `HOST/TRACK`, by stream index.
     track_names: Vec<String>,
@@ -36,9 +38,7 @@ impl SourceOutput {
         let is_local = source_id == host_id;
         let published = manifest.tracks.values().filter(|track| track.publisher == source_id);
         let tracks: Vec<&Track> = if selection.is_empty() {
-            published
-                .filter(|track| is_local || track.subscriptions.contains_key(&host_id))
-                .collect()
+            published.filter(|track| is_received_by(track, host_id)).collect()
         } else {
             select_tracks(published.collect(), selection)?
         };
@@ -58,7 +58,7 @@ impl SourceOutput {
         let describe =
             |track: &&Track| StreamStatus::new(track.kind, None, Some(track.name.clone()));
         record.set_streams(tracks.iter().map(describe).collect());
-        Ok(Self { host: host.clone(), reader, track_names, output, record })
+        Ok(Self { host: host.clone(), host_id, reader, track_names, output, record })
     }
 
     /// Returns the next packets, or `None` once the host has stopped.
@@ -76,9 +76,22 @@ impl SourceOutput {
             if let Some(frame) = &frame {
                 self.write_frame(now, frame);
             }
+            self.report_track_states().await;
             let packets = self.output.take_output(now);
             if !packets.is_empty() {
                 return Some(packets.into());
+            }
+        }
+    }
+
+    async fn report_track_states(&mut self) {
+        let Ok(manifest) = self.host.get_manifest().await else { return };
+        for (index, name) in self.track_names.iter().enumerate() {
+            if !manifest
+                .find_track(name)
+                .is_some_and(|id| is_received_by(&manifest.tracks[&id], self.host_id))
+            {
+                self.output.handle_removal(index);
             }
         }
     }
@@ -88,9 +101,13 @@ impl SourceOutput {
         let Some(index) = self.track_names.iter().position(|name| **name == *metadata.track) else {
             return;
         };
-        let result = self.output.handle_frame(now, index, metadata, &frame.payload);
+        let payload = if frame.format.is_empty() { &frame.payload } else { &frame.format };
+        let result = self.output.handle_frame(now, index, metadata, payload);
         if frame.kind == TrackKind::Video
-            && matches!(result, Err(WithholdReason::PredictedFromEdited(_)))
+            && matches!(
+                result,
+                Err(WithholdReason::PredictedFromEdited(_) | WithholdReason::AfterBlack)
+            )
         {
             self.reader.request_keyframe(metadata.track.clone());
         }
@@ -107,6 +124,10 @@ impl SourceOutput {
             }
         });
     }
+}
+
+fn is_received_by(track: &Track, host_id: HostId) -> bool {
+    track.publisher == host_id || track.subscriptions.contains_key(&host_id)
 }
 
 fn select_tracks<'a>(

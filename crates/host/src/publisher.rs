@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use trackmesh_host_core::{LocalFrame, PublishReceipt};
+use trackmesh_host_core::{FrameAnnotations, LocalFrame, PublishReceipt};
+use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -53,6 +55,8 @@ pub struct Publisher {
     host: HostHandle,
     stream: Arc<StreamName>,
     keyframe_requests: watch::Receiver<()>,
+    /// Those of the next frame.
+    annotations: Mutex<FrameAnnotations>,
 }
 
 impl Publisher {
@@ -67,7 +71,21 @@ impl Publisher {
         let key = stream.clone();
         let keyframe_requests =
             host.call(|state, _| state.publishers.register_publisher(key)).await?;
-        Ok(Self { host: host.clone(), stream, keyframe_requests })
+        Ok(Self { host: host.clone(), stream, keyframe_requests, annotations: Mutex::default() })
+    }
+
+    /// Makes the next frame carry `gap`.
+    pub(crate) fn record_loss(&mut self) {
+        self.annotations.get_mut().follows_loss = true;
+    }
+
+    fn annotate_frame(&self, payload: &[u8], keyframe: bool) -> FrameAnnotations {
+        let mut next = self.annotations.lock();
+        if let Some(format) = describe_format(payload, keyframe) {
+            next.format = format;
+        }
+        let follows_loss = std::mem::take(&mut next.follows_loss);
+        FrameAnnotations { follows_loss, format: next.format.clone() }
     }
 
     /// An error loses only this frame, unless the publisher was replaced or the host has stopped.
@@ -78,14 +96,22 @@ impl Publisher {
     ) -> Result<PublishReceipt, HostError> {
         self.keyframe_requests.has_changed().map_err(|_| self.get_close_reason())?;
         let stream = self.stream.clone();
+        let annotations = self.annotate_frame(&payload, metadata.keyframe);
         let result = self.host.call(move |state, now| {
             if metadata.timestamp_us.is_none() && Some(now) < state.publishers.backlog_ends_at {
                 return Err(HostError::UnknownFrameAge);
             }
             let StreamName { track, rendition } = &*stream;
-            let receipt =
-                state.core.publish_frame(now, track, rendition.as_deref(), metadata, &payload)?;
-            let frame = LocalFrame { track, receipt, keyframe: metadata.keyframe, payload };
+            let receipt = state.core.publish_annotated_frame(
+                now,
+                track,
+                rendition.as_deref(),
+                metadata,
+                &payload,
+                &annotations,
+            )?;
+            let format = annotations.format;
+            let frame = LocalFrame { track, receipt, keyframe: metadata.keyframe, payload, format };
             if rendition.is_none()
                 && state.published_frames.has_receivers()
                 && let Some(frame) = state.core.describe_local_frame(now, frame)

@@ -40,7 +40,7 @@ export function runTool(command, input) {
 
 /** Returns the `streams` and `packets` that ffprobe finds in a transport stream. */
 export function probeRecording(recording) {
-  const entries = "stream=codec_name,has_b_frames:packet=stream_index,pts,dts,pos";
+  const entries = "stream=codec_name,has_b_frames,width:packet=stream_index,pts,dts,pos,size";
   const command = `ffprobe -loglevel error -of json -show_entries ${entries} -f mpegts -`;
   return JSON.parse(runTool(command, recording).stdout);
 }

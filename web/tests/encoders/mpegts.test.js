@@ -87,9 +87,13 @@ test("the output withholds edited frames and their dependents, and says so", asy
   const rules = [(frame) => frame.keyframe, (_, previous) => previous.edits.length === 0];
   for (const [index, name] of FIRST_TRACKS.entries()) {
     const streamPackets = packets.filter((packet) => packet.stream_index === index);
-    const times = new Set(streamPackets.map(({ pts }) => (pts + TICK_MODULUS) % TICK_MODULUS));
+    // Black or silence may have the time of a withheld frame, but not its size.
+    const sizes = new Map(
+      streamPackets.map(({ pts, size }) => [(pts + TICK_MODULUS) % TICK_MODULUS, Number(size)]),
+    );
     const isRecorded = (frame) =>
-      times.has(Number((BigInt(frame.timestamp_us + 500_000) * 9n) / 100n) % TICK_MODULUS);
+      sizes.get(Number((BigInt(frame.timestamp_us + 500_000) * 9n) / 100n) % TICK_MODULUS) ===
+      frame.payload.length;
     const recorded = session.frames[name].filter(isRecorded);
     const withheld = selectWithheldFrames(session.frames[name], rules[index]);
     assert.deepEqual(withheld.filter(isRecorded), []);
@@ -105,6 +109,7 @@ test("a misconfigured encoder is told the setting and does not replace a running
   await session.waitForFrames(FIRST_TRACKS, 1);
   for (const [options, expected] of [
     [`${buildSourceOptions()} -c:a aac -f mpegts ${url}`, /codec="MPEG-2".*-c:v libx264/],
+    [`${buildSourceOptions()} -c:v ffv1 -c:a aac -f mpegts ${url}`, /video codec="unknown.*AV1/],
     [`${ENCODER_OPTIONS} -c:a mp2 ${url}`, /codec="MP2 or MP3".*-c:a aac/],
     [`${ENCODER_OPTIONS} -c:a libopus -ac 6 ${url}`, /codec="multistream Opus"/],
     [`${ENCODER_OPTIONS} -f flv ${url}`, /not MPEG-TS.*-f mpegts/],

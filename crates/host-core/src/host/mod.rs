@@ -22,7 +22,7 @@ use self::member::{Member, Outputs};
 pub use self::traversal::{Neighbor, Topology};
 use crate::control::{DirectorPaths, compute_acknowledgement_bytes};
 use crate::event::{DeliveredFrame, EventSink, HostEvent};
-use crate::publish::{LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
+use crate::publish::{FrameAnnotations, LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
 
 /// A stalled replica can commit the join of a previous process after that of its successor. A
@@ -224,6 +224,19 @@ impl HostCore {
         metadata: PublishMetadata,
         payload: &[u8],
     ) -> Result<PublishReceipt, PublishError> {
+        let annotations = &FrameAnnotations::default();
+        self.publish_annotated_frame(now, track, rendition, metadata, payload, annotations)
+    }
+
+    pub fn publish_annotated_frame(
+        &mut self,
+        now: MonotonicTime,
+        track: &str,
+        rendition: Option<&str>,
+        metadata: PublishMetadata,
+        payload: &[u8],
+        annotations: &FrameAnnotations,
+    ) -> Result<PublishReceipt, PublishError> {
         let member = self
             .member
             .as_mut()
@@ -232,7 +245,15 @@ impl HostCore {
         let session_time =
             member.clock.get_verified_timestamp(now).ok_or(PublishError::NotJoined)?;
         let is_held = member.restart_survey.as_ref().is_some_and(|survey| survey.holds_frames(now));
-        let frame = SubmittedFrame { track, rendition, metadata, payload, session_time, is_held };
+        let frame = SubmittedFrame {
+            track,
+            rendition,
+            metadata,
+            payload,
+            annotations,
+            session_time,
+            is_held,
+        };
         member.publish_frame(&mut self.outputs, now, &frame)
     }
 

@@ -16,6 +16,7 @@ pub struct LocalFrame<'a> {
     pub receipt: PublishReceipt,
     pub keyframe: bool,
     pub payload: Bytes,
+    pub format: Bytes,
 }
 
 impl Publisher {
@@ -23,7 +24,7 @@ impl Publisher {
         &self,
         now: MonotonicTime,
         session_time: SessionTimestamp,
-        LocalFrame { track, receipt, keyframe, payload }: LocalFrame,
+        LocalFrame { track, receipt, keyframe, payload, format }: LocalFrame,
     ) -> Option<DeliveredFrame> {
         let track = self.tracks.values().find(|other| other.descriptor.local_name() == track)?;
         let edits = select_edits(track.edits.edits_in_force(), receipt.timestamp);
@@ -43,6 +44,7 @@ impl Publisher {
             },
             kind: track.descriptor.kind,
             payload: if removes_payload { Bytes::new() } else { payload },
+            format: if removes_payload { format } else { Bytes::new() },
             expires_at: captured_at + FRAME_LIFETIME,
         })
     }

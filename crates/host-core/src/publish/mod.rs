@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
@@ -42,6 +43,19 @@ pub struct PublishReceipt {
     pub incarnation: Incarnation,
     pub sequence: u64,
     pub timestamp: SessionTimestamp,
+    /// The time in which an idle uplink sends the payload to all direct receivers.
+    pub transfer_time: Duration,
+    /// Whether the frame exceeds the track's bitrate, and so uses only idle uplinks.
+    pub is_excess: bool,
+}
+
+/// What the source of a frame knows about it beyond its metadata.
+#[derive(Clone, Debug, Default)]
+pub struct FrameAnnotations {
+    /// The source has lost or withheld a frame since its previous one, so this one gets `gap`.
+    pub follows_loss: bool,
+    /// Is sent in place of a payload that an edit removes, and must reveal only its format.
+    pub format: Bytes,
 }
 
 /// A frame as a local client submitted it.
@@ -51,6 +65,7 @@ pub(crate) struct SubmittedFrame<'a> {
     pub rendition: Option<&'a str>,
     pub metadata: PublishMetadata,
     pub payload: &'a [u8],
+    pub annotations: &'a FrameAnnotations,
     pub session_time: SessionTimestamp,
     /// Whether peers may still report earlier timestamps that exceed this frame's. It is then not sent.
     pub is_held: bool,
@@ -105,25 +120,30 @@ impl Publisher {
             }
         })?;
         let timestamp = frame.metadata.timestamp_us.unwrap_or(frame.session_time);
+        if frame.annotations.follows_loss {
+            track.skip_sequence(rendition);
+        }
         // A refused frame also takes a sequence number, so that subscribers see the gap.
         let sequence = track.assign_sequence(rendition, timestamp);
         validate_frame(frame, timestamp, &track.edits)?;
-        track.streams[rendition].validate_size(frame.payload.len(), uplink_limit_bps)?;
+        let transfer_time =
+            track.streams[rendition].validate_size(frame.payload.len(), uplink_limit_bps)?;
 
         track.edits.record_frame(timestamp, compute_oldest_timestamp(frame.session_time));
         let edits_in_force = track.edits.edits_in_force();
         let removes_payload = select_edits(edits_in_force, timestamp)
             .iter()
             .any(|edit| edit.operation.removes_payload());
-        let payload = if removes_payload { &[] } else { frame.payload };
+        let payload = if removes_payload { &frame.annotations.format } else { frame.payload };
         let stream = &mut track.streams[rendition];
+        let is_excess = stream.meter.record_frame(links.now, payload.len(), bitrate_bps);
         let outgoing = OutgoingFrame {
             incarnation: self.incarnation,
             sequence,
             timestamp,
             captured_at: compute_capture_time(links.now, frame.session_time, timestamp),
             keyframe: frame.metadata.keyframe,
-            excess: stream.meter.record_frame(links.now, payload.len(), bitrate_bps),
+            excess: is_excess,
             edits_in_force,
             payload,
         };
@@ -140,7 +160,8 @@ impl Publisher {
         }
         track.adopt_deferred_routes(links.now, frame.metadata.keyframe.then_some(rendition as u8));
         links.events.counters.published_frames += 1;
-        Ok(PublishReceipt { incarnation: self.incarnation, sequence, timestamp })
+        let incarnation = self.incarnation;
+        Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
     }
 
     pub fn apply_manifest(&mut self, manifest: &Manifest) {

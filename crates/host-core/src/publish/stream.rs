@@ -61,7 +61,12 @@ pub(super) struct PublishedStream {
 
 impl PublishedStream {
     /// Refuses a frame that would occupy the uplink until its deadline and then be dropped.
-    pub fn validate_size(&self, payload_bytes: usize, uplink_bps: u64) -> Result<(), PublishError> {
+    /// Returns the time for which it occupies the uplink.
+    pub fn validate_size(
+        &self,
+        payload_bytes: usize,
+        uplink_bps: u64,
+    ) -> Result<Duration, PublishError> {
         let nodes = self.route.iter().flat_map(|route| route.get_planned_nodes());
         let copy_count = nodes.filter(|node| node.parent == Some(0)).count();
         let uplink_bytes = compute_transfer_bytes(uplink_bps, FRAME_LIFETIME);
@@ -69,7 +74,8 @@ impl PublishedStream {
             Some(limit_bytes) if payload_bytes > limit_bytes => {
                 Err(PublishError::FrameExceedsUplink { payload_bytes, limit_bytes, copy_count })
             }
-            _ => Ok(()),
+            _ => Ok(FRAME_LIFETIME
+                .mul_f64((payload_bytes * copy_count) as f64 / uplink_bytes.max(1) as f64)),
         }
     }
 

@@ -59,6 +59,12 @@ impl PublishedTrack {
         Some((index + 1, self.descriptor.renditions[index].bitrate_bps))
     }
 
+    /// Leaves a sequence number unused, unless the rendition has already missed one.
+    pub fn skip_sequence(&mut self, rendition: usize) {
+        let next_sequence = self.streams[rendition].last_sequence.map(|last| last + 1);
+        self.next_sequence += u64::from(next_sequence == Some(self.next_sequence));
+    }
+
     /// Returns the sequence number that another rendition used for `timestamp`, or a new one.
     pub fn assign_sequence(&mut self, rendition: usize, timestamp: SessionTimestamp) -> u64 {
         let last_sequence = &mut self.streams[rendition].last_sequence;

@@ -5,9 +5,8 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use tokio::time::{Interval, MissedTickBehavior, interval};
 use trackmesh_media::ingest::{IngestError, SourceEvent, TrackMapping};
-use trackmesh_media::mpegts::{Demuxer, FLUSH_INTERVAL, Framing};
+use trackmesh_media::mpegts::{Demuxer, Framing};
 use trackmesh_protocol::api::Problem;
 
 use super::session::{IngestSession, convert_ingest_error};
@@ -29,12 +28,6 @@ impl MpegTsIngest {
         self.publish_events(events).await
     }
 
-    /// Call it at each tick of [`create_flush_timer`]. An error ends the connection.
-    pub async fn handle_timeout(&mut self) -> Result<(), Problem> {
-        let events = self.demuxer.handle_timeout();
-        self.publish_events(Ok(events)).await
-    }
-
     async fn publish_events(
         &mut self,
         events: Result<Vec<SourceEvent>, IngestError>,
@@ -49,12 +42,6 @@ impl MpegTsIngest {
     }
 }
 
-pub fn create_flush_timer() -> Interval {
-    let mut timer = interval(FLUSH_INTERVAL);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    timer
-}
-
 /// Publishes the transport stream in `chunks` until it ends.
 pub async fn receive_byte_stream(
     host: &HostHandle,
@@ -66,16 +53,7 @@ pub async fn receive_byte_stream(
     let mut ingest = MpegTsIngest::new(session, Framing::ByteStream);
     // An encoder on a pipe starts together with the host and cannot reconnect.
     pin!(host.watch_manifests().await?).next().await;
-    let mut flush_timer = create_flush_timer();
-    loop {
-        let chunk = tokio::select! {
-            chunk = chunks.next() => chunk,
-            _ = flush_timer.tick() => {
-                ingest.handle_timeout().await?;
-                continue;
-            }
-        };
-        let Some(chunk) = chunk else { break };
+    while let Some(chunk) = chunks.next().await {
         let chunk = chunk
             .map_err(|error| Problem::new(400, "invalid_body", error))
             .inspect_err(|problem| ingest.session.record_error(problem))?;

@@ -1,8 +1,10 @@
 //! Publishes the frames of one encoder connection, whatever its transport.
 
+use std::time::Duration;
+
 use trackmesh_media::ingest::{
-    IngestError, IngestPipeline, SourceEvent, SourceFrame, StreamDescription, TrackFrame,
-    TrackMapping, TrackTarget,
+    IngestError, IngestPipeline, IngestWarning, SourceEvent, SourceFrame, StreamDescription,
+    TrackFrame, TrackMapping, TrackTarget,
 };
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::frame::PublishMetadata;
@@ -12,6 +14,9 @@ use trackmesh_protocol::time::SessionTimestamp;
 use crate::handle::{HostError, HostHandle};
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 use crate::publisher::Publisher;
+
+/// Headers, other tracks, relays and retransmissions may need the rest of the delivery deadline.
+const LARGE_FRAME_TRANSFER_TIME: Duration = Duration::from_millis(200);
 
 pub fn convert_ingest_error(error: IngestError) -> Problem {
     let (status, code) = match error {
@@ -49,9 +54,15 @@ impl IngestSession {
     pub async fn handle_event(&mut self, event: SourceEvent) -> Result<(), Problem> {
         match event {
             SourceEvent::Streams(streams) => self.open_publishers(&streams).await?,
-            SourceEvent::Discontinuity => self.pipeline.handle_discontinuity(),
-            SourceEvent::DataLoss { stream_index } => {
-                self.pipeline.handle_data_loss(stream_index);
+            SourceEvent::Progress { stream_index, decode_time_us } => {
+                if let Ok(now) = self.read_clock().await {
+                    self.pipeline.handle_progress(now, stream_index, decode_time_us);
+                }
+            }
+            SourceEvent::Warning(warning) => self.record.record_warning(warning),
+            SourceEvent::DataLoss { stream_index, cause } => {
+                self.pipeline.handle_data_loss(stream_index, cause);
+                self.record_loss(stream_index);
                 self.report_warning(stream_index);
             }
             SourceEvent::Frame(frame) => {
@@ -105,20 +116,27 @@ impl IngestSession {
         Ok((targets, video_bitrate_bps))
     }
 
+    /// A stream that keeps its codec and its target keeps its publisher and its status.
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
         let (targets, _) = self.assign_tracks(streams).await?;
         let mut statuses = Vec::new();
-        self.publishers.clear();
+        let mut previous =
+            self.record.list_streams().into_iter().zip(std::mem::take(&mut self.publishers));
         for (StreamDescription { kind, codec }, target) in streams.iter().zip(targets) {
-            let codec = codec.as_ref().map_or_else(String::clone, ToString::to_string);
+            let codec = Some(codec.as_ref().map_or_else(String::clone, ToString::to_string));
             let name = target.as_ref().map(ToString::to_string);
-            let mut status = StreamStatus::new(*kind, Some(codec), name);
+            let unchanged =
+                previous.next().filter(|(old, _)| old.codec == codec && old.track == name);
+            let mut status = StreamStatus::new(*kind, codec, name);
             let mut publisher = None;
-            match target {
-                Some(TrackTarget { track, rendition }) => {
+            match (unchanged, target) {
+                (Some(unchanged), _) => (status, publisher) = unchanged,
+                (None, Some(TrackTarget { track, rendition })) => {
                     publisher = Some(Publisher::open(&self.host, track, rendition).await?);
                 }
-                None => status.record_warning("the stream maps to no track and is not published"),
+                (None, None) => {
+                    status.record_warning("the stream maps to no track and is not published")
+                }
             }
             self.publishers.push(publisher);
             statuses.push(status);
@@ -126,6 +144,19 @@ impl IngestSession {
         self.pipeline.set_streams(streams, self.find_newest_timestamp(&statuses));
         self.record.set_streams(statuses);
         Ok(())
+    }
+
+    async fn read_clock(&mut self) -> Result<SessionTimestamp, HostError> {
+        let reading =
+            self.host.call(|state, time| Some((time, state.core.get_session_timestamp(time)?)));
+        let (time, now) = reading.await?.ok_or(HostError::NotJoined)?;
+        self.pipeline.handle_clock_reading(time, now);
+        Ok(now)
+    }
+
+    /// Makes the stream's next frame carry `gap`.
+    fn record_loss(&mut self, stream_index: usize) {
+        self.publishers[stream_index].iter_mut().for_each(Publisher::record_loss);
     }
 
     /// Returns the greatest timestamp that recent encoders published to the tracks of `streams`.
@@ -145,8 +176,9 @@ impl IngestSession {
         frame: SourceFrame,
     ) -> Result<Result<(), HostError>, IngestError> {
         let stream_index = frame.stream_index;
+        let now = self.read_clock().await;
         let Some(publisher) = &mut self.publishers[stream_index] else { return Ok(Ok(())) };
-        let now = match self.host.get_session_timestamp().await {
+        let now = match now {
             Ok(now) => now,
             Err(error) => return Ok(Err(error)),
         };
@@ -156,16 +188,26 @@ impl IngestSession {
         let Some(TrackFrame { timestamp, keyframe, payload }) =
             self.pipeline.handle_frame(now, frame)?
         else {
+            publisher.record_loss();
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
             return Ok(Ok(()));
         };
         // An encoder that replaces this one while the frame is queued must start after it.
         self.record.update_stream(stream_index, |stream| stream.record_timestamp(timestamp));
         let metadata = PublishMetadata { keyframe, timestamp_us: Some(timestamp) };
-        Ok(publisher
-            .publish_frame(metadata, payload)
-            .await
-            .map(|_| self.record.update_stream(stream_index, |stream| stream.passed_frames += 1)))
+        let payload_bytes = payload.len();
+        let result = publisher.publish_frame(metadata, payload).await;
+        Ok(result.map(|receipt| {
+            self.record.update_stream(stream_index, |stream| {
+                stream.passed_frames += 1;
+                if receipt.transfer_time > LARGE_FRAME_TRANSFER_TIME {
+                    let transfer_ms = receipt.transfer_time.as_millis();
+                    stream.record_warning(IngestWarning::LargeFrame { payload_bytes, transfer_ms });
+                } else if receipt.is_excess {
+                    stream.record_warning(IngestWarning::OverBitrate);
+                }
+            })
+        }))
     }
 
     fn handle_publish_error(
@@ -173,6 +215,7 @@ impl IngestSession {
         stream_index: usize,
         error: HostError,
     ) -> Result<(), HostError> {
+        self.record_loss(stream_index);
         self.record.update_stream(stream_index, |stream| {
             stream.withheld_frames += 1;
             stream.record_warning(&error);

@@ -9,7 +9,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_media::mpegts::Framing;
 
-use super::mpegts::{MpegTsIngest, create_flush_timer};
+use super::mpegts::MpegTsIngest;
 use super::session::IngestSession;
 use crate::handle::HostHandle;
 
@@ -43,7 +43,6 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
     let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
     let mut expiry_timer = interval(EXPIRY_INTERVAL);
     expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut flush_timer = create_flush_timer();
     loop {
         tokio::select! {
             result = socket.recv_from(&mut buffer) => {
@@ -55,11 +54,6 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                     source.handle_datagram(&buffer[..length]).await;
                 } else {
                     tracing::debug!(?result, source_count = sources.len(), "datagram discarded");
-                }
-            }
-            _ = flush_timer.tick(), if !sources.is_empty() => {
-                for source in sources.values_mut() {
-                    source.handle_timeout().await;
                 }
             }
             _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|_, source| {
@@ -85,14 +79,6 @@ impl Source {
         }
         if let SourceState::Connected(ingest) = &mut self.state
             && ingest.handle_input(datagram).await.is_err()
-        {
-            self.state = SourceState::from_failed(ingest);
-        }
-    }
-
-    async fn handle_timeout(&mut self) {
-        if let SourceState::Connected(ingest) = &mut self.state
-            && ingest.handle_timeout().await.is_err()
         {
             self.state = SourceState::from_failed(ingest);
         }

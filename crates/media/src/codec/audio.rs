@@ -1,6 +1,6 @@
 //! Headers of ADTS frames and Opus packets.
 
-use adts_reader::AdtsHeader;
+use adts_reader::{AdtsHeader, AdtsHeaderError};
 
 use super::Codec;
 
@@ -16,6 +16,21 @@ pub fn detect_audio_codec(payload: &[u8]) -> Option<Codec> {
         Some((frame, _)) => (frame.len() == payload.len()).then_some(Codec::Aac),
         None => parse_opus_duration_us(payload).map(|_| Codec::Opus),
     }
+}
+
+/// Returns the duration of an audio frame's payload in either format.
+pub fn parse_audio_duration_us(payload: &[u8]) -> Option<i64> {
+    let adts_duration_us = parse_adts_frame(payload).map(|(_, duration_us)| duration_us);
+    adts_duration_us.or_else(|| parse_opus_duration_us(payload))
+}
+
+/// Returns whether `bytes` starts with a valid ADTS header, or is too short to tell.
+pub fn may_start_adts_frame(bytes: &[u8]) -> bool {
+    bytes.is_empty()
+        || match AdtsHeader::from_bytes(bytes) {
+            Ok(header) => header.sampling_frequency().freq().is_some(),
+            Err(error) => matches!(error, AdtsHeaderError::NotEnoughData { .. }),
+        }
 }
 
 /// Returns the ADTS frame at the start of `bytes` and its duration in microseconds.

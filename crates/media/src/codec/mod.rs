@@ -1,5 +1,6 @@
 //! The framing of the supported codecs.
 
+pub mod aac;
 pub mod audio;
 pub mod h264;
 

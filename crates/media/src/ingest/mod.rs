@@ -3,8 +3,10 @@
 mod clock;
 mod mapping;
 mod pipeline;
+mod timeline;
 
 use bytes::Bytes;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::validation::InvalidValue;
 
@@ -16,15 +18,35 @@ use crate::codec::Codec;
 /// What a demuxer found in its input.
 #[derive(Clone, Debug, PartialEq)]
 pub enum SourceEvent {
-    /// Replaces all earlier streams. A `stream_index` refers to the latest list.
+    /// All streams, by `stream_index`. In a later list, a stream that continues keeps its index.
     Streams(Vec<StreamDescription>),
     Frame(SourceFrame),
-    /// A frame of the stream was incomplete or malformed.
+    /// The input has reached `decode_time_us`, although an earlier frame of the stream follows.
+    Progress {
+        stream_index: usize,
+        decode_time_us: i64,
+    },
+    /// At least one frame of the stream is missing before its next one.
     DataLoss {
         stream_index: usize,
+        cause: LossCause,
     },
-    /// Later times are unrelated to earlier ones.
-    Discontinuity,
+    /// Concerns no stream of the list.
+    Warning(IngestWarning),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LossCause {
+    #[error("packets from the encoder are missing or damaged")]
+    MissingPackets,
+    #[error("a PES packet is malformed, or does not have its declared length")]
+    MalformedPacket,
+    #[error("the stream has bytes that belong to no valid frame")]
+    MalformedFrame,
+    #[error("a picture exceeds the frame limit of {MAX_FRAME_BYTES} bytes")]
+    OversizedFrame,
+    #[error("a picture continued after the muxer had marked its end")]
+    LateRemainder,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,8 +101,20 @@ pub enum IngestError {
 /// A condition that degrades a stream without ending it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IngestWarning {
-    #[error("input was lost or malformed; video resumes at the next keyframe")]
-    DataLoss,
+    #[error("input was lost, because {0}; video resumes at the next keyframe")]
+    DataLoss(LossCause),
+    #[error(
+        "the stream with pid={pid:#x} and stream_type={stream_type:#04x} is not H.264, AAC or Opus, and is not published"
+    )]
+    UnknownStream { pid: u16, stream_type: u8 },
+    #[error(
+        "AAC has channel_configuration=0, and no frame has carried its channel layout; restart the encoder, or use mono or stereo (ffmpeg: -ac 2)"
+    )]
+    MissingChannelLayout,
+    #[error(
+        "the stream's times are over 2 s from those of another stream, so the two are aligned only by arrival"
+    )]
+    UnrelatedTimes,
     #[error("a keyframe has no valid SPS and PPS (ffmpeg: -bsf:v dump_extra)")]
     MissingParameterSets,
     #[error("video is not 8-bit 4:2:0, which hardware decoders need (ffmpeg: -pix_fmt yuv420p)")]
@@ -90,13 +124,21 @@ pub enum IngestWarning {
     )]
     MissingKeyframe { wait_ms: u64 },
     #[error(
-        "the encoder buffers one stream, which adds delay_ms={delay_ms} to the others (ffmpeg: -pes_payload_size 0 -flush_packets 1)"
+        "the encoder buffers a stream or sends in bursts, which adds delay_ms={delay_ms} to all streams (ffmpeg: -pes_payload_size 0 -flush_packets 1)"
     )]
     StreamSkew { delay_ms: i64 },
     #[error(
         "a frame arrived age_ms={age_ms} late, past its deadline, because the encoder or this host stalled or is overloaded; try a faster preset or a smaller picture"
     )]
     LateFrame { age_ms: u128 },
+    #[error(
+        "a frame of payload_bytes={payload_bytes} occupies the uplink for transfer_ms={transfer_ms}, and may miss its deadline; limit the size of keyframes (ffmpeg: -maxrate and -bufsize)"
+    )]
+    LargeFrame { payload_bytes: usize, transfer_ms: u128 },
+    #[error(
+        "the stream exceeds its track's bitrate, and a busy uplink drops the excess frames; lower the encoder's bitrate (ffmpeg: -maxrate and -bufsize) or raise the track's"
+    )]
+    OverBitrate,
 }
 
 #[cfg(test)]

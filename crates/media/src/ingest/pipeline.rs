@@ -4,15 +4,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use super::clock::EncoderClock;
-use super::{IngestError, IngestWarning, SourceFrame, StreamDescription};
-use crate::codec::h264::{AccessUnit, ParameterSetCache};
+use super::clock::{EncoderClock, FrameOrder};
+use super::{IngestError, IngestWarning, LossCause, SourceFrame, StreamDescription};
+use crate::codec::Codec;
+use crate::codec::aac::ChannelLayoutCache;
+use crate::codec::h264::{AccessUnit, ParameterSetCache, VideoFormat};
 
 const KEYFRAME_WAIT_WARNING_MS: u64 = 3_000;
 const SKEW_DELAY_WARNING_MS: i64 = 30;
+/// The session clock slews by at most 1/20, and steps only by several seconds.
+const MIN_CLOCK_STEP_US: i64 = 1_000_000;
+const MAX_SLEW_DIVISOR: i64 = 10;
 
 /// A frame that is ready to publish.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,55 +29,80 @@ pub struct TrackFrame {
 #[derive(Default)]
 struct VideoStream {
     parameter_sets: ParameterSetCache,
-    /// False from the start, and from a loss, until a keyframe.
-    is_decodable: bool,
+    /// `None` from the start, and from a loss, until a keyframe.
+    format: Option<VideoFormat>,
     keyframe_needed_since: Option<SessionTimestamp>,
+}
+
+enum Stream {
+    H264(Box<VideoStream>),
+    Aac(ChannelLayoutCache),
+    Other,
 }
 
 /// The state of one encoder connection. Call `take_warning` after each `handle_*` call.
 #[derive(Default)]
 pub struct IngestPipeline {
     clock: EncoderClock,
-    /// By stream index; `None` for audio.
-    video_streams: Vec<Option<VideoStream>>,
+    last_clock_reading: Option<(MonotonicTime, SessionTimestamp)>,
+    /// By stream index.
+    streams: Vec<Stream>,
     warning: Option<IngestWarning>,
 }
 
 impl IngestPipeline {
-    /// Replaces the streams. Their timestamps will be greater than `newest_timestamp`, the
-    /// greatest that an earlier encoder published to their tracks.
+    /// Sets the streams, and keeps the state of each whose codec is unchanged. Timestamps will be
+    /// greater than `newest_timestamp`, the greatest that an earlier encoder gave their tracks.
     pub fn set_streams(
         &mut self,
         streams: &[StreamDescription],
         newest_timestamp: SessionTimestamp,
     ) {
-        let kinds = streams.iter().map(|stream| stream.kind);
-        self.video_streams =
-            kinds.map(|kind| (kind == TrackKind::Video).then(VideoStream::default)).collect();
+        let mut previous = std::mem::take(&mut self.streams).into_iter();
+        let update_stream = |stream: &StreamDescription| match (&stream.codec, previous.next()) {
+            (Ok(Codec::H264), Some(state @ Stream::H264(_)))
+            | (Ok(Codec::Aac), Some(state @ Stream::Aac(_))) => state,
+            (Ok(Codec::H264), _) => Stream::H264(Box::default()),
+            (Ok(Codec::Aac), _) => Stream::Aac(ChannelLayoutCache::default()),
+            _ => Stream::Other,
+        };
+        self.streams = streams.iter().map(update_stream).collect();
         self.clock.record_timestamp(newest_timestamp);
     }
 
-    pub fn handle_discontinuity(&mut self) {
-        self.clock.handle_discontinuity();
+    /// Call it before each frame. Without it, a step of the session clock would look like a stall
+    /// of the encoder, whose frames are late.
+    pub fn handle_clock_reading(&mut self, time: MonotonicTime, now: SessionTimestamp) {
+        if let Some((last_time, last_timestamp)) = self.last_clock_reading.replace((time, now)) {
+            let elapsed_us = time.0 - last_time.0;
+            let step_us = now.0.wrapping_sub(last_timestamp.0).cast_signed() - elapsed_us;
+            if step_us > MIN_CLOCK_STEP_US + elapsed_us / MAX_SLEW_DIVISOR {
+                self.clock.discard_timelines();
+            }
+        }
     }
 
-    pub fn handle_data_loss(&mut self, stream_index: usize) {
-        self.warning = Some(IngestWarning::DataLoss);
-        if let Some(video) = &mut self.video_streams[stream_index] {
-            video.is_decodable = false;
+    /// See [`super::SourceEvent::Progress`].
+    pub fn handle_progress(&mut self, now: SessionTimestamp, stream_index: usize, time_us: i64) {
+        self.clock.record_progress(now, stream_index, time_us);
+    }
+
+    pub fn handle_data_loss(&mut self, stream_index: usize, cause: LossCause) {
+        self.warning = Some(IngestWarning::DataLoss(cause));
+        if let Stream::H264(video) = &mut self.streams[stream_index] {
+            video.format = None;
         }
     }
 
     /// Records that a subscriber cannot decode the stream until its next keyframe.
     pub fn handle_keyframe_request(&mut self, now: SessionTimestamp, stream_index: usize) {
-        if let Some(video) = &mut self.video_streams[stream_index] {
+        if let Stream::H264(video) = &mut self.streams[stream_index] {
             video.keyframe_needed_since.get_or_insert(now);
         }
     }
 
     pub fn needs_keyframe(&self, stream_index: usize) -> bool {
-        let video = self.video_streams[stream_index].as_ref();
-        video.is_some_and(|video| video.keyframe_needed_since.is_some())
+        matches!(&self.streams[stream_index], Stream::H264(video) if video.keyframe_needed_since.is_some())
     }
 
     /// Returns `None` for a video frame that no subscriber could decode.
@@ -82,23 +111,43 @@ impl IngestPipeline {
         now: SessionTimestamp,
         frame: SourceFrame,
     ) -> Result<Option<TrackFrame>, IngestError> {
-        let SourceFrame { stream_index, presentation_time_us, decode_time_us, payload } = frame;
-        let timestamp = self.clock.map_frame(now, decode_time_us, presentation_time_us)?;
-        let delay_ms = self.clock.get_skew_delay_us() / 1000;
+        let (mut keyframe, mut order) = (true, FrameOrder::Sequential);
+        let payload = match &mut self.streams[frame.stream_index] {
+            Stream::H264(video) => {
+                let unit = video.prepare_access_unit(now, &frame.payload, &mut self.warning);
+                keyframe = unit.as_ref().is_some_and(AccessUnit::is_keyframe);
+                if video.format.is_none_or(|format| format.reorder_depth > 0) {
+                    order = if keyframe { FrameOrder::Keyframe } else { FrameOrder::Reordered };
+                }
+                unit.map(|unit| unit.to_annex_b().into())
+            }
+            Stream::Aac(layout) => layout.complete_frame(&frame.payload).or_else(|| {
+                self.warning = Some(IngestWarning::MissingChannelLayout);
+                Some(frame.payload.clone())
+            }),
+            Stream::Other => Some(frame.payload.clone()),
+        };
+        let timestamp = self.clock.map_frame(now, &frame, order)?;
+        self.warning =
+            self.warning.take().or_else(|| self.check_timing(now, frame.stream_index, timestamp));
+        Ok(payload.map(|payload| TrackFrame { timestamp, keyframe, payload }))
+    }
+
+    fn check_timing(
+        &self,
+        now: SessionTimestamp,
+        stream_index: usize,
+        timestamp: SessionTimestamp,
+    ) -> Option<IngestWarning> {
+        let delay_ms = self.clock.get_delay_us(stream_index) / 1000;
         let age = Duration::from_micros(now.0.saturating_sub(timestamp.0));
         if age > DELIVERY_DEADLINE {
-            self.warning = Some(IngestWarning::LateFrame { age_ms: age.as_millis() });
+            Some(IngestWarning::LateFrame { age_ms: age.as_millis() })
         } else if delay_ms > SKEW_DELAY_WARNING_MS {
-            self.warning = Some(IngestWarning::StreamSkew { delay_ms });
+            Some(IngestWarning::StreamSkew { delay_ms })
+        } else {
+            self.clock.has_unrelated_streams(now).then_some(IngestWarning::UnrelatedTimes)
         }
-        let Some(video) = &mut self.video_streams[stream_index] else {
-            return Ok(Some(TrackFrame { timestamp, keyframe: true, payload }));
-        };
-        Ok(video.prepare_access_unit(now, &payload, &mut self.warning).map(|unit| TrackFrame {
-            timestamp,
-            keyframe: unit.is_keyframe(),
-            payload: unit.to_annex_b().into(),
-        }))
     }
 
     pub fn take_warning(&mut self) -> Option<IngestWarning> {
@@ -116,22 +165,21 @@ impl VideoStream {
         let mut access_unit = AccessUnit::parse(payload);
         self.parameter_sets.complete_access_unit(&mut access_unit);
         if access_unit.is_keyframe() {
-            let format = access_unit.parse_format();
-            self.is_decodable = format.is_some();
+            self.format = access_unit.parse_format();
             self.keyframe_needed_since = None;
-            match format {
+            match self.format {
                 Some(format) if format.is_8_bit_yuv420 => {}
                 Some(_) => *warning = Some(IngestWarning::PixelFormat),
                 None => *warning = Some(IngestWarning::MissingParameterSets),
             }
         }
-        if !self.is_decodable {
+        if self.format.is_none() {
             self.keyframe_needed_since.get_or_insert(now);
         }
         let wait_ms = now.0.saturating_sub(self.keyframe_needed_since.unwrap_or(now).0) / 1000;
         if wait_ms > KEYFRAME_WAIT_WARNING_MS {
             *warning = Some(IngestWarning::MissingKeyframe { wait_ms });
         }
-        (self.is_decodable && access_unit.has_picture()).then_some(access_unit)
+        (self.format.is_some() && access_unit.has_picture()).then_some(access_unit)
     }
 }

@@ -1,20 +1,13 @@
 //! Splits a transport stream into frames.
 
-use std::time::Duration;
+use mpeg2ts::es::StreamId;
+use mpeg2ts_reader::packet::{Packet, Pid};
+use trackmesh_protocol::manifest::TrackKind;
 
-use bytes::Bytes;
-use mpeg2ts_reader::packet::Packet;
+use super::program::{Packetization, Program, ProgramReader, ProgramStream};
+use super::stream::ElementaryStream;
+use crate::ingest::{IngestError, IngestWarning, SourceEvent, StreamDescription};
 
-use super::pes::{DataLoss, PesAssembler, PesPacket};
-use super::picture::{Picture, PictureAssembler};
-use super::program::{Packetization, Program, ProgramReader};
-use super::{TICK_MODULUS, convert_to_microseconds, opus};
-use crate::codec::Codec;
-use crate::codec::audio::parse_adts_frame;
-use crate::ingest::{IngestError, SourceEvent, SourceFrame};
-
-/// The time between two calls of [`Demuxer::handle_timeout`].
-pub const FLUSH_INTERVAL: Duration = Duration::from_millis(50);
 /// Datagram input is refused once this many bytes were skipped without a valid PMT.
 const MAX_SKIPPED_BYTES: usize = 64 << 10;
 
@@ -27,13 +20,6 @@ pub enum Framing {
     Datagrams,
 }
 
-#[derive(Default)]
-struct ElementaryStream {
-    assembler: PesAssembler,
-    pictures: PictureAssembler,
-    previous_decode_ticks: Option<i64>,
-}
-
 pub struct Demuxer {
     framing: Framing,
     /// Less than one packet.
@@ -43,8 +29,12 @@ pub struct Demuxer {
     skipped_bytes: usize,
     program_reader: ProgramReader,
     program: Option<Program>,
-    /// In the order of `program`.
+    /// By stream index. A stream that leaves the program keeps its index for a successor.
     streams: Vec<ElementaryStream>,
+    /// The streams that the PMT does not identify, until their first PES packet.
+    unidentified_streams: Vec<ProgramStream>,
+    /// The latest list in a [`SourceEvent::Streams`].
+    announced_streams: Option<Vec<StreamDescription>>,
     /// The latest decode time of any stream, extended beyond 33 bits.
     reference_ticks: i64,
     events: Vec<SourceEvent>,
@@ -60,6 +50,8 @@ impl Demuxer {
             program_reader: ProgramReader::new(),
             program: None,
             streams: Vec::new(),
+            unidentified_streams: Vec::new(),
+            announced_streams: None,
             reference_ticks: 0,
             events: Vec::new(),
         }
@@ -90,27 +82,11 @@ impl Demuxer {
         Ok(std::mem::take(&mut self.events))
     }
 
-    /// Returns the pictures that have waited a whole [`FLUSH_INTERVAL`] for a further part.
-    pub fn handle_timeout(&mut self) -> Vec<SourceEvent> {
-        self.collect_pictures(PictureAssembler::handle_timeout)
-    }
-
     /// Returns the pictures that the end of the input completes.
     pub fn finish_input(&mut self) -> Vec<SourceEvent> {
-        self.collect_pictures(PictureAssembler::flush_picture)
-    }
-
-    /// Skips a stream within a PES packet, which may continue its picture.
-    fn collect_pictures(
-        &mut self,
-        take_picture: fn(&mut PictureAssembler) -> Option<Picture>,
-    ) -> Vec<SourceEvent> {
-        (self.streams.iter_mut().enumerate())
-            .filter(|(_, stream)| !stream.assembler.is_reading())
-            .filter_map(|(index, stream)| {
-                Some(build_event(index, take_picture(&mut stream.pictures)?))
-            })
-            .collect()
+        let events = self.streams.iter_mut().flat_map(ElementaryStream::finish_input).collect();
+        self.append_events(events);
+        std::mem::take(&mut self.events)
     }
 
     fn handle_packet(&mut self, packet: &Packet) -> Result<(), IngestError> {
@@ -118,96 +94,102 @@ impl Demuxer {
             self.skipped_bytes = 0;
             self.set_program(program);
         }
-        let mut streams = self.program.iter().flatten().enumerate();
-        if let Some((stream_index, (_, stream))) =
-            streams.find(|(_, (pid, _))| *pid == packet.pid())
-            && let Ok(codec) = stream.codec
+        self.identify_stream(packet);
+        let mut events = Vec::new();
+        if self.program.as_ref().is_some_and(|program| program.clock_pid == packet.pid())
+            && let Some(clock) = packet.adaptation_field().and_then(|field| field.pcr().ok())
         {
-            let mut results = Vec::new();
-            self.streams[stream_index].assembler.handle_packet(packet, &mut results);
-            for result in results {
-                if result.and_then(|pes| self.emit_frames(stream_index, codec, &pes)).is_err() {
-                    self.streams[stream_index].pictures.discard_picture();
-                    self.events.push(SourceEvent::DataLoss { stream_index });
-                }
-            }
+            let streams = self.streams.iter_mut();
+            events.extend(streams.flat_map(|stream| stream.handle_clock(clock.base())));
         }
+        let mut streams = self.streams.iter_mut();
+        if let Some(stream) = streams.find(|stream| stream.pid == Some(packet.pid())) {
+            let packetization = self.program_reader.packetization;
+            events.extend(stream.handle_packet(packet, packetization, &mut self.reference_ticks));
+        }
+        // The input may now come from another muxer. FFmpeg repeats its SDT every 500 ms.
+        if events.iter().any(|event| matches!(event, SourceEvent::DataLoss { .. })) {
+            self.program_reader.packetization = Packetization::Unknown;
+        }
+        self.append_events(events);
         Ok(())
+    }
+
+    fn append_events(&mut self, events: Vec<SourceEvent>) {
+        if !events.is_empty() {
+            self.announce_streams();
+            self.events.extend(events);
+        }
+    }
+
+    fn announce_streams(&mut self) {
+        let descriptions = self.streams.iter().map(|stream| &stream.description);
+        if self.announced_streams.as_ref().is_none_or(|list| list.iter().ne(descriptions.clone())) {
+            let list = self.announced_streams.insert(descriptions.cloned().collect());
+            self.events.push(SourceEvent::Streams(list.clone()));
+        }
     }
 
     fn set_program(&mut self, program: Program) {
-        if self.program.as_ref() != Some(&program) {
-            self.streams = program.iter().map(|_| ElementaryStream::default()).collect();
-            let descriptions = program.iter().map(|(_, description)| description.clone());
-            self.events.push(SourceEvent::Streams(descriptions.collect()));
-            self.events.extend(self.program.replace(program).map(|_| SourceEvent::Discontinuity));
+        if self.program.as_ref() == Some(&program) {
+            return;
         }
-    }
-
-    /// Converts a decode time and a presentation time to microseconds.
-    fn extend_times(&mut self, stream_index: usize, ticks: [u64; 2]) -> [i64; 2] {
-        let [decode_ticks, presentation_ticks] = ticks;
-        let decode_ticks = extend_ticks(decode_ticks, self.reference_ticks);
-        self.reference_ticks = decode_ticks;
-        if Some(decode_ticks) < self.streams[stream_index].previous_decode_ticks {
-            for stream in &mut self.streams {
-                stream.previous_decode_ticks = None;
-                stream.pictures = PictureAssembler::default();
-            }
-            // The input may now come from another muxer. FFmpeg repeats its SDT every 500 ms.
-            self.program_reader.packetization = Packetization::Unknown;
-            self.events.push(SourceEvent::Discontinuity);
-        }
-        self.streams[stream_index].previous_decode_ticks = Some(decode_ticks);
-        [decode_ticks, extend_ticks(presentation_ticks, decode_ticks)].map(convert_to_microseconds)
-    }
-
-    fn emit_frames(
-        &mut self,
-        stream_index: usize,
-        codec: Codec,
-        pes: &PesPacket,
-    ) -> Result<(), DataLoss> {
-        let times_us = pes.ticks.map(|ticks| self.extend_times(stream_index, ticks));
-        let read_frame = match codec {
-            Codec::Aac => read_adts_frame,
-            Codec::Opus => opus::read_access_unit,
-            Codec::H264 => {
-                let mut pictures = Vec::new();
-                let packetization = self.program_reader.packetization;
-                let assembler = &mut self.streams[stream_index].pictures;
-                let result = assembler.handle_packet(pes, times_us, packetization, &mut pictures);
-                self.events
-                    .extend(pictures.into_iter().map(|picture| build_event(stream_index, picture)));
-                return result;
-            }
+        let is_listed = |stream: &ElementaryStream| {
+            program.streams.iter().any(|listed| {
+                Some(listed.pid) == stream.pid
+                    && listed.description.as_ref() == Some(&stream.description)
+            })
         };
-        let [mut decode_time_us, mut presentation_time_us] = times_us.ok_or(DataLoss)?;
-        let mut input = &pes.payload[..];
-        while !input.is_empty() {
-            let (frame, duration_us) = read_frame(&mut input).ok_or(DataLoss)?;
-            let payload = Bytes::slice_ref(&pes.payload, frame);
-            let frame = SourceFrame { stream_index, presentation_time_us, decode_time_us, payload };
-            self.events.push(SourceEvent::Frame(frame));
-            decode_time_us += duration_us;
-            presentation_time_us += duration_us;
+        let mut events = Vec::new();
+        for stream in self.streams.iter_mut().filter(|stream| !is_listed(stream)) {
+            events.extend(stream.finish_input());
+            stream.pid = None;
         }
-        Ok(())
+        self.append_events(events);
+        self.unidentified_streams.clear();
+        for listed in &program.streams {
+            match &listed.description {
+                Some(description) => self.add_stream(listed.pid, description.clone()),
+                None => self.unidentified_streams.push(listed.clone()),
+            }
+        }
+        self.program = Some(program);
+        // The list may replace a running encoder, so it waits for a stream that may be refused.
+        if self.unidentified_streams.is_empty() {
+            self.announce_streams();
+        }
     }
-}
 
-fn build_event(stream_index: usize, picture: Picture) -> SourceEvent {
-    let Picture { times_us: [decode_time_us, presentation_time_us], payload } = picture;
-    SourceEvent::Frame(SourceFrame { stream_index, presentation_time_us, decode_time_us, payload })
-}
+    fn add_stream(&mut self, pid: Pid, description: StreamDescription) {
+        if self.streams.iter().any(|stream| stream.pid == Some(pid)) {
+            return;
+        }
+        let is_vacant = |stream: &ElementaryStream| {
+            stream.pid.is_none() && stream.description.kind == description.kind
+        };
+        let index = self.streams.iter().position(is_vacant).unwrap_or(self.streams.len());
+        let stream = ElementaryStream::new(index, pid, description);
+        match self.streams.get_mut(index) {
+            Some(vacant) => *vacant = stream,
+            None => self.streams.push(stream),
+        }
+    }
 
-/// Removes a frame from `input`. Returns it and the microseconds until the next one in `input`.
-fn read_adts_frame<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], i64)> {
-    parse_adts_frame(input).inspect(|(frame, _)| *input = &input[frame.len()..])
-}
-
-/// Returns the value nearest to `reference_ticks` whose low 33 bits are `ticks`.
-fn extend_ticks(ticks: u64, reference_ticks: i64) -> i64 {
-    let lowest = reference_ticks - TICK_MODULUS / 2;
-    lowest + (ticks.cast_signed() - lowest).rem_euclid(TICK_MODULUS)
+    /// FFmpeg writes a codec without a stream type, such as AV1 or VP9, as private data. Only the
+    /// `stream_id` of its PES packets shows that it is video.
+    fn identify_stream(&mut self, packet: &Packet) {
+        let mut streams = self.unidentified_streams.iter();
+        let Some(index) = streams.position(|stream| stream.pid == packet.pid()) else { return };
+        let payload = packet.payload().filter(|_| packet.payload_unit_start_indicator());
+        let Some(&[0, 0, 1, stream_id, ..]) = payload else { return };
+        let ProgramStream { pid, stream_type, .. } = self.unidentified_streams.remove(index);
+        if StreamId::new(stream_id).is_video() {
+            let codec = Err(format!("unknown with stream_type={stream_type:#04x}, such as AV1"));
+            self.add_stream(pid, StreamDescription { kind: TrackKind::Video, codec });
+            self.announce_streams();
+        } else {
+            let warning = IngestWarning::UnknownStream { pid: pid.into(), stream_type };
+            self.append_events(vec![SourceEvent::Warning(warning)]);
+        }
+    }
 }

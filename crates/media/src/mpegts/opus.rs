@@ -1,7 +1,5 @@
 //! The encapsulation of Opus in MPEG-TS, as ffmpeg reads and writes it.
 
-use crate::codec::audio::parse_opus_duration_us;
-
 pub(super) const REGISTRATION_DESCRIPTOR_TAG: u8 = 0x05;
 pub(super) const FORMAT_IDENTIFIER: &[u8] = b"Opus";
 pub(super) const EXTENSION_DESCRIPTOR_TAG: u8 = 0x7f;
@@ -14,12 +12,16 @@ const CONTROL_HEADER_PREFIX_MASK: u16 = 0xffe0;
 const TRIM_FLAGS: u16 = 0x18;
 const EXTENSION_FLAG: u16 = 0x04;
 
-/// Removes one access unit from `input`. Returns its Opus packet and duration in microseconds.
-pub(super) fn read_access_unit<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], i64)> {
+/// Returns whether `bytes` starts with a control header, or is too short to tell.
+pub(super) fn may_start_access_unit(bytes: &[u8]) -> bool {
+    bytes.first_chunk().is_none_or(|header| {
+        u16::from_be_bytes(*header) & CONTROL_HEADER_PREFIX_MASK == CONTROL_HEADER_PREFIX
+    })
+}
+
+/// Removes one access unit from `input` and returns its Opus packet, or `None` if it is incomplete.
+pub(super) fn read_access_unit<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let header = u16::from_be_bytes(input.split_off(..2)?.try_into().ok()?);
-    if header & CONTROL_HEADER_PREFIX_MASK != CONTROL_HEADER_PREFIX {
-        return None;
-    }
     let last_length_index = input.iter().position(|&byte| byte != u8::MAX)?;
     let length_bytes = input.split_off(..=last_length_index)?;
     let packet_length: usize = length_bytes.iter().copied().map(usize::from).sum();
@@ -28,11 +30,10 @@ pub(super) fn read_access_unit<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], i6
         let extension_length = *input.split_off_first()?;
         input.split_off(..usize::from(extension_length))?;
     }
-    let packet = input.split_off(..packet_length)?;
-    Some((packet, parse_opus_duration_us(packet)?))
+    input.split_off(..packet_length)
 }
 
-pub(super) fn build_access_unit(packet: &[u8]) -> Vec<u8> {
+pub(crate) fn build_access_unit(packet: &[u8]) -> Vec<u8> {
     let length_prefix = vec![u8::MAX; packet.len() / 255];
     let last_length_byte = [(packet.len() % 255) as u8];
     [&CONTROL_HEADER_PREFIX.to_be_bytes()[..], &length_prefix, &last_length_byte, packet].concat()

@@ -60,7 +60,19 @@ fn create_section_reader() -> SectionReader {
     SectionPacketConsumer::new(SectionSyntaxSectionProcessor::new(parser))
 }
 
-pub(super) type Program = Vec<(Pid, StreamDescription)>;
+#[derive(Clone, PartialEq)]
+pub(super) struct ProgramStream {
+    pub pid: Pid,
+    pub stream_type: u8,
+    /// `None` unless the PMT identifies an audio or video codec.
+    pub description: Option<StreamDescription>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) struct Program {
+    pub clock_pid: Pid,
+    pub streams: Vec<ProgramStream>,
+}
 
 /// How the muxer divides video into PES packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,11 +147,17 @@ fn parse_packetization(body: &[u8]) -> Packetization {
 
 fn parse_program(body: &[u8]) -> Option<Program> {
     let section = PmtSection::from_bytes(body).ok()?;
-    let describe = |stream: StreamInfo| Some((stream.elementary_pid(), describe_stream(&stream)?));
-    Some(section.streams().filter_map(describe).collect())
+    let describe = |stream: StreamInfo| ProgramStream {
+        pid: stream.elementary_pid(),
+        stream_type: stream.stream_type().0,
+        description: describe_stream(&stream),
+    };
+    Some(Program {
+        clock_pid: section.pcr_pid(),
+        streams: section.streams().map(describe).collect(),
+    })
 }
 
-/// Returns `None` for subtitles, metadata and other streams that are neither audio nor video.
 fn describe_stream(stream: &StreamInfo) -> Option<StreamDescription> {
     let find_descriptor = |tag| {
         let mut descriptors = stream.descriptors().flatten();

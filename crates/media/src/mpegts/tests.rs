@@ -7,12 +7,15 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use super::*;
 use crate::codec::Codec;
-use crate::ingest::{IngestError, IngestPipeline, SourceEvent, SourceFrame};
+use crate::ingest::{IngestError, IngestPipeline, LossCause, SourceEvent, SourceFrame};
 use crate::test_frames::*;
 
 const CODECS: [Codec; 3] = [Codec::H264, Codec::Aac, Codec::Opus];
 const PACKET_BYTES: usize = 188;
-const VIDEO_LOSS: SourceEvent = SourceEvent::DataLoss { stream_index: 0 };
+
+fn build_video_loss(cause: LossCause) -> SourceEvent {
+    SourceEvent::DataLoss { stream_index: 0, cause }
+}
 
 fn mux_frames(codecs: &[Codec], frames: &[SourceFrame]) -> Vec<u8> {
     let (mut muxer, mut output) = (Muxer::default(), Vec::new());
@@ -82,7 +85,7 @@ fn lost_datagram_costs_only_its_frame() {
     let mut input = mux_frames(&CODECS, &frames);
     input.drain(1472..2 * 1472);
     let events = demux_input(Framing::Datagrams, &input);
-    assert!(events.contains(&VIDEO_LOSS));
+    assert!(events.contains(&build_video_loss(LossCause::MissingPackets)));
     assert_eq!(sort_frames(events), frames[1..]);
 }
 
@@ -90,8 +93,9 @@ fn lost_datagram_costs_only_its_frame() {
 fn oversized_frame_is_discarded() {
     let frames =
         [MAX_FRAME_BYTES, 10].map(|size| build_frame(0, 0, build_payload(Codec::H264, size)));
+    let loss = build_video_loss(LossCause::OversizedFrame);
     let events = demux_input(Framing::ByteStream, &mux_frames(&CODECS, &frames));
-    assert_eq!(events[1..], [VIDEO_LOSS, SourceEvent::Frame(frames[1].clone())]);
+    assert_eq!(events[1..], [loss, SourceEvent::Frame(frames[1].clone())]);
 }
 
 #[test]
@@ -99,6 +103,39 @@ fn restarted_encoder_may_change_codecs_under_the_same_table_version() {
     let input = [Codec::Aac, Codec::Opus].map(|codec| mux_frames(&[codec], &[])).concat();
     let events = demux_input(Framing::ByteStream, &input);
     assert_eq!(events[1], SourceEvent::Streams(vec![Codec::Opus.into()]));
+}
+
+#[test]
+fn a_stream_keeps_its_index_and_its_picture_while_others_come_and_go() {
+    let (mut muxer, mut input) = (Muxer::default(), Vec::new());
+    let frames = [0, 40_000].map(|time_us| build_frame(1, time_us, build_payload(Codec::H264, 9)));
+    for (index, frame) in [1, 0].into_iter().zip(&frames) {
+        muxer.set_codec(index, Codec::H264);
+        muxer.write_tables(&mut input);
+        muxer.write_frame(frame, true, &mut input);
+    }
+    let expected = frames.map(|frame| SourceFrame { stream_index: 0, ..frame });
+    assert_eq!(select_frames(demux_input(Framing::ByteStream, &input)), expected);
+}
+
+#[test]
+fn audio_resumes_at_the_first_whole_frame_after_a_loss() {
+    let (frame, mut writer) = (build_payload(Codec::Aac, 93), PesWriter::default());
+    let mut input = mux_frames(&CODECS, &[]);
+    for (chunk, index) in frame.repeat(9).chunks(150).zip(0..) {
+        let time_us = (index * 150_u64).div_ceil(100).cast_signed() * 21_333;
+        let packet = writer.write_packet(1, Some([time_us; 2]), true, chunk);
+        input.extend(packet.into_iter().filter(|_| index != 2));
+    }
+    let events = demux_input(Framing::Datagrams, &input);
+    assert!(
+        events
+            .contains(&SourceEvent::DataLoss { stream_index: 1, cause: LossCause::MissingPackets })
+    );
+    let frames = select_frames(events);
+    assert!(frames.iter().all(|other| other.payload == frame));
+    let indexes = frames.iter().map(|frame| (frame.decode_time_us + 100) / 21_333);
+    assert_eq!(Vec::from_iter(indexes), [0, 1, 2, 5, 6, 7, 8]);
 }
 
 #[test]
@@ -132,16 +169,22 @@ fn corrupt_input_never_panics_and_the_demuxer_recovers() {
         }
         repair_table_checksum(&mut input);
         let events = demux_input(Framing::Datagrams, &input);
+        // After a corrupt PMT, the streams may have other indexes.
         let last_frame =
-            select_frames(events.clone()).into_iter().rfind(|frame| frame.stream_index == 2);
+            select_frames(events.clone()).into_iter().rfind(|frame| frame.payload[0] != 0);
         assert_eq!(last_frame.unwrap().payload, frames[frames.len() - 1].payload, "seed={seed}");
         let mut pipeline = IngestPipeline::default();
         for event in events {
             match event {
                 SourceEvent::Streams(streams) => pipeline.set_streams(&streams, now),
                 SourceEvent::Frame(frame) => drop(pipeline.handle_frame(now, frame)),
-                SourceEvent::DataLoss { stream_index } => pipeline.handle_data_loss(stream_index),
-                SourceEvent::Discontinuity => pipeline.handle_discontinuity(),
+                SourceEvent::DataLoss { stream_index, cause } => {
+                    pipeline.handle_data_loss(stream_index, cause)
+                }
+                SourceEvent::Progress { stream_index, decode_time_us } => {
+                    pipeline.handle_progress(now, stream_index, decode_time_us)
+                }
+                SourceEvent::Warning(_) => {}
             }
         }
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// Keeps decode times distinct in containers that count milliseconds.
-const MIN_INTERVAL_US: i64 = 1_000;
+pub(super) const MIN_INTERVAL_US: i64 = 1_000;
 /// An older presentation time precedes a gap in the stream.
 const MAX_REORDER_TIME_US: i64 = 500_000;
 

@@ -6,12 +6,14 @@ use trackmesh_protocol::manifest::TrackKind;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WithholdReason {
-    #[error("frames are withheld while edit_id={0} applies, because MPEG-TS output cannot edit")]
+    #[error("frames are withheld while edit_id={0} applies; the output carries black or silence")]
     Edited(EditId),
     #[error("frames are withheld while they are predicted from those under edit_id={0}")]
     PredictedFromEdited(EditId),
     #[error("frames are withheld until the next keyframe, because an earlier frame was lost")]
     MissingReference,
+    #[error("frames are withheld until the next keyframe, because the output has turned black")]
+    AfterBlack,
     #[error("frames are withheld until the first keyframe")]
     BeforeFirstKeyframe,
     #[error("frames are withheld because they are not H.264 in Annex B, AAC in ADTS, or Opus")]
@@ -27,6 +29,11 @@ impl EditGate {
     pub fn new(kind: TrackKind) -> Self {
         let is_video = kind == TrackKind::Video;
         Self { dependent_reason: is_video.then_some(WithholdReason::BeforeFirstKeyframe) }
+    }
+
+    /// A black picture replaces the decoder's reference pictures.
+    pub fn handle_black_picture(&mut self) {
+        self.dependent_reason.get_or_insert(WithholdReason::AfterBlack);
     }
 
     fn check_edits(&mut self, metadata: &FrameMetadata) -> Result<(), WithholdReason> {

@@ -1,7 +1,9 @@
 //! Turns the delivered frames of some tracks into one transport stream.
 
 mod decode_time;
+mod filler;
 mod gate;
+mod stream;
 
 use std::time::Duration;
 
@@ -11,13 +13,10 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
-use self::decode_time::DecodeTimeGenerator;
-use self::gate::EditGate;
+pub use self::filler::describe_format;
 pub use self::gate::WithholdReason;
+use self::stream::{OutputFrame, OutputStream};
 use crate::codec::Codec;
-use crate::codec::audio::detect_audio_codec;
-use crate::codec::h264::AccessUnit;
-use crate::ingest::SourceFrame;
 use crate::mpegts::{MAX_STREAM_COUNT, Muxer};
 
 /// The PCR is the session clock, and a PTS is a frame's timestamp plus this. It exceeds the
@@ -33,14 +32,6 @@ const TABLE_INTERVAL_US: u64 = 100_000;
 /// Readers expect all streams in the first PMT, and ffmpeg fails on one that stays empty. Only a
 /// frame shows that a track has an encoder, and which codec that uses.
 const CODEC_DETECTION_TIMEOUT_US: u64 = 500_000;
-/// The length of an audio PES packet must fit 16 bits, with its headers.
-const MAX_AUDIO_FRAME_BYTES: usize = 64_000;
-
-struct OutputStream {
-    kind: TrackKind,
-    gate: EditGate,
-    decode_times: DecodeTimeGenerator,
-}
 
 /// Send what `take_output` returns after `handle_frame`, and after each [`IDLE_INTERVAL`] without it.
 pub struct MpegTsOutput {
@@ -48,7 +39,7 @@ pub struct MpegTsOutput {
     muxer: Muxer,
     /// The packets that follow the next tables.
     packets: Vec<u8>,
-    first_frame_at: Option<SessionTimestamp>,
+    started_at: Option<SessionTimestamp>,
     last_clock_at: Option<SessionTimestamp>,
     next_tables_at: SessionTimestamp,
 }
@@ -57,22 +48,19 @@ impl MpegTsOutput {
     /// `kinds` is indexed by stream.
     pub fn new(kinds: &[TrackKind]) -> Result<Self, InvalidValue> {
         validate_range("track_count", kinds.len(), 1..=MAX_STREAM_COUNT)?;
-        let create_stream = |&kind| OutputStream {
-            kind,
-            gate: EditGate::new(kind),
-            decode_times: DecodeTimeGenerator::default(),
-        };
+        let create_stream = |(index, kind): (usize, &TrackKind)| OutputStream::new(index, *kind);
         Ok(Self {
-            streams: kinds.iter().map(create_stream).collect(),
+            streams: kinds.iter().enumerate().map(create_stream).collect(),
             muxer: Muxer::default(),
             packets: Vec::new(),
-            first_frame_at: None,
+            started_at: None,
             last_clock_at: None,
             next_tables_at: SessionTimestamp(0),
         })
     }
 
-    /// Returns the frame's codec, or why the frame is left out.
+    /// Returns the frame's codec, or why the frame is left out. If an edit has removed the
+    /// payload, `payload` is what [`describe_format`] returned at the publisher.
     pub fn handle_frame(
         &mut self,
         now: SessionTimestamp,
@@ -80,27 +68,51 @@ impl MpegTsOutput {
         metadata: &FrameMetadata,
         payload: &Bytes,
     ) -> Result<Codec, WithholdReason> {
-        self.first_frame_at.get_or_insert(now);
+        self.started_at.get_or_insert(now);
         self.write_clock_if_due(now);
-        if self.streams[stream_index].kind == TrackKind::Video {
-            self.declare_stream(stream_index, Codec::H264);
-        }
+        let result =
+            self.streams[stream_index].handle_frame(now.0.cast_signed(), metadata, payload);
+        self.write_frames(stream_index);
+        result
+    }
+
+    /// Reports an edit that is in force from `target` on, whether or not the track has frames.
+    /// Call it before each `take_output` while that lasts.
+    pub fn handle_edit(
+        &mut self,
+        now: SessionTimestamp,
+        stream_index: usize,
+        target: SessionTimestamp,
+    ) {
+        let started_at = *self.started_at.get_or_insert(now);
+        self.streams[stream_index].hide_content(target.max(started_at).0.cast_signed());
+    }
+
+    /// Reports that the host no longer receives the track. Call it like `handle_edit`.
+    pub fn handle_removal(&mut self, stream_index: usize) {
         let stream = &mut self.streams[stream_index];
-        let (codec, keyframe, payload) = stream.admit_frame(metadata, payload)?;
-        let timestamp_us =
-            metadata.timestamp_us.0.cast_signed().saturating_add(PRESENTATION_DELAY_US);
-        let decode_time_us = stream.decode_times.generate_decode_time(timestamp_us);
-        let presentation_time_us = timestamp_us.max(decode_time_us);
-        self.declare_stream(stream_index, codec);
-        let frame = SourceFrame { stream_index, presentation_time_us, decode_time_us, payload };
-        self.muxer.write_frame(&frame, keyframe, &mut self.packets);
-        Ok(codec)
+        if stream.has_output() {
+            stream.hide_content(0);
+        }
+    }
+
+    fn write_frames(&mut self, stream_index: usize) {
+        if let Some(codec) = self.streams[stream_index].find_codec() {
+            self.declare_stream(stream_index, codec);
+        }
+        for OutputFrame { codec, keyframe, frame } in
+            std::mem::take(&mut self.streams[stream_index].frames)
+        {
+            self.declare_stream(stream_index, codec);
+            self.muxer.write_frame(&frame, keyframe, &mut self.packets);
+        }
     }
 
     fn write_clock_if_due(&mut self, now: SessionTimestamp) {
-        let has_jumped =
-            self.last_clock_at.is_some_and(|last| now.0.abs_diff(last.0) > MAX_CLOCK_JUMP_US);
+        let step_us = now.0.wrapping_sub(self.last_clock_at.unwrap_or(now).0).cast_signed();
+        let has_jumped = step_us.unsigned_abs() > MAX_CLOCK_JUMP_US;
         if has_jumped {
+            self.streams.iter_mut().for_each(|stream| stream.handle_clock_step(step_us));
             self.next_tables_at = SessionTimestamp(0);
         }
         if has_jumped || self.last_clock_at.is_none_or(|last| now.0 >= last.0 + CLOCK_INTERVAL_US) {
@@ -118,10 +130,18 @@ impl MpegTsOutput {
     /// Returns whole packets, or nothing while the output waits for a frame of each track.
     pub fn take_output(&mut self, now: SessionTimestamp) -> Vec<u8> {
         let mut output = Vec::new();
-        let Some(first_frame_at) = self.first_frame_at else { return output };
+        let Some(started_at) = self.started_at else { return output };
         self.write_clock_if_due(now);
-        let wait_us = now.0.abs_diff(first_frame_at.0);
-        if self.muxer.stream_count() < self.streams.len() && wait_us < CODEC_DETECTION_TIMEOUT_US {
+        let is_detecting = now.0.abs_diff(started_at.0) < CODEC_DETECTION_TIMEOUT_US;
+        for stream_index in 0..self.streams.len() {
+            let stream = &mut self.streams[stream_index];
+            if !is_detecting && stream.kind == TrackKind::Audio {
+                stream.assume_format();
+            }
+            stream.handle_timeout(now.0.cast_signed());
+            self.write_frames(stream_index);
+        }
+        if is_detecting && self.muxer.stream_count() < self.streams.len() {
             return output;
         }
         if now >= self.next_tables_at {
@@ -130,30 +150,6 @@ impl MpegTsOutput {
         }
         output.append(&mut self.packets);
         output
-    }
-}
-
-impl OutputStream {
-    /// Returns the codec, the keyframe flag and the payload to write.
-    fn admit_frame(
-        &mut self,
-        metadata: &FrameMetadata,
-        payload: &Bytes,
-    ) -> Result<(Codec, bool, Bytes), WithholdReason> {
-        if self.kind == TrackKind::Audio {
-            self.gate.admit_audio_frame(metadata)?;
-            let codec =
-                detect_audio_codec(payload).filter(|_| payload.len() <= MAX_AUDIO_FRAME_BYTES);
-            return Ok((codec.ok_or(WithholdReason::UnsupportedPayload)?, true, payload.clone()));
-        }
-        // The publisher's keyframe flag may also mark a picture that does not end prediction.
-        let access_unit = AccessUnit::parse(payload);
-        let format = access_unit.parse_format().filter(|_| access_unit.is_keyframe());
-        self.gate.admit_video_frame(metadata, format.is_some(), access_unit.has_picture())?;
-        if let Some(format) = format {
-            self.decode_times.handle_keyframe(format.reorder_depth);
-        }
-        Ok((Codec::H264, format.is_some(), access_unit.to_annex_b().into()))
     }
 }
 

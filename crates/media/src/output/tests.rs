@@ -1,29 +1,18 @@
 use mpeg2ts_reader::packet::Packet;
 use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
-use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::layout::Region;
 
 use super::*;
-use crate::ingest::SourceEvent;
+use crate::ingest::{SourceEvent, SourceFrame};
 use crate::mpegts::{Demuxer, Framing};
 use crate::test_frames::*;
 
 const REGION: Region = Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 };
 const FRAME_INTERVAL_US: u64 = 40_000;
 
-fn build_metadata(frame_index: u64) -> FrameMetadata {
-    FrameMetadata {
-        track: "alice/track".into(),
-        incarnation: Incarnation(1),
-        sequence: frame_index,
-        timestamp_us: SessionTimestamp(frame_index * FRAME_INTERVAL_US),
-        // The output must not trust this flag.
-        keyframe: true,
-        edits: Vec::new(),
-        rendition: 0,
-        gap: false,
-        delay_us: 0,
-    }
+fn build_frame_metadata(frame_index: u64) -> FrameMetadata {
+    build_metadata(SessionTimestamp(frame_index * FRAME_INTERVAL_US))
 }
 
 fn demux_output(output: &mut MpegTsOutput, now_us: u64) -> Vec<SourceEvent> {
@@ -37,10 +26,11 @@ fn demux_output(output: &mut MpegTsOutput, now_us: u64) -> Vec<SourceEvent> {
 fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<SourceFrame> {
     let mut output = MpegTsOutput::new(&[kind]).unwrap();
     for frame in frames.split(' ') {
-        let mut metadata = build_metadata(frame[1..].trim_end_matches(['*', '?']).parse().unwrap());
+        let mut metadata =
+            build_frame_metadata(frame[1..].trim_end_matches(['*', '?']).parse().unwrap());
         let edit =
             AppliedEdit { id: EditId(7), target_timestamp_us: SessionTimestamp(0), operation };
-        metadata.edits.extend(frame.ends_with('*').then_some(edit));
+        metadata.edits = frame.ends_with('*').then_some(edit).into_iter().collect();
         metadata.gap = frame.ends_with('?');
         let payload = match &frame[..1] {
             "I" => build_payload(Codec::H264, 10),
@@ -54,8 +44,15 @@ fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<S
     select_frames(demux_output(&mut output, 0))
 }
 
+/// Omits black and silence, which lack the body of `build_payload`.
 fn list_indices(frames: &[SourceFrame]) -> Vec<i64> {
-    let times_us = frames.iter().map(|frame| frame.presentation_time_us - PRESENTATION_DELAY_US);
+    let is_source = |frame: &&SourceFrame| {
+        frame.payload.ends_with(&[9, 10]) || frame.payload.ends_with(PREDICTED_SLICE)
+    };
+    let times_us = frames
+        .iter()
+        .filter(is_source)
+        .map(|frame| frame.presentation_time_us - PRESENTATION_DELAY_US);
     times_us.map(|time_us| time_us / FRAME_INTERVAL_US.cast_signed()).collect()
 }
 
@@ -85,6 +82,57 @@ fn edited_audio_and_the_frame_after_it_are_withheld() {
     }
 }
 
+/// Sends a keyframe at 1 s and then nothing, and calls `report_state` before each `take_output`.
+/// Returns the output, and the milliseconds from the keyframe's PTS to that of the next picture.
+fn measure_hold_ms(
+    report_state: impl Fn(&mut MpegTsOutput, SessionTimestamp),
+) -> (MpegTsOutput, i64) {
+    let (mut output, mut bytes) = (MpegTsOutput::new(&[TrackKind::Video]).unwrap(), Vec::new());
+    let metadata = build_frame_metadata(25);
+    output
+        .handle_frame(metadata.timestamp_us, 0, &metadata, &build_payload(Codec::H264, 10))
+        .unwrap();
+    for now in (1_000_000..5_000_000).step_by(50_000).map(SessionTimestamp) {
+        report_state(&mut output, now);
+        bytes.extend(output.take_output(now));
+    }
+    let frames = select_frames(Demuxer::new(Framing::ByteStream).handle_input(&bytes).unwrap());
+    assert_eq!(list_indices(&frames), [25]);
+    assert!(frames.len() > 40, "black continues");
+    (output, (frames[1].presentation_time_us - frames[0].presentation_time_us + 500) / 1000)
+}
+
+#[test]
+fn a_held_picture_turns_black_at_an_edit_at_its_removal_or_after_a_timeout() {
+    let target = SessionTimestamp(1_200_000);
+    let report_short_edit = |output: &mut MpegTsOutput, now| {
+        if now == target {
+            output.handle_edit(now, 0, target);
+        }
+    };
+    assert_eq!(measure_hold_ms(report_short_edit).1, 200);
+    assert_eq!(measure_hold_ms(|output, _| output.handle_removal(0)).1, 1);
+    let (mut output, hold_ms) = measure_hold_ms(|_, _| {});
+    assert_eq!(hold_ms, 2_000);
+    let (metadata, payload) = (build_frame_metadata(125), join_units(&[PREDICTED_SLICE]));
+    let result = output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload);
+    assert_eq!(result, Err(WithholdReason::AfterBlack));
+}
+
+#[test]
+fn edited_tracks_without_any_frame_get_black_and_silence() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Video, TrackKind::Audio]).unwrap();
+    let mut bytes = Vec::new();
+    for now in (1_000_000..4_000_000).step_by(50_000).map(SessionTimestamp) {
+        (0..2).for_each(|index| output.handle_edit(now, index, SessionTimestamp(0)));
+        bytes.extend(output.take_output(now));
+    }
+    let events = Demuxer::new(Framing::ByteStream).handle_input(&bytes).unwrap();
+    assert_eq!(events[0], SourceEvent::Streams(vec![Codec::H264.into(), Codec::Aac.into()]));
+    let frames = select_frames(events);
+    assert!((0..2).all(|index| frames.iter().any(|frame| frame.stream_index == index)));
+}
+
 #[test]
 fn b_frames_get_increasing_decode_times_and_keep_their_presentation_times() {
     let frames = "I0 P4 B2 B1 B3 I5 P8 B6 B7 I90? P94 B92 B91 B93";
@@ -102,7 +150,7 @@ fn b_frames_get_increasing_decode_times_and_keep_their_presentation_times() {
 fn program_lists_only_tracks_that_have_had_a_frame() {
     let mut output =
         MpegTsOutput::new(&[TrackKind::Video, TrackKind::Audio, TrackKind::Video]).unwrap();
-    let (now, metadata) = (SessionTimestamp(0), build_metadata(0));
+    let (now, metadata) = (SessionTimestamp(0), build_frame_metadata(0));
     output.handle_frame(now, 0, &metadata, &build_payload(Codec::H264, 10)).unwrap();
     assert_eq!(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US - 1), []);
     assert_eq!(select_frames(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US)).len(), 1);
@@ -118,7 +166,8 @@ fn invalid_audio_and_too_many_tracks_are_refused() {
     let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
     let truncated = build_payload(Codec::Aac, 10).slice(..9);
     for payload in [Bytes::new(), truncated, build_payload(Codec::Opus, 100_000)] {
-        let result = output.handle_frame(SessionTimestamp(0), 0, &build_metadata(0), &payload);
+        let result =
+            output.handle_frame(SessionTimestamp(0), 0, &build_frame_metadata(0), &payload);
         assert_eq!(result, Err(WithholdReason::UnsupportedPayload));
     }
     assert!(MpegTsOutput::new(&[TrackKind::Video; MAX_STREAM_COUNT + 1]).is_err());
@@ -128,7 +177,7 @@ fn invalid_audio_and_too_many_tracks_are_refused() {
 fn clock_references_are_at_most_100_ms_apart_without_frames() {
     let mut output = MpegTsOutput::new(&[TrackKind::Video]).unwrap();
     let payload = build_payload(Codec::H264, 10);
-    output.handle_frame(SessionTimestamp(0), 0, &build_metadata(0), &payload).unwrap();
+    output.handle_frame(SessionTimestamp(0), 0, &build_frame_metadata(0), &payload).unwrap();
     let times_us = (0..=1_000_000).step_by(IDLE_INTERVAL.as_micros() as usize);
     let bytes: Vec<_> =
         times_us.flat_map(|now| output.take_output(SessionTimestamp(now))).collect();
@@ -143,7 +192,7 @@ fn clock_references_are_at_most_100_ms_apart_without_frames() {
 fn only_the_first_clock_reference_after_a_step_is_flagged_as_discontinuous() {
     let mut output = MpegTsOutput::new(&[TrackKind::Video]).unwrap();
     let payload = build_payload(Codec::H264, 10);
-    output.handle_frame(SessionTimestamp(0), 0, &build_metadata(0), &payload).unwrap();
+    output.handle_frame(SessionTimestamp(0), 0, &build_frame_metadata(0), &payload).unwrap();
     let expected =
         [(0, false), (50, false), (6_000, true), (6_050, false), (100, true), (150, false)];
     let bytes =

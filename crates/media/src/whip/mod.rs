@@ -17,7 +17,7 @@ use trackmesh_protocol::time::to_microseconds;
 use self::offer::{list_offered_streams, parse_offer};
 use self::synchronizer::{RtpFrameTime, SenderReport, Synchronizer};
 use crate::codec::Codec;
-use crate::ingest::{SourceEvent, SourceFrame, StreamDescription};
+use crate::ingest::{LossCause, SourceEvent, SourceFrame, StreamDescription};
 
 /// A lost audio packet delays its successors by this much of their delivery deadline.
 const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(40);
@@ -188,7 +188,8 @@ impl WhipReceiver {
 
     fn report_data_loss(&mut self, mid: Mid) {
         let index = self.streams.iter().position(|stream| stream.mid == mid && stream.has_frames);
-        self.events.extend(index.map(|stream_index| SourceEvent::DataLoss { stream_index }));
+        let cause = LossCause::MissingPackets;
+        self.events.extend(index.map(|stream_index| SourceEvent::DataLoss { stream_index, cause }));
     }
 
     fn handle_media(&mut self, data: MediaData) {

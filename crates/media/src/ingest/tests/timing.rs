@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::codec::Codec;
 use crate::ingest::{IngestError, IngestPipeline, IngestWarning, SourceEvent};
@@ -29,6 +29,8 @@ struct EncoderRun {
     origin_us: i64,
     drift_ppm: i64,
     audio_delay_us: i64,
+    /// If not 0, all frames arrive in bursts at this interval.
+    burst_interval_us: i64,
     /// Frames that are due in this period arrive at its end.
     stall_us: (i64, i64),
     has_b_frames: bool,
@@ -61,6 +63,8 @@ impl EncoderRun {
             for (stream_index, delay_us) in [0, self.audio_delay_us].into_iter().enumerate() {
                 let jitter_us = random.random_range(0..MAX_JITTER_US);
                 let due_us = self.start_us + index * FRAME_INTERVAL_US + delay_us + jitter_us;
+                let due_us =
+                    due_us + (-due_us).checked_rem_euclid(self.burst_interval_us).unwrap_or(0);
                 let is_stalled = (self.stall_us.0..self.stall_us.1).contains(&due_us);
                 schedule.push((
                     if is_stalled { self.stall_us.1 } else { due_us },
@@ -115,9 +119,6 @@ impl Receiver {
 
     fn handle_events(&mut self, now_us: i64, events: Vec<SourceEvent>) -> Result<(), IngestError> {
         let now = SessionTimestamp((SESSION_START_US + now_us).cast_unsigned());
-        if events.contains(&SourceEvent::Discontinuity) {
-            self.pipeline.handle_discontinuity();
-        }
         for frame in select_frames(events) {
             let stream_index = frame.stream_index;
             let (capture_us, arrival_us) = self.pending[stream_index].pop_front().unwrap();
@@ -225,9 +226,81 @@ fn encoder_that_pauses_its_clock_returns_to_real_time() {
 fn delayed_audio_stays_synchronized_and_deliverable() {
     let run = EncoderRun { audio_delay_us: 600_000, ..build_run(0, 10) };
     let mut receiver = Receiver::receive_runs(&[run]).unwrap();
-    receiver.assert_synchronized();
+    receiver.assert_ages(0, -600_000..300_000);
     receiver.assert_ages(3 * SECOND_US, -600_000..100_000);
+    // The pictures of the first 600 ms had their timestamps before any audio arrived.
+    receiver.samples.iter_mut().for_each(|samples| drop(samples.drain(..16)));
+    receiver.assert_synchronized();
     assert!(matches!(receiver.pipeline.take_warning(), Some(IngestWarning::StreamSkew { .. })));
+}
+
+#[test]
+fn input_in_regular_bursts_stays_synchronized_and_deliverable() {
+    for burst_interval_us in [200_000, 350_000, 450_000, 700_000, 1_200_000] {
+        let run = EncoderRun { burst_interval_us, ..build_run(0, 40) };
+        let receiver = Receiver::receive_runs(&[run]).unwrap();
+        receiver.assert_ages(0, -2 * burst_interval_us..300_001);
+        receiver.assert_ages(5 * SECOND_US, -burst_interval_us..150_000);
+        receiver.assert_synchronized();
+    }
+}
+
+#[test]
+fn a_step_of_the_session_clock_makes_no_frame_late() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    for time_us in (0..6 * SECOND_US).step_by(20_000) {
+        let step_us = if time_us < 3 * SECOND_US { 0 } else { 6 * SECOND_US };
+        let now = SessionTimestamp((SESSION_START_US + time_us + step_us).cast_unsigned());
+        pipeline.handle_clock_reading(MonotonicTime(time_us), now);
+        let frame = build_frame(0, time_us, build_payload(Codec::Opus, 1));
+        assert_eq!(pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp, now);
+    }
+}
+
+#[test]
+fn streams_with_unrelated_times_keep_their_intervals_and_are_reported() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    for time_us in (0..4 * SECOND_US).step_by(20_000) {
+        let now = SessionTimestamp((SESSION_START_US + time_us).cast_unsigned());
+        for (index, offset_us) in [(0, 0), (1, 60 * SECOND_US)] {
+            let frame = build_frame(index, time_us + offset_us, build_payload(Codec::Opus, 1));
+            let timestamp = pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp;
+            assert!(timestamp == now || time_us == 0, "timestamp={timestamp} now={now}");
+        }
+    }
+    assert_eq!(pipeline.take_warning(), Some(IngestWarning::UnrelatedTimes));
+}
+
+#[test]
+fn a_still_picture_that_only_its_successor_completes_is_not_late() {
+    let (mut demuxer, mut pipeline) =
+        (Demuxer::new(Framing::ByteStream), IngestPipeline::default());
+    let mut muxer = Muxer::default();
+    muxer.set_codec(0, Codec::H264);
+    pipeline.set_streams(&[Codec::H264.into()], SessionTimestamp(0));
+    let mut frame_count = 0;
+    for time_ms in [0, 40, 80, 1_000, 1_040, 1_080, 9_000, 9_040, 9_080] {
+        let mut input = Vec::new();
+        muxer.write_tables(&mut input);
+        muxer.write_frame(
+            &build_frame(0, time_ms * 1000, build_payload(Codec::H264, 9)),
+            true,
+            &mut input,
+        );
+        let now = SessionTimestamp((SESSION_START_US + time_ms * 1000).cast_unsigned());
+        for event in demuxer.handle_input(&input).unwrap() {
+            if let SourceEvent::Progress { stream_index, decode_time_us } = event {
+                pipeline.handle_progress(now, stream_index, decode_time_us);
+            } else if let SourceEvent::Frame(frame) = event {
+                let timestamp = pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp;
+                assert!(timestamp.0 + 100_000 > now.0, "time_ms={time_ms}");
+                frame_count += 1;
+            }
+        }
+    }
+    assert_eq!(frame_count, 8);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::codec::Codec;
-use crate::ingest::{IngestPipeline, IngestWarning, TrackFrame};
+use crate::ingest::{IngestPipeline, IngestWarning, LossCause, TrackFrame};
 use crate::test_frames::*;
 
 fn create_pipeline() -> IngestPipeline {
@@ -30,6 +30,21 @@ fn every_keyframe_gets_parameter_sets_and_loses_its_filler() {
 }
 
 #[test]
+fn parameter_sets_that_came_in_parts_all_precede_each_keyframe() {
+    let mut pipeline = create_pipeline();
+    let message = b"\x06\x05\x01\x01\x80";
+    assert_eq!(send_units(&mut pipeline, 0, &[SPS]), None);
+    assert!(send_units(&mut pipeline, 0, &[PPS, IDR_SLICE]).is_some());
+    assert!(send_units(&mut pipeline, 0, &[SECOND_PPS, PREDICTED_SLICE]).is_some());
+    pipeline.set_streams(&[Codec::H264.into(), Codec::Aac.into()], SessionTimestamp(0));
+    assert!(send_units(&mut pipeline, 0, &[PREDICTED_SLICE]).is_some());
+    for units in [&[message, IDR_SLICE][..], &[message, SPS, PPS, IDR_SLICE]] {
+        let expected = join_units(&[DELIMITER, SPS, PPS, SECOND_PPS, message, IDR_SLICE]);
+        assert_eq!(send_units(&mut pipeline, 0, units).unwrap().payload, expected);
+    }
+}
+
+#[test]
 fn video_starts_and_resumes_after_a_loss_at_a_keyframe() {
     let mut pipeline = create_pipeline();
     for _ in 0..2 {
@@ -38,7 +53,7 @@ fn video_starts_and_resumes_after_a_loss_at_a_keyframe() {
         assert!(send_units(&mut pipeline, 0, &[SPS, PPS, IDR_SLICE]).is_some());
         assert!(!send_units(&mut pipeline, 0, &[PREDICTED_SLICE]).unwrap().keyframe);
         assert!(!pipeline.needs_keyframe(0));
-        pipeline.handle_data_loss(0);
+        pipeline.handle_data_loss(0, LossCause::MissingPackets);
     }
 }
 

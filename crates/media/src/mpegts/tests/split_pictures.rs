@@ -1,40 +1,28 @@
 use super::*;
 
-const PAYLOAD_BYTES: usize = 184;
-const VIDEO_PID: u8 = 0x40;
+const LATER_IDR_SLICE: &[u8] = b"\x65\x01\xe2\x22";
 
 /// Sends arbitrary video PES packets to a demuxer.
 struct Source {
     demuxer: Demuxer,
-    packet_count: usize,
+    writer: PesWriter,
 }
 
 impl Source {
     fn new() -> Self {
         let mut demuxer = Demuxer::new(Framing::ByteStream);
         demuxer.handle_input(&mux_frames(&[Codec::H264], &[])).unwrap();
-        Self { demuxer, packet_count: 0 }
+        Self { demuxer, writer: PesWriter::default() }
     }
 
     fn send_part(&mut self, time_us: Option<i64>, payload: &[u8]) -> Vec<SourceEvent> {
-        let mut body = vec![0x80, 0, 0];
-        if let Some(ticks) = time_us.map(convert_to_ticks) {
-            let field = 0x21_0001_0001 | (ticks >> 15) << 17 | (ticks & 0x7fff) << 1;
-            body = [&[0x80, 0x80, 5], &field.to_be_bytes()[3..]].concat();
-        }
-        body.extend(payload);
-        let length = u16::try_from(body.len()).unwrap_or(0).to_be_bytes();
-        let pes = [&[0, 0, 1, 0xe0][..], &length, &body].concat();
+        let input = self.writer.write_packet(0, time_us.map(|time| [time; 2]), true, payload);
+        self.demuxer.handle_input(&input).unwrap()
+    }
+
+    fn send_clock(&mut self, time_us: i64) -> Vec<SourceEvent> {
         let mut input = Vec::new();
-        for (index, chunk) in pes.chunks(PAYLOAD_BYTES).enumerate() {
-            let field_bytes = PAYLOAD_BYTES - chunk.len();
-            let control = if field_bytes == 0 { 0x10 } else { 0x30 } | self.packet_count as u8 & 15;
-            input.extend([0x47, u8::from(index == 0) << 6, VIDEO_PID, control]);
-            let field = [(field_bytes as u8).wrapping_sub(1), 0];
-            input.extend(field.into_iter().chain(std::iter::repeat(0xff)).take(field_bytes));
-            input.extend(chunk);
-            self.packet_count += 1;
-        }
+        Muxer::default().write_clock(time_us, false, &mut input);
         self.demuxer.handle_input(&input).unwrap()
     }
 
@@ -71,18 +59,18 @@ fn pictures_split_by_size_are_joined_also_after_many_that_were_not() {
 
 #[test]
 fn pictures_split_at_slices_are_joined_and_a_lost_part_costs_the_whole_picture() {
-    let parts = [join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]), join_units(&[IDR_SLICE])];
+    let parts = [join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]), join_units(&[LATER_IDR_SLICE])];
     for repeats_time in [false, true] {
         let (mut source, mut events) = (Source::new(), Vec::new());
         for number in 0..16 {
             let time_us = (number % 2 == 0 || repeats_time).then_some(number / 2 * 20_000);
             if [3, 10].contains(&number) {
-                source.packet_count += 1;
+                source.writer.packet_counts[0] += 1;
             } else {
                 events.extend(source.send_part(time_us, &parts[number as usize % 2]));
             }
         }
-        assert!(events.contains(&VIDEO_LOSS));
+        assert!(events.contains(&build_video_loss(LossCause::MissingPackets)));
         // Part 10 could also have been a third part of picture 4.
         let expected =
             [0, 2, 3, 6].map(|index| build_frame(0, index * 20_000, parts.concat().into()));
@@ -92,7 +80,7 @@ fn pictures_split_at_slices_are_joined_and_a_lost_part_costs_the_whole_picture()
 
 #[test]
 fn a_later_slice_continues_its_picture_although_it_has_the_time_of_the_next() {
-    let parts = [join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]), join_units(&[b"\x65\x01\xe2\x22"])];
+    let parts = [join_units(&[DELIMITER, SPS, PPS, IDR_SLICE]), join_units(&[LATER_IDR_SLICE])];
     let (mut source, mut events) = (Source::new(), Vec::new());
     for time_us in [0, 20_000, 40_000] {
         events.extend(source.send_part(Some(time_us), &parts[0]));
@@ -136,16 +124,33 @@ fn every_picture_from_ffmpeg_ends_before_the_next_one_starts() {
 }
 
 #[test]
-fn a_still_picture_is_released_after_one_whole_interval() {
+fn a_still_picture_is_released_once_the_clock_of_the_input_has_passed_it() {
     let (frames, mut source) = (build_pictures(&[500]), Source::new());
+    assert_eq!(source.send_clock(-200_000), []);
     assert_eq!(source.send_picture(&frames[0], usize::MAX), []);
-    assert_eq!(source.demuxer.handle_timeout(), []);
-    assert_eq!(source.demuxer.handle_timeout(), to_events(&frames));
+    assert_eq!(source.send_clock(-50_000), []);
+    assert_eq!(source.send_clock(50_000), to_events(&frames));
+    let events = source.send_part(None, &join_units(&[LATER_IDR_SLICE, DELIMITER]));
+    assert_eq!(events, [build_video_loss(LossCause::LateRemainder)]);
+}
+
+#[test]
+fn parameter_sets_in_a_packet_without_times_join_the_next_picture() {
+    let mut source = Source::new();
+    let parts = [join_units(&[SPS, PPS]), join_units(&[DELIMITER, IDR_SLICE])];
+    source.send_part(Some(0), &build_payload(Codec::H264, 10));
+    source.send_part(None, &parts[0]);
+    source.send_part(Some(70_000), &parts[1]);
+    let events = source.send_part(Some(90_000), &parts[1]);
+    assert_eq!(events, to_events(&[build_frame(0, 70_000, parts.concat().into())]));
 }
 
 #[test]
 fn parts_beyond_the_frame_limit_are_discarded() {
     let (frames, mut source) = (build_pictures(&[MAX_FRAME_BYTES, 10, 10]), Source::new());
     let events = frames.iter().flat_map(|frame| source.send_picture(frame, 60_000));
-    assert_eq!(Vec::from_iter(events), [VIDEO_LOSS, SourceEvent::Frame(frames[1].clone())]);
+    assert_eq!(
+        Vec::from_iter(events),
+        [build_video_loss(LossCause::OversizedFrame), SourceEvent::Frame(frames[1].clone())]
+    );
 }

@@ -1,9 +1,15 @@
 //! H.264 access units in Annex B format.
 
+mod black;
+mod parameter_sets;
+
 use h264_reader::annexb::AnnexBReader;
 use h264_reader::nal::sps::{ChromaFormat, PicOrderCntType, SeqParameterSet};
 use h264_reader::nal::{Nal, NalHeader, RefNal, UnitType};
 use h264_reader::push::NalFragmentHandler;
+use h264_reader::rbsp::BitRead;
+
+pub use self::parameter_sets::{ParameterSetCache, PictureOrder};
 
 const START_CODE: [u8; 4] = [0, 0, 0, 1];
 /// Announces a picture of any slice type.
@@ -11,6 +17,7 @@ const ACCESS_UNIT_DELIMITER: [u8; 2] = [0x09, 0xf0];
 const BASELINE_PROFILE_IDC: u8 = 66;
 /// The size of the largest decoded picture buffer.
 const MAX_REORDER_DEPTH: u32 = 16;
+const MAX_PICTURE_PIXELS: u32 = 4096;
 
 /// The NAL units of one picture, without start codes.
 #[derive(Clone, Debug, Default)]
@@ -37,28 +44,57 @@ fn get_unit_type(unit: &[u8]) -> Option<UnitType> {
     Some(NalHeader::new(*unit.first()?).ok()?.nal_unit_type())
 }
 
-/// Returns what follows the start code, if `bytes` starts at a NAL unit.
-pub fn strip_start_code(bytes: &[u8]) -> Option<&[u8]> {
-    let zero_count = bytes.iter().take_while(|byte| **byte == 0).count();
-    bytes[zero_count..].strip_prefix(&[1]).filter(|_| zero_count >= 2)
-}
-
-/// Returns whether `unit` is a slice whose `first_mb_in_slice` is not 0, which is coded as a 1 bit.
-pub fn is_continuation_slice(unit: &[u8]) -> bool {
+fn is_slice(unit: &[u8]) -> bool {
     matches!(
         get_unit_type(unit),
         Some(
             UnitType::SliceLayerWithoutPartitioningIdr
                 | UnitType::SliceLayerWithoutPartitioningNonIdr
         )
-    ) && unit.get(1).is_some_and(|byte| byte.leading_zeros() > 0)
+    )
 }
 
-/// Returns the offset of the start code of the first access unit delimiter.
-pub fn find_delimiter(bytes: &[u8]) -> Option<usize> {
-    let pattern = [0, 0, 1, ACCESS_UNIT_DELIMITER[0]];
-    let offset = bytes.windows(pattern.len()).position(|window| window == pattern)?;
-    Some(offset - usize::from(bytes[..offset].ends_with(&[0])))
+/// `unit` must not be empty.
+fn parse_unit(unit: &[u8]) -> RefNal<'_> {
+    RefNal::new(unit, &[], true)
+}
+
+/// Returns what follows the start code, if `bytes` starts at a NAL unit.
+pub fn strip_start_code(bytes: &[u8]) -> Option<&[u8]> {
+    let zero_count = bytes.iter().take_while(|byte| **byte == 0).count();
+    bytes[zero_count..].strip_prefix(&[1]).filter(|_| zero_count >= 2)
+}
+
+/// What a NAL unit says about the boundaries of access units (H.264, section 7.4.1.2.3).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UnitPosition {
+    /// Precedes all slices of its picture.
+    BeforePicture,
+    /// Precedes a slice, which need not be the first of its picture.
+    BeforeSlice,
+    FirstSlice,
+    LaterSlice,
+    Other,
+}
+
+impl UnitPosition {
+    /// `unit` needs only its first 2 bytes.
+    pub fn from_unit(unit: &[u8]) -> Self {
+        match get_unit_type(unit) {
+            Some(UnitType::AccessUnitDelimiter | UnitType::SEI) => Self::BeforePicture,
+            Some(
+                UnitType::SeqParameterSet
+                | UnitType::PicParameterSet
+                | UnitType::PrefixNALUnit
+                | UnitType::SubsetSeqParameterSet,
+            ) => Self::BeforeSlice,
+            _ if !is_slice(unit) => Self::Other,
+            _ => match parse_unit(unit).rbsp_bits().read_bit("first_mb_in_slice") {
+                Ok(true) => Self::FirstSlice,
+                _ => Self::LaterSlice,
+            },
+        }
+    }
 }
 
 impl AccessUnit {
@@ -98,19 +134,38 @@ impl AccessUnit {
     }
 
     pub fn has_picture(&self) -> bool {
-        self.is_keyframe() || self.has_unit(UnitType::SliceLayerWithoutPartitioningNonIdr)
+        self.find_first_slice().is_some()
+    }
+
+    fn find_first_slice(&self) -> Option<&[u8]> {
+        self.units.iter().map(Vec::as_slice).find(|unit| is_slice(unit))
     }
 
     /// Returns `None` unless the access unit has a valid SPS and a PPS.
     pub fn parse_format(&self) -> Option<VideoFormat> {
         let unit = self.iter_units(UnitType::SeqParameterSet).next()?;
-        let sps = SeqParameterSet::from_bits(RefNal::new(unit, &[], true).rbsp_bits()).ok()?;
+        let sps = SeqParameterSet::from_bits(parse_unit(unit).rbsp_bits()).ok()?;
         self.has_unit(UnitType::PicParameterSet).then(|| VideoFormat::from(&sps))
+    }
+}
+
+/// In pixels, at most `MAX_PICTURE_PIXELS` each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PictureSize {
+    width: u32,
+    height: u32,
+}
+
+impl Default for PictureSize {
+    fn default() -> Self {
+        Self { width: 1280, height: 720 }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VideoFormat {
+    /// The default if the SPS has an invalid or larger size.
+    pub size: PictureSize,
     /// The most frames that precede a frame in decode order and follow it in presentation order.
     pub reorder_depth: u32,
     pub is_8_bit_yuv420: bool,
@@ -125,37 +180,17 @@ impl From<&SeqParameterSet> for VideoFormat {
             None if matches!(sps.pic_order_cnt, PicOrderCntType::TypeTwo) => 0,
             None => sps.max_num_ref_frames,
         };
+        let size = match sps.pixel_dimensions() {
+            Ok((width @ 1..=MAX_PICTURE_PIXELS, height @ 1..=MAX_PICTURE_PIXELS)) => {
+                PictureSize { width, height }
+            }
+            _ => PictureSize::default(),
+        };
         Self {
+            size,
             reorder_depth: reorder_depth.min(MAX_REORDER_DEPTH),
             is_8_bit_yuv420: sps.chroma_info.chroma_format == ChromaFormat::YUV420
                 && sps.chroma_info.bit_depth_luma_minus8 == 0,
-        }
-    }
-}
-
-/// The latest parameter sets of an encoder that does not repeat them.
-#[derive(Default)]
-pub struct ParameterSetCache {
-    sequence_sets: Vec<Vec<u8>>,
-    picture_sets: Vec<Vec<u8>>,
-}
-
-impl ParameterSetCache {
-    /// Stores the parameter sets of `access_unit`, and inserts those that a keyframe lacks.
-    pub fn complete_access_unit(&mut self, access_unit: &mut AccessUnit) {
-        let mut insertion_index = 0;
-        for (unit_type, cached) in [
-            (UnitType::SeqParameterSet, &mut self.sequence_sets),
-            (UnitType::PicParameterSet, &mut self.picture_sets),
-        ] {
-            let has_type = |unit: &Vec<u8>| get_unit_type(unit) == Some(unit_type);
-            if let Some(index) = access_unit.units.iter().rposition(has_type) {
-                *cached = access_unit.iter_units(unit_type).cloned().collect();
-                insertion_index = index + 1;
-            } else if access_unit.is_keyframe() {
-                access_unit.units.splice(insertion_index..insertion_index, cached.iter().cloned());
-                insertion_index += cached.len();
-            }
         }
     }
 }

@@ -1,0 +1,109 @@
+//! Black IDR pictures in the Constrained Baseline profile, which are simple enough to write
+//! without an encoder.
+
+use std::io;
+
+use h264_reader::rbsp::{BitWrite, BitWriter, ByteWriter};
+
+use super::{AccessUnit, BASELINE_PROFILE_IDC, PictureSize};
+
+const SPS_HEADER: u8 = 0x67;
+const IDR_HEADER: u8 = 0x65;
+/// CAVLC with one slice group, and every other field 0.
+const PICTURE_PARAMETER_SET: [u8; 4] = [0x68, 0xce, 0x38, 0x80];
+const CONSTRAINED_BASELINE_FLAGS: u8 = 0xc0;
+/// Level 4 allows this many macroblocks, and level 5.1 those of 4K.
+const MAX_LEVEL_4_MACROBLOCKS: u32 = 8192;
+const MACROBLOCK_PIXELS: u32 = 16;
+const I_SLICE_TYPE: u32 = 7;
+const PCM_MACROBLOCK_TYPE: u32 = 25;
+/// `I_16x16` with DC prediction and no AC coefficients.
+const DC_MACROBLOCK_TYPE: u32 = 3;
+const BLACK_LUMA: u8 = 16;
+const NEUTRAL_CHROMA: u8 = 128;
+
+type UnitWriter<'a> = BitWriter<ByteWriter<&'a mut Vec<u8>>>;
+
+fn build_unit(header: u8, write_fields: impl FnOnce(&mut UnitWriter) -> io::Result<()>) -> Vec<u8> {
+    let mut unit = vec![header];
+    let mut bits = BitWriter::new(ByteWriter::new(&mut unit));
+    write_fields(&mut bits)
+        .and_then(|()| bits.write_rbsp_trailing_bits())
+        .expect("each value fits its field");
+    unit
+}
+
+fn write_values(bits: &mut UnitWriter, values: &[u32]) -> io::Result<()> {
+    values.iter().try_for_each(|value| bits.write_ue(*value))
+}
+
+impl PictureSize {
+    fn count_macroblocks(self) -> [u32; 2] {
+        [self.width, self.height].map(|pixels| pixels.div_ceil(MACROBLOCK_PIXELS))
+    }
+
+    fn write_sequence_set(self, bits: &mut UnitWriter) -> io::Result<()> {
+        let [column_count, row_count] = self.count_macroblocks();
+        let level_idc = if column_count * row_count <= MAX_LEVEL_4_MACROBLOCKS { 40 } else { 51 };
+        for byte in [BASELINE_PROFILE_IDC, CONSTRAINED_BASELINE_FLAGS, level_idc] {
+            bits.write::<8, _>(byte)?;
+        }
+        // The ID, `log2_max_frame_num_minus4`, `pic_order_cnt_type` and `max_num_ref_frames`.
+        write_values(bits, &[0, 0, 2, 1])?;
+        // No gaps in `frame_num`.
+        bits.write_bit(false)?;
+        write_values(bits, &[column_count - 1, row_count - 1])?;
+        // `frame_mbs_only_flag`, `direct_8x8_inference_flag` and `frame_cropping_flag`.
+        bits.write::<3, _>(0b111_u8)?;
+        let right_offset = (column_count * MACROBLOCK_PIXELS - self.width) / 2;
+        let bottom_offset = (row_count * MACROBLOCK_PIXELS - self.height) / 2;
+        write_values(bits, &[0, right_offset, 0, bottom_offset])?;
+        // A VUI with only a bitstream restriction, whose reorder depth of 0 lets a decoder show
+        // the picture at once.
+        bits.write::<11, _>(0b100_0000_0011_u16)?;
+        write_values(bits, &[0, 0, 15, 15, 0, 1])
+    }
+
+    /// The first macroblock holds black samples, and each other one is predicted from it.
+    fn write_slice(self, bits: &mut UnitWriter, idr_pic_id: u32) -> io::Result<()> {
+        // `first_mb_in_slice`, `slice_type` and the PPS ID.
+        write_values(bits, &[0, I_SLICE_TYPE, 0])?;
+        // `frame_num`.
+        bits.write::<4, _>(0_u8)?;
+        bits.write_ue(idr_pic_id)?;
+        // The two flags of `dec_ref_pic_marking`, and `slice_qp_delta`.
+        bits.write::<2, _>(0_u8)?;
+        bits.write_se(0)?;
+        bits.write_ue(PCM_MACROBLOCK_TYPE)?;
+        while bits.writer().is_none() {
+            bits.write_bit(false)?;
+        }
+        for sample in [BLACK_LUMA; 256].into_iter().chain([NEUTRAL_CHROMA; 128]) {
+            bits.write::<8, _>(sample)?;
+        }
+        let [column_count, row_count] = self.count_macroblocks();
+        for index in 1..column_count * row_count {
+            // With DC prediction of chroma, and `mb_qp_delta`.
+            write_values(bits, &[DC_MACROBLOCK_TYPE, 0, 0])?;
+            // The `coeff_token` of no coefficients has another code next to a PCM macroblock.
+            let is_next_to_pcm = index == 1 || index == column_count;
+            if is_next_to_pcm { bits.write::<6, _>(0b11_u8) } else { bits.write_bit(true) }?;
+        }
+        Ok(())
+    }
+}
+
+impl AccessUnit {
+    /// Returns only the parameter sets of a black picture.
+    pub fn build_black_format(size: PictureSize) -> Self {
+        let sequence_set = build_unit(SPS_HEADER, |bits| size.write_sequence_set(bits));
+        Self { units: vec![sequence_set, PICTURE_PARAMETER_SET.into()] }
+    }
+
+    /// Consecutive IDR pictures must differ in `idr_pic_id`.
+    pub fn build_black_picture(size: PictureSize, idr_pic_id: u32) -> Self {
+        let mut picture = Self::build_black_format(size);
+        picture.units.push(build_unit(IDR_HEADER, |bits| size.write_slice(bits, idr_pic_id)));
+        picture
+    }
+}

@@ -1,0 +1,72 @@
+//! Streams as their muxers write them.
+
+use super::*;
+
+fn assert_stream_intact(stream: &[u8]) {
+    let mut expected = decode_frames(stream);
+    let ingest = Ingest::receive_in_real_time(stream);
+    let is_skew = |warning: &IngestWarning| matches!(warning, IngestWarning::StreamSkew { .. });
+    assert!(ingest.warnings.iter().all(is_skew), "warnings={:?}", ingest.warnings);
+    // The end of the input does not prove that the last picture of a splitting muxer is complete.
+    let picture_count = ingest.published.iter().filter(|frame| frame.stream_index == 0).count();
+    assert!(picture_count + 1 >= expected[0].len(), "picture_count={picture_count}");
+    expected[0].truncate(picture_count);
+    assert_intact(&ingest.published, &expected);
+}
+
+#[test]
+fn streams_from_ffmpeg_arrive_intact() {
+    require_program!("ffmpeg");
+    for options in [
+        "",
+        "-c:a libopus -ac 2 -tune zerolatency -pes_payload_size 0",
+        "-b:a 24k -ar 44100 -muxdelay 1.4",
+        "-b:a 16k -pes_payload_size 60000 -muxdelay 3 -tune zerolatency",
+        "-b:v 300k -maxrate 300k -bufsize 300k -nal-hrd cbr -muxrate 1M -slices 3",
+        "-flags +ildct -s 160x96 -omit_video_pes_length 0 -metadata service_provider=other",
+        "-af aformat=channel_layouts=5.1(side)",
+        "-af aformat=channel_layouts=2.1",
+    ] {
+        eprintln!("options={options:?}");
+        assert_stream_intact(&encode_clip(options));
+    }
+}
+
+#[test]
+fn streams_from_gstreamer_arrive_intact() {
+    require_program!("gst-launch-1.0");
+    let x264 = "x264enc threads=1 key-int-max=25";
+    for (video, audio) in [
+        (format!("{x264} bframes=2 ! video/x-h264,profile=high"), "voaacenc ! aacparse"),
+        (
+            format!(
+                "{x264} tune=zerolatency option-string=slices=3 ! h264parse ! video/x-h264,alignment=nal"
+            ),
+            "opusenc",
+        ),
+        ("openh264enc gop-size=25 ! h264parse".into(), "voaacenc ! aacparse"),
+    ] {
+        let command = format!(
+            "gst-launch-1.0 -q mpegtsmux name=muxer ! fdsink
+            videotestsrc pattern=ball num-buffers=100
+            ! video/x-raw,format=I420,width=160,height=96,framerate=25/1 ! {video} ! queue ! muxer.
+            audiotestsrc num-buffers=200 samplesperbuffer=960
+            ! audio/x-raw,rate=48000,channels=2 ! {audio} ! queue ! muxer."
+        );
+        eprintln!("video={video:?} audio={audio:?}");
+        assert_stream_intact(&run_tool(&command, &[]).0);
+    }
+}
+
+#[test]
+fn codecs_without_a_stream_type_are_refused_or_reported() {
+    require_program!("ffmpeg");
+    let events = demux_frames(&encode_clip("-t 0.5 -c:v ffv1"));
+    let SourceEvent::Streams(streams) = &events[0] else { panic!("event={:?}", events[0]) };
+    assert!(streams.iter().any(|stream| stream.kind == TrackKind::Video && stream.codec.is_err()));
+
+    let warning = IngestWarning::UnknownStream { pid: 0x101, stream_type: 6 };
+    assert!(
+        demux_frames(&encode_clip("-t 0.5 -c:a flac")).contains(&SourceEvent::Warning(warning))
+    );
+}

@@ -1,0 +1,196 @@
+//! One increasing, piecewise linear function from an encoder's time to the session clock.
+//!
+//! Frames with equal presentation times get equal timestamps whatever the correction, which
+//! preserves lip sync, and reordered frames keep their presentation order.
+
+use std::collections::VecDeque;
+
+use super::IngestError;
+
+/// Longer than the 350 ms for which ffmpeg batches audio by default.
+const WINDOW_US: i64 = 500_000;
+/// Late arrival moves the mapping only after this many full windows, so that the backlog behind a
+/// stall keeps its old timestamps and expires.
+const CLOSED_WINDOW_COUNT: usize = 2;
+/// The delay for an encoder's buffering outlasts its cause by this many windows.
+const MAX_WINDOW_COUNT: usize = 20;
+/// The part of the delivery deadline that the slowest stream may lose inside the encoder.
+const MAX_STREAM_SKEW_US: i64 = 80_000;
+/// An older frame has too little of the delivery deadline left to cross a network.
+pub(super) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
+/// A larger error is corrected at once, a smaller one by slewing.
+const STEP_THRESHOLD_US: i64 = 50_000;
+/// Slewing changes intervals by at most 1 part in 500, ten times the drift of a poor oscillator.
+const SLEW_DIVISOR: i64 = 500;
+/// Timestamps never decrease, so a step back divides intervals by this until it is complete.
+const COMPRESSION_FACTOR: i64 = 16;
+/// A larger jump of the encoder's time is a discontinuity.
+pub(super) const MAX_JUMP_US: i64 = 2_000_000;
+/// Exceeds the 5 s that ffmpeg reads ahead while it probes a live input.
+const MAX_BURST_US: i64 = 10_000_000;
+const MAX_POINT_COUNT: usize = 1024;
+
+/// The transit, which is arrival time minus decode time, of the frames of `WINDOW_US`.
+#[derive(Default)]
+struct TransitWindow {
+    opened_at_us: i64,
+    min_us: i64,
+    max_us: i64,
+    /// The greatest fall of transit. An overloaded encoder, whose transit only rises, has none.
+    burst_us: i64,
+    /// The greatest lateness over `MAX_ARRIVAL_AGE_US` that buffering explains.
+    buffering_us: i64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Point {
+    pub encoder_us: i64,
+    pub session_us: i64,
+}
+
+/// The mapping of the streams whose times are related, between two discontinuities.
+pub(super) struct Timeline {
+    /// The decode time and arrival time of the first frame.
+    pub origin: Point,
+    /// The greatest decode time, and the latest arrival time.
+    pub frontier: Point,
+    /// Increasing in both coordinates, and never empty.
+    points: VecDeque<Point>,
+    /// The open window, then the closed ones.
+    windows: VecDeque<TransitWindow>,
+    /// The greatest burst that has ended, in the open window or the one before it.
+    ended_burst_us: i64,
+    is_stepping: bool,
+}
+
+impl Point {
+    fn offset_us(self) -> i64 {
+        self.session_us - self.encoder_us
+    }
+}
+
+impl Timeline {
+    /// The timestamps will be greater than `floor_us`.
+    pub fn new(origin: Point, floor_us: i64) -> Self {
+        // Other streams may start earlier than the first frame, and must also be above the floor.
+        let session_us = origin.session_us.max(floor_us + MAX_JUMP_US / SLEW_DIVISOR);
+        let earliest = Point {
+            encoder_us: origin.encoder_us - MAX_JUMP_US,
+            session_us: (session_us - MAX_JUMP_US).max(floor_us + 1),
+        };
+        let points = [earliest, Point { session_us, ..origin }].into();
+        Self {
+            origin,
+            frontier: origin,
+            points,
+            windows: VecDeque::new(),
+            ended_burst_us: 0,
+            is_stepping: false,
+        }
+    }
+
+    pub fn get_last_point(&self) -> Point {
+        self.points[self.points.len() - 1]
+    }
+
+    pub fn is_continuous(&self, arrival: Point) -> bool {
+        arrival.encoder_us >= self.frontier.encoder_us - MAX_JUMP_US
+            && arrival.offset_us() >= self.find_min_transit_us() - MAX_JUMP_US
+    }
+
+    /// Records that the input has reached a time, as far as that is possible in real time.
+    pub fn record_progress(&mut self, progress: Point) {
+        let encoder_us = progress.encoder_us.min(progress.session_us - self.find_min_transit_us());
+        self.frontier.encoder_us = self.frontier.encoder_us.max(encoder_us);
+    }
+
+    /// Returns whether the encoder's buffering explains why the frame is late: later frames have
+    /// preceded it, or a burst has just ended. A single stall shows neither.
+    pub fn record_arrival(&mut self, arrival: Point) -> Result<bool, IngestError> {
+        let (now_us, transit_us) = (arrival.session_us, arrival.offset_us());
+        let lead_us = self.origin.offset_us() - transit_us;
+        if lead_us > MAX_BURST_US + (now_us - self.origin.session_us) / 20 {
+            return Err(IngestError::FasterThanRealTime { lead_ms: lead_us / 1000 });
+        }
+        let open_burst_us = self.windows.front().map_or(0, |open| open.burst_us);
+        if now_us - self.frontier.session_us > MAX_STREAM_SKEW_US {
+            self.ended_burst_us = self.ended_burst_us.max(open_burst_us);
+        }
+        if self.windows.front().is_none_or(|open| now_us - open.opened_at_us >= WINDOW_US) {
+            self.ended_burst_us = open_burst_us;
+            self.windows.truncate(MAX_WINDOW_COUNT - 1);
+            let (opened_at_us, min_us, max_us) = (now_us, transit_us, transit_us);
+            let window = TransitWindow { opened_at_us, min_us, max_us, ..Default::default() };
+            self.windows.push_front(window);
+        }
+        self.frontier =
+            Point { encoder_us: self.frontier.encoder_us.max(arrival.encoder_us), ..arrival };
+        let explained_us = (self.frontier.encoder_us - arrival.encoder_us).max(self.ended_burst_us);
+        let lateness_us = transit_us - self.find_min_transit_us();
+        let is_buffered = explained_us > MAX_STREAM_SKEW_US
+            && lateness_us <= explained_us.min(MAX_JUMP_US) + MAX_ARRIVAL_AGE_US;
+        let window = &mut self.windows[0];
+        window.min_us = window.min_us.min(transit_us);
+        window.max_us = window.max_us.max(transit_us);
+        window.burst_us = window.burst_us.max(window.max_us - transit_us);
+        if is_buffered && lateness_us > MAX_ARRIVAL_AGE_US {
+            window.buffering_us = window.buffering_us.max(lateness_us);
+        }
+        Ok(is_buffered)
+    }
+
+    fn find_min_transit_us(&self) -> i64 {
+        let windows = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1);
+        windows.map(|window| window.min_us).min().unwrap_or(self.origin.offset_us())
+    }
+
+    /// Returns the delay that the encoder's buffering adds to the timestamps of all streams.
+    pub fn compute_delay_us(&self) -> i64 {
+        let pairs = self.windows.iter().zip(self.windows.iter().skip(1));
+        let recurring_bursts_us = pairs.map(|(next, window)| next.burst_us.min(window.burst_us));
+        let buffering_us = self.windows.iter().map(|window| window.buffering_us);
+        let skew_us = recurring_bursts_us.chain(buffering_us).max().unwrap_or(0);
+        (skew_us - MAX_STREAM_SKEW_US).clamp(0, MAX_JUMP_US)
+    }
+
+    /// Returns the difference of session time and encoder time that the mapping approaches.
+    pub fn compute_target_offset_us(&self) -> i64 {
+        self.find_min_transit_us() + self.compute_delay_us()
+    }
+
+    pub fn map_time(&mut self, encoder_us: i64) -> i64 {
+        if encoder_us > self.get_last_point().encoder_us {
+            self.append_point(encoder_us);
+        }
+        let index = self.points.partition_point(|point| point.encoder_us < encoder_us);
+        let next = self.points[index];
+        let Some(previous) = index.checked_sub(1).map(|index| self.points[index]) else {
+            return encoder_us + next.offset_us();
+        };
+        let fraction =
+            (next.encoder_us - encoder_us) as f64 / (next.encoder_us - previous.encoder_us) as f64;
+        next.session_us - (fraction * (next.session_us - previous.session_us) as f64).round() as i64
+    }
+
+    fn append_point(&mut self, encoder_us: i64) {
+        let last = self.get_last_point();
+        let interval_us = encoder_us - last.encoder_us;
+        let error_us = self.compute_target_offset_us() - last.offset_us();
+        self.is_stepping |=
+            error_us.abs() > STEP_THRESHOLD_US || self.windows.len() <= CLOSED_WINDOW_COUNT;
+        let correction_us = if self.is_stepping {
+            error_us.max((interval_us / COMPRESSION_FACTOR).max(1) - interval_us)
+        } else {
+            error_us.clamp(-interval_us / SLEW_DIVISOR, interval_us / SLEW_DIVISOR)
+        };
+        self.is_stepping &= correction_us != error_us;
+        let offset_us = last.offset_us() + correction_us;
+        let build_point = |encoder_us| Point { encoder_us, session_us: encoder_us + offset_us };
+        // The frames of other streams within the interval need the whole of a forward step.
+        if correction_us > STEP_THRESHOLD_US && interval_us > 1 {
+            self.points.push_back(build_point(last.encoder_us + 1));
+        }
+        self.points.push_back(build_point(encoder_us));
+        self.points.drain(..self.points.len().saturating_sub(MAX_POINT_COUNT));
+    }
+}

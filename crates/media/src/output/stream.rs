@@ -1,0 +1,205 @@
+//! The frames of one track of an output: its own while they may be shown, else black or silence.
+
+use bytes::Bytes;
+use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::TrackKind;
+
+use super::PRESENTATION_DELAY_US;
+use super::decode_time::{DecodeTimeGenerator, MIN_INTERVAL_US};
+use super::filler::Filler;
+use super::gate::{EditGate, WithholdReason};
+use crate::codec::Codec;
+use crate::codec::audio::{detect_audio_codec, parse_audio_duration_us};
+use crate::codec::h264::AccessUnit;
+use crate::ingest::SourceFrame;
+
+/// A picture without a successor turns black after this. It covers the repair of a failed relay,
+/// because video resumes from black only at a keyframe.
+pub(super) const MAX_HOLD_US: i64 = 2_000_000;
+/// No frame is delivered later than this after its timestamp.
+const DEADLINE_US: i64 = DELIVERY_DEADLINE.as_micros() as i64;
+/// The length of an audio PES packet must fit 16 bits, with its headers.
+const MAX_AUDIO_FRAME_BYTES: usize = 64_000;
+
+pub(super) struct OutputFrame {
+    pub codec: Codec,
+    pub keyframe: bool,
+    pub frame: SourceFrame,
+}
+
+/// All times are session timestamps.
+pub(super) struct OutputStream {
+    index: usize,
+    pub kind: TrackKind,
+    gate: EditGate,
+    decode_times: DecodeTimeGenerator,
+    /// `None` until a frame shows the track's format.
+    filler: Option<Filler>,
+    /// The time of the next black or silent frame, unless a frame of the track precedes it.
+    fill_at_us: Option<i64>,
+    is_filling: bool,
+    /// The greatest time of a frame in the output.
+    newest_us: i64,
+    /// How far the publisher's session clock is behind this host's.
+    clock_lag_us: i64,
+    pub frames: Vec<OutputFrame>,
+}
+
+impl OutputStream {
+    pub fn new(index: usize, kind: TrackKind) -> Self {
+        Self {
+            index,
+            kind,
+            gate: EditGate::new(kind),
+            decode_times: DecodeTimeGenerator::default(),
+            filler: None,
+            fill_at_us: None,
+            is_filling: false,
+            newest_us: 0,
+            clock_lag_us: 0,
+            frames: Vec::new(),
+        }
+    }
+
+    /// Returns the codec, if the stream has started and its codec is known.
+    pub fn find_codec(&self) -> Option<Codec> {
+        let video_codec = (self.kind == TrackKind::Video).then_some(Codec::H264);
+        self.fill_at_us.and(self.filler.as_ref().map(|filler| filler.codec).or(video_codec))
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.newest_us > 0
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        now_us: i64,
+        metadata: &FrameMetadata,
+        payload: &Bytes,
+    ) -> Result<Codec, WithholdReason> {
+        let timestamp_us = metadata.timestamp_us.0.min(i64::MAX.cast_unsigned() / 2).cast_signed();
+        self.clock_lag_us = (now_us - timestamp_us - i64::from(metadata.delay_us)).max(0);
+        let result = match self.kind {
+            TrackKind::Audio => self.write_audio_frame(timestamp_us, metadata, payload),
+            TrackKind::Video => self.write_video_frame(timestamp_us, metadata, payload),
+        };
+        if let Err(WithholdReason::Edited(_)) = result {
+            self.hide_content(timestamp_us);
+        }
+        if result.is_err() && (self.is_filling || !metadata.edits.is_empty()) {
+            self.fill_until(timestamp_us);
+        }
+        result
+    }
+
+    fn write_audio_frame(
+        &mut self,
+        timestamp_us: i64,
+        metadata: &FrameMetadata,
+        payload: &Bytes,
+    ) -> Result<Codec, WithholdReason> {
+        if let Some(filler) = Filler::from_audio_frame(payload) {
+            if let Some(old) = self.filler.as_ref().filter(|old| old.codec == filler.codec)
+                && self.is_filling
+            {
+                self.fill_until(timestamp_us - old.interval_us / 2);
+            }
+            self.filler = Some(filler);
+        }
+        self.gate.admit_audio_frame(metadata)?;
+        let codec = detect_audio_codec(payload).filter(|_| payload.len() <= MAX_AUDIO_FRAME_BYTES);
+        let codec = codec.ok_or(WithholdReason::UnsupportedPayload)?;
+        self.write_frame(timestamp_us, codec, true, payload.clone());
+        let duration_us = parse_audio_duration_us(payload).unwrap_or(0);
+        (self.fill_at_us, self.is_filling) = (Some(self.newest_us + duration_us), false);
+        Ok(codec)
+    }
+
+    fn write_video_frame(
+        &mut self,
+        timestamp_us: i64,
+        metadata: &FrameMetadata,
+        payload: &Bytes,
+    ) -> Result<Codec, WithholdReason> {
+        self.fill_at_us.get_or_insert(timestamp_us + MAX_HOLD_US);
+        let access_unit = AccessUnit::parse(payload);
+        let format = access_unit.parse_format();
+        if let Some(format) = format.filter(|format| {
+            !self.filler.as_ref().is_some_and(|filler| filler.has_size(format.size))
+        }) {
+            self.filler = Some(Filler::from_size(format.size));
+        }
+        // The publisher's keyframe flag may also mark a picture that does not end prediction.
+        let format = format.filter(|_| access_unit.is_keyframe());
+        self.gate.admit_video_frame(metadata, format.is_some(), access_unit.has_picture())?;
+        if let Some(format) = format {
+            self.decode_times.handle_keyframe(format.reorder_depth);
+        }
+        let payload = access_unit.to_annex_b().into();
+        self.write_frame(timestamp_us, Codec::H264, format.is_some(), payload);
+        (self.fill_at_us, self.is_filling) = (Some(self.newest_us + MAX_HOLD_US), false);
+        Ok(Codec::H264)
+    }
+
+    /// Ends the hold of the latest picture at `since_us`, or starts the stream there. Video of an
+    /// unknown size first waits for a keyframe, as there is no picture to hide yet.
+    pub fn hide_content(&mut self, since_us: i64) {
+        let wait_us = match self.kind {
+            TrackKind::Video if self.filler.is_none() => MAX_HOLD_US,
+            _ => 0,
+        };
+        if !self.is_filling {
+            let time_us = since_us.saturating_add(wait_us).max(self.newest_us + MIN_INTERVAL_US);
+            let fill_at_us = self.fill_at_us.get_or_insert(time_us);
+            if self.kind == TrackKind::Video {
+                *fill_at_us = time_us.min(*fill_at_us);
+            }
+        }
+    }
+
+    /// Fills the time for which no frame of the track can arrive any more.
+    pub fn handle_timeout(&mut self, now_us: i64) {
+        self.fill_until(now_us - self.clock_lag_us - DEADLINE_US);
+    }
+
+    /// Keeps a step of this host's clock from ending the hold of a picture.
+    pub fn handle_clock_step(&mut self, step_us: i64) {
+        if let Some(fill_at_us) = self.fill_at_us.as_mut().filter(|_| !self.is_filling) {
+            *fill_at_us = fill_at_us.saturating_add(step_us);
+        }
+    }
+
+    /// Gives a stream that has started without a known format the default one.
+    pub fn assume_format(&mut self) {
+        if self.fill_at_us.is_some() {
+            self.filler.get_or_insert_with(|| Filler::create_default(self.kind));
+        }
+    }
+
+    fn fill_until(&mut self, end_us: i64) {
+        while let Some(fill_at_us) = self.fill_at_us.filter(|time_us| *time_us <= end_us) {
+            if self.kind == TrackKind::Video {
+                self.assume_format();
+                self.gate.handle_black_picture();
+                self.decode_times.handle_keyframe(0);
+            }
+            let Some(filler) = &mut self.filler else { return };
+            // A reader that has stalled gets no backlog.
+            let time_us = if end_us - fill_at_us > DEADLINE_US { end_us } else { fill_at_us };
+            (self.fill_at_us, self.is_filling) = (Some(time_us + filler.interval_us), true);
+            let (codec, payload) = (filler.codec, filler.take_frame());
+            self.write_frame(time_us, codec, true, payload);
+        }
+    }
+
+    fn write_frame(&mut self, timestamp_us: i64, codec: Codec, keyframe: bool, payload: Bytes) {
+        self.newest_us = self.newest_us.max(timestamp_us);
+        let time_us = timestamp_us + PRESENTATION_DELAY_US;
+        let decode_time_us = self.decode_times.generate_decode_time(time_us);
+        let presentation_time_us = time_us.max(decode_time_us);
+        let frame =
+            SourceFrame { stream_index: self.index, presentation_time_us, decode_time_us, payload };
+        self.frames.push(OutputFrame { codec, keyframe, frame });
+    }
+}

@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { retryAssertion } from "../support/wait.js";
+import {
+  H264_OPTIONS,
+  LOW_DELAY_OPTIONS,
+  probeRecording,
+  runTool,
+  startRecording,
+} from "./ffmpeg.js";
+import { EncoderSession, buildApiUrl } from "./session.js";
+
+const TRACKS = ["camera", "voice"];
+const SOURCES = "color=white:size=160x90:rate=25,realtime;sine=sample_rate=48000,arealtime";
+const TICKS_PER_SECOND = 90_000;
+
+function startEncoder(session) {
+  return session.startFfmpeg(`-filter_complex ${SOURCES} ${H264_OPTIONS} ${LOW_DELAY_OPTIONS}
+    -c:a libopus -ac 2 -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+}
+
+function decodeRecording(bytes, options) {
+  return [...runTool(`ffmpeg -v error -f mpegts -i - ${options} -`, bytes).stdout];
+}
+
+/** Returns the mean luma of each picture. */
+function decodeLuma(bytes) {
+  return decodeRecording(bytes, "-fps_mode passthrough -s 1x1 -pix_fmt gray -f rawvideo");
+}
+
+function getBytes(recording) {
+  return Buffer.concat(recording.chunks.map(({ data }) => data));
+}
+
+function waitForLuma(recording, expected) {
+  return retryAssertion(() => assert.equal(decodeLuma(getBytes(recording)).at(-1), expected));
+}
+
+test("a recording that starts under blank and mute has both tracks in their formats", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const blankId = await session.submitEdit("camera", { type: "blank" });
+  const muteId = await session.submitEdit("voice", { type: "mute" });
+  await startEncoder(session);
+  await session.waitForFrames(TRACKS, 5);
+  const localUrl = buildApiUrl(session.publisher, `/v1/output/${session.publisher.name}`);
+  const recordings = await Promise.all([session.buildOutputUrl(), localUrl].map(startRecording));
+  await session.waitForFrames(TRACKS, 40);
+  for (const bytes of recordings.map(getBytes)) {
+    const formats = probeRecording(bytes).streams.map((stream) => [
+      stream.codec_name,
+      stream.width,
+    ]);
+    assert.deepEqual(formats, [
+      ["h264", 160],
+      ["opus", undefined],
+    ]);
+    assert.deepEqual(new Set(decodeLuma(bytes)), new Set([0]));
+    assert.deepEqual(new Set(decodeRecording(bytes, "-f s8")), new Set([0]));
+  }
+  assert(TRACKS.every((name) => session.frames[name].every(({ payload }) => payload.length === 0)));
+
+  await session.submitEdit("voice", { type: "clear", edit_id: muteId });
+  await session.submitEdit("camera", { type: "clear", edit_id: blankId });
+  await session.waitForFrames(TRACKS, 25);
+  for (const recording of recordings) {
+    await waitForLuma(recording, 255);
+    assert(decodeRecording(recording.stop(), "-f s8").some((sample) => sample !== 0));
+  }
+});
+
+/** Returns the seconds from the last white picture to the first black one after it. */
+function measureHoldS(bytes) {
+  const pictures = probeRecording(bytes).packets.filter((packet) => packet.stream_index === 0);
+  const index = decodeLuma(bytes).lastIndexOf(255);
+  return (pictures[index + 1].pts - pictures[index].pts) / TICKS_PER_SECOND;
+}
+
+test("the output turns black when its source stops or is removed", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
+  const encoder = await startEncoder(session);
+  await session.waitForFrames(TRACKS, 25);
+  await waitForLuma(recording, 255);
+  await encoder.stop("SIGKILL");
+  await waitForLuma(recording, 0);
+  assert.equal(measureHoldS(getBytes(recording)), 2);
+
+  await startEncoder(session);
+  await waitForLuma(recording, 255);
+  const track = `${session.publisher.name}/camera`;
+  await session.cluster.submitChange([{ op: "unsubscribe", host: session.subscriber.name, track }]);
+  await waitForLuma(recording, 0);
+  assert(measureHoldS(recording.stop()) < 2);
+});
