@@ -23,7 +23,7 @@ pub use floor::{Floor, FloorState, StorageSummary};
 pub use gateway::*;
 pub use leader::*;
 pub use loss_attribution::{LossSource, attribute_packet_loss};
-pub use preview::preview_change;
+pub use preview::{Preview, preview_change};
 pub use rate_limit::{RateLimit, RateLimiter};
 pub use rollback_guard::{RollbackGuard, find_session_with_hosts, has_reporting_host};
 pub use rules::RulesVersion;

@@ -24,6 +24,8 @@ use crate::runtime_thread::RuntimeThread;
 
 /// How long requests in progress may take at shutdown. Event feeds never end by themselves.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Frees the response of a client that has stopped reading.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct ServerConfig {
@@ -54,7 +56,8 @@ impl<S: ReplicatedState> ReplicaServer<S> {
                 .with_context(|| format!("--listen {listen_address} requires --advertise"))?,
         };
         let listener = bind_tcp_listener(*listen_address)?;
-        let http_server = HttpServer::new(Some(group.tls.create_server_config()?))?;
+        let mut http_server = HttpServer::new(Some(group.tls.create_server_config()?))?;
+        http_server.write_timeout = Some(WRITE_TIMEOUT);
         let disk = Disk::open_on_platform(data_directory, *platform)?;
         let key = GroupKey::new(&group.group_key);
         let consensus_thread = RuntimeThread::start("consensus")?;

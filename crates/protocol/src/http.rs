@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
-use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::path::ErrorKind;
+use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -20,6 +22,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use crate::api::Problem;
 use crate::keys::Secret;
 use crate::limits::MAX_REQUEST_BYTES;
+use crate::parse_error::{JsonError, describe_data_error, parse_json};
 
 pub const OPENMETRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -60,6 +63,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for ApiJson<T> {
     }
 }
 
+/// A request extension that receives the size of the body as it grows, and may refuse it.
+/// The size returns to 0 when a refused body is freed.
+#[derive(Clone)]
+pub struct BodyMeter(pub Arc<dyn Fn(usize) -> Result<(), Problem> + Send + Sync>);
+
 /// A request body that is not yet parsed.
 pub struct ApiBody(pub Vec<u8>);
 
@@ -67,21 +75,23 @@ impl<S: Send + Sync> FromRequest<S> for ApiBody {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        read_body(request.into_body()).await.map(Self)
+        let meter = request.extensions().get().cloned();
+        read_body(request.into_body(), meter).await.map(Self)
     }
 }
 
 impl ApiBody {
     pub fn parse_json<T: DeserializeOwned>(self) -> Result<T, Problem> {
         let text = self.0.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.0);
-        Json::from_bytes(text).map(|Json(value)| value).map_err(|rejection| {
-            Problem::new(rejection.status().as_u16(), "invalid_body", rejection.body_text())
+        parse_json("body", text).map_err(|error| {
+            let status = if matches!(error, JsonError::Syntax(_)) { 400 } else { 422 };
+            Problem::new(status, "invalid_body", error)
         })
     }
 }
 
 /// Reads at most [`MAX_REQUEST_BYTES`].
-async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
+async fn read_body(body: Body, meter: Option<BodyMeter>) -> Result<Vec<u8>, Problem> {
     let mut chunks = body.into_data_stream();
     let mut bytes = Vec::new();
     loop {
@@ -92,10 +102,18 @@ async fn read_body(body: Body) -> Result<Vec<u8>, Problem> {
         let Some(chunk) = chunk.map_err(|error| Problem::new(400, "invalid_body", error))? else {
             return Ok(bytes);
         };
-        if bytes.len() + chunk.len() > MAX_REQUEST_BYTES {
-            discard_body(chunks).await;
+        let length = bytes.len() + chunk.len();
+        let admission = if length > MAX_REQUEST_BYTES {
             let detail = format!("request body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
-            return Err(Problem::new(413, "request_too_large", detail));
+            Err(Problem::new(413, "request_too_large", detail))
+        } else {
+            meter.as_ref().map_or(Ok(()), |meter| meter.0(length))
+        };
+        if let Err(problem) = admission {
+            drop(bytes);
+            meter.map_or(Ok(()), |meter| meter.0(0))?;
+            discard_body(chunks).await;
+            return Err(problem);
         }
         bytes.extend_from_slice(&chunk);
     }
@@ -114,18 +132,43 @@ pub struct ApiPath<T>(pub T);
 
 impl From<PathRejection> for Problem {
     fn from(rejection: PathRejection) -> Self {
-        Self::new(rejection.status().as_u16(), "invalid_path", rejection.body_text())
+        let kind = match &rejection {
+            PathRejection::FailedToDeserializePathParams(error) => Some(error.kind()),
+            _ => None,
+        };
+        let detail = match kind {
+            Some(
+                ErrorKind::ParseError { value, .. }
+                | ErrorKind::ParseErrorAtIndex { value, .. }
+                | ErrorKind::ParseErrorAtKey { value, .. },
+            ) => format!("path segment={value:?} must be an integer of at least 0"),
+            Some(ErrorKind::InvalidUtf8InPathParam { key }) => {
+                format!("path parameter {key} must be percent-encoded UTF-8")
+            }
+            _ => rejection.body_text(),
+        };
+        Self::new(rejection.status().as_u16(), "invalid_path", detail)
     }
 }
 
 /// Query parameters.
-#[derive(FromRequestParts)]
-#[from_request(via(axum::extract::Query), rejection(Problem))]
 pub struct ApiQuery<T>(pub T);
 
-impl From<QueryRejection> for Problem {
-    fn from(rejection: QueryRejection) -> Self {
-        Self::new(400, "invalid_query", rejection.body_text())
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for ApiQuery<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let query = parts.uri.query().unwrap_or_default().as_bytes();
+        let deserializer = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query));
+        serde_path_to_error::deserialize(deserializer).map(Self).map_err(|error| {
+            let document = form_urlencoded::parse(query).collect();
+            let message = error.inner().to_string();
+            Problem::new(
+                400,
+                "invalid_query",
+                describe_data_error("query", &document, error.path(), &message),
+            )
+        })
     }
 }
 

@@ -18,6 +18,7 @@ pub mod manifest;
 pub mod measurement;
 pub mod name;
 pub mod operation;
+pub mod parse_error;
 pub mod plan;
 pub mod proxy;
 pub mod route;

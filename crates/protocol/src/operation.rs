@@ -1,6 +1,6 @@
 //! The operations of which a manifest change consists.
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::layout::Layout;
@@ -35,7 +35,6 @@ pub enum Operation {
     AddTrack {
         track: String,
         kind: TrackKind,
-        #[serde(deserialize_with = "deserialize_bitrate")]
         bitrate_bps: u64,
         #[serde(default)]
         renditions: Vec<Rendition>,
@@ -43,7 +42,6 @@ pub enum Operation {
     /// Replaces the declared bitrates of an existing track.
     UpdateTrack {
         track: String,
-        #[serde(deserialize_with = "deserialize_bitrate")]
         bitrate_bps: u64,
         #[serde(default)]
         renditions: Vec<Rendition>,
@@ -80,10 +78,4 @@ pub enum Operation {
     TakeScene {
         name: String,
     },
-}
-
-/// Names the field in its error, which serde does not do inside an internally tagged enum.
-fn deserialize_bitrate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    u64::deserialize(deserializer)
-        .map_err(|error| de::Error::custom(format!("bitrate_bps: {error}")))
 }

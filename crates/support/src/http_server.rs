@@ -53,6 +53,8 @@ pub struct HttpServer {
     pub tls: Option<Arc<rustls::ServerConfig>>,
     /// Limits the TLS handshake, the headers of each request, and the idle time before them.
     pub header_timeout: Duration,
+    /// On Linux, closes a connection whose peer has accepted no data for this long.
+    pub write_timeout: Option<Duration>,
     pub max_connections: usize,
     /// Per IPv4 address or IPv6 /64 prefix. Loopback is exempt, for a local reverse proxy.
     pub max_connections_per_source: usize,
@@ -70,6 +72,7 @@ impl HttpServer {
         Ok(Self {
             tls,
             header_timeout: HEADER_TIMEOUT,
+            write_timeout: None,
             max_connections: max_connections as usize,
             max_connections_per_source: 4096,
             is_local_peer: IpAddr::is_loopback,
@@ -138,6 +141,10 @@ impl HttpServer {
         shutdown: CancellationToken,
     ) -> anyhow::Result<()> {
         let local_ip = LocalIp(stream.local_addr()?.ip().to_canonical());
+        #[cfg(target_os = "linux")]
+        if self.write_timeout.is_some() {
+            SockRef::from(&stream).set_tcp_user_timeout(self.write_timeout)?;
+        }
         let stream =
             timeout(self.header_timeout, self.negotiate_tls(stream, handshake_permit)).await??;
         if self.tls.is_some() && matches!(stream, Either::Right(_)) && !self.is_local(peer) {
@@ -156,6 +163,8 @@ impl HttpServer {
             .timer(TokioTimer::new())
             .header_read_timeout(self.header_timeout)
             .max_buf_size(MAX_HEADER_BYTES)
+            // Sends a body from its own buffer, instead of from a copy.
+            .writev(true)
             .serve_connection(TokioIo::new(stream), service);
         let mut connection = pin!(connection.with_upgrades());
         if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {

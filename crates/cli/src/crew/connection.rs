@@ -7,6 +7,7 @@ use clap::Args;
 use trackmesh_client::DirectorClient;
 use trackmesh_lab::cluster::ClusterDescription;
 use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::parse_error::parse_json;
 use trackmesh_protocol::units::HumanDuration;
 use trackmesh_protocol::validation::validate_name;
 use trackmesh_support::{read_secret_file, read_text_file};
@@ -93,6 +94,6 @@ impl Connection {
 
 fn read_cluster_file(path: &Path) -> anyhow::Result<ClusterDescription> {
     let path = if path.is_dir() { &path.join("cluster.json") } else { path };
-    serde_json::from_str(&read_text_file(path)?)
+    parse_json("the file", read_text_file(path)?.as_bytes())
         .with_context(|| format!("invalid cluster file {path:?}"))
 }

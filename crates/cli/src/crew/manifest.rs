@@ -137,8 +137,8 @@ pub async fn run_manifest_command(
                 expected_version == version,
                 "expected_version={expected_version} differs from the current version={version}"
             );
-            if operations.is_empty() {
-                let response = ChangeResponse { version, fits: None, plan: None };
+            if operations.is_empty() && !options.dry_run {
+                let response = ChangeResponse { version, ..ChangeResponse::default() };
                 return output.print_result(&ChangeReport { operations, response }, format_change);
             }
             (operations, options)

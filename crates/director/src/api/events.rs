@@ -3,6 +3,7 @@
 //! A feed holds no queue. When its reader is ready, it compares the session that it reported
 //! last with the current one, so a slow reader costs constant memory and delays nobody.
 
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const MAX_FEEDS: usize = 8192;
 /// Does not apply to administrators, who may follow every session.
 const MAX_FEEDS_PER_TOKEN: usize = 128;
+
+type Events = Box<dyn Iterator<Item = SessionEvent> + Send>;
 
 struct EventFeed {
     _permit: Permit<[u8; 32]>,
@@ -73,7 +76,7 @@ fn acquire_feed_permit(api: &ApiState, caller: &Caller) -> Result<Permit<[u8; 32
 
 impl EventFeed {
     /// Returns `None` at the end of the feed.
-    async fn wait_for_events(&mut self) -> Option<Vec<SessionEvent>> {
+    async fn wait_for_events(&mut self) -> Option<Events> {
         let previous = self.reported.take()?;
         tokio::select! {
             result = self.updates.changed() => result.ok()?,
@@ -86,7 +89,7 @@ impl EventFeed {
             self.reported = None;
         }
         match &self.reported {
-            None => Some(vec![SessionEvent::SessionEnded]),
+            None => Some(Box::new(iter::once(SessionEvent::SessionEnded))),
             Some(_) if is_revoked => None,
             Some(current) => Some(list_events(&previous, current)),
         }
@@ -111,15 +114,18 @@ fn create_synchronized_event(session: &Session) -> SessionEvent {
     }
 }
 
-fn list_events(previous: &Session, current: &Session) -> Vec<SessionEvent> {
+fn list_events(previous: &Session, current: &Arc<Session>) -> Events {
     let previous_version = previous.manifest.version;
     if current.manifest.version > previous_version
         && current.history.get(previous_version + 1).is_none()
     {
-        return vec![create_synchronized_event(current)];
+        return Box::new(iter::once(create_synchronized_event(current)));
     }
-    let changes = (current.history.list_after(previous_version))
-        .map(|record| SessionEvent::ManifestChanged(describe_change(record)));
+    // A change is unpacked only when the reader is ready for it.
+    let session = current.clone();
+    let changes = (previous_version + 1..=current.manifest.version).filter_map(move |version| {
+        Some(SessionEvent::ManifestChanged(describe_change(session.history.get(version)?)))
+    });
     let hosts =
         current.manifest.hosts.iter().filter_map(|(id, host)| {
             let (state, incarnation) = get_host_state(current, *id);
@@ -137,5 +143,5 @@ fn list_events(previous: &Session, current: &Session) -> Vec<SessionEvent> {
                 != Some(record.edit.verdict)
         })
         .map(|record| SessionEvent::EditChanged(describe_edit(record)));
-    changes.chain(hosts).chain(plan).chain(edits).collect()
+    Box::new(changes.chain(Vec::from_iter(hosts.chain(plan).chain(edits))))
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request, State};
 use serde::Deserialize;
-use trackmesh_director_core::{Action, ChangeRecord, Response};
+use trackmesh_director_core::{Action, ChangeRecord, Preview, Response};
 use trackmesh_protocol::api::{
     ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
 };
@@ -103,7 +103,7 @@ async fn process_change(
     };
     match api.driver.submit_with_token(action, token_hash).await? {
         Response::Changed { version } => {
-            Ok(Json(ChangeResponse { version, fits: None, plan: None }))
+            Ok(Json(ChangeResponse { version, ..ChangeResponse::default() }))
         }
         response => unreachable!("ChangeManifest returned response={response:?}"),
     }
@@ -147,11 +147,11 @@ async fn preview_change(
 ) -> Result<ChangeResponse, Problem> {
     let session = access.read_session(api).await?;
     let version = session.manifest.version;
-    let (manifest, plan) =
+    let Preview { manifest, plan, assumed_uplinks } =
         api.driver.preview_change(session, change.operations, change.expected_version).await?;
     let plan = describe_plan(&manifest, &plan);
     let fits = plan.degradations.shed.is_empty() && plan.degradations.downgraded.is_empty();
-    Ok(ChangeResponse { version, fits: Some(fits), plan: Some(plan) })
+    Ok(ChangeResponse { version, fits: Some(fits), plan: Some(plan), assumed_uplinks })
 }
 
 pub(super) fn describe_change(record: &ChangeRecord) -> HistoryEntry {

@@ -7,6 +7,7 @@ mod events;
 mod idempotency;
 mod invitations;
 mod manifest;
+mod memory;
 mod metrics;
 mod plan;
 mod problem;
@@ -103,6 +104,7 @@ pub fn create_router(
         .routes(routes!(replica::get_health))
         .routes(routes!(replica::get_readiness))
         .routes(routes!(metrics::get_metrics))
+        .route_layer(from_fn_with_state(memory::MemoryBudget::default(), memory::meter_bodies))
         .route_layer(from_fn_with_state(state.metrics.clone(), metrics::record_request))
         .route_layer(
             (CompressionLayer::new().quality(CompressionLevel::Fastest))

@@ -15,13 +15,11 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, Command, CommandError, CommandResult, DirectorState, ForwardedReport, Measurements,
-    Response, Session, SessionClock, SessionId, SessionShard, preview_change,
+    Preview, Response, Session, SessionClock, SessionId, SessionShard, preview_change,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
-use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::operation::Operation;
-use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use self::admission::Admission;
@@ -168,7 +166,7 @@ impl Driver {
         session: Arc<Session>,
         operations: Vec<Operation>,
         expected_version: Option<u64>,
-    ) -> Result<(Manifest, Plan), SubmitError> {
+    ) -> Result<Preview, SubmitError> {
         let worker = self.inner.preview_workers.clone().acquire_owned();
         let worker = tokio::time::timeout(PREVIEW_QUEUE_TIMEOUT, worker).await.map_err(|_| {
             ConsensusError::Unavailable(format!(

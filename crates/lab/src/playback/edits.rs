@@ -34,7 +34,10 @@ pub(super) async fn submit_edits(playback: Arc<Playback>, client: DirectorClient
                     && let Some((delay_us, clear)) = tracker.record_verdict(command, edit_id, verdict)
                 {
                     let time_us = playback.get_workload_time_us() + delay_us;
-                    schedule.extend([create_entry((time_us, clear))]);
+                    // A publisher that is down at the end of the timeline does not return.
+                    if delay_us == 0 || time_us <= playback.workload.end_us {
+                        schedule.extend([create_entry((time_us, clear))]);
+                    }
                 }
                 continue;
             }

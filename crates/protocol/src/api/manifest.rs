@@ -104,7 +104,7 @@ impl From<Vec<Operation>> for ChangeRequest {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ChangeResponse {
     /// The saved version or, after a dry run, the unchanged current version.
     pub version: u64,
@@ -114,6 +114,27 @@ pub struct ChangeResponse {
     /// Only after a dry run: the plan that would result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanView>,
+    /// Only after a dry run: the hosts that `plan` includes although they are not up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub assumed_uplinks: Vec<AssumedUplink>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AssumedUplink {
+    pub host: String,
+    pub uplink_bps: u64,
+    pub source: UplinkSource,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UplinkSource {
+    /// The `uplink_bps` of the host in the manifest.
+    Stated,
+    /// The estimate from when the host was last up.
+    LastKnown,
+    /// Nothing is known about the host's uplink.
+    Default,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -17,7 +17,14 @@ async fn start_server(configure: impl FnOnce(&mut HttpServer)) -> (SocketAddr, O
     let hold_socket = async |upgrade: WebSocketUpgrade| {
         upgrade.on_upgrade(async |mut socket| drop(socket.recv().await))
     };
-    let router = Router::new().route("/", get("served")).route("/socket", get(hold_socket));
+    let send_forever = async || {
+        let chunks = futures_util::stream::repeat_with(|| std::io::Result::Ok(vec![0; 4096]));
+        axum::body::Body::from_stream(chunks)
+    };
+    let router = Router::new()
+        .route("/", get("served"))
+        .route("/endless", get(send_forever))
+        .route("/socket", get(hold_socket));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(server.serve(listener, router, CancellationToken::new()));
@@ -134,4 +141,18 @@ async fn clients_that_stall_their_handshakes_do_not_block_the_next() {
     }
     let response = timeout(Duration::from_secs(60), fetch_text("https", address, pin)).await;
     assert_eq!(response.unwrap(), "served");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_connection_whose_client_stops_reading_is_closed() {
+    let (address, pin) = start_server(|server| {
+        (server.max_connections, server.write_timeout) = (1, Some(Duration::from_millis(200)));
+    })
+    .await;
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(b"GET /endless HTTP/1.1\r\n\r\n").await.unwrap();
+    stream.read_u8().await.unwrap();
+    let reconnect = async { while fetch_text("https", address, pin).await != "served" {} };
+    timeout(Duration::from_secs(60), reconnect).await.unwrap();
 }

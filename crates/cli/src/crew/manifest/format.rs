@@ -1,6 +1,6 @@
 //! Manifests, operations and changes as text.
 
-use trackmesh_protocol::api::{History, HistoryEntry, ManifestView};
+use trackmesh_protocol::api::{AssumedUplink, History, HistoryEntry, ManifestView, UplinkSource};
 use trackmesh_protocol::manifest::Rendition;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::Bitrate;
@@ -53,9 +53,32 @@ pub(super) fn format_change(ChangeReport { operations, response }: &ChangeReport
         None if operations.is_empty() => text,
         None => format!("{text}\n\nSaved as version {}.", response.version),
         Some(plan) => format!(
-            "{text}\n\n{}Dry run: the change {} the uplinks of the hosts that are up. Nothing was saved.",
+            "{text}\n\n{}{}Dry run: the show {} the uplinks. Nothing was saved.",
             format_degradations(&plan.degradations),
+            format_assumptions(&response.assumed_uplinks),
             if response.fits == Some(true) { "fits" } else { "does not fit" }
+        ),
+    }
+}
+
+fn format_assumptions(uplinks: &[AssumedUplink]) -> String {
+    if uplinks.is_empty() {
+        return String::new();
+    }
+    let rows = uplinks.iter().map(|uplink| {
+        let source = match uplink.source {
+            UplinkSource::Stated => "stated",
+            UplinkSource::LastKnown => "last known",
+            UplinkSource::Default => "unknown, assumed",
+        };
+        [uplink.host.clone(), Bitrate(uplink.uplink_bps).to_string(), source.to_owned()]
+    });
+    let table = format_table(["HOST NOT UP", "UPLINK", "SOURCE"], rows);
+    match uplinks.iter().filter(|uplink| uplink.source == UplinkSource::Default).count() {
+        0 => table,
+        count => format!(
+            "{table}The result is a guess: the uplink of {count} of the hosts is unknown. State each \
+             with `uplink` in the show file.\n"
         ),
     }
 }
