@@ -16,7 +16,7 @@ use self::format::{
     format_change, format_history, format_manifest, format_operation, format_operations,
 };
 use super::connection::Connection;
-use super::show_file::ShowFile;
+use super::show_file::{DiffOptions, ShowDiff, ShowFile};
 
 #[derive(Args)]
 pub struct ManifestArguments {
@@ -73,9 +73,8 @@ enum ManifestCommand {
 struct ShowFileArguments {
     /// A TOML show file
     file: PathBuf,
-    /// Also remove the hosts and scenes that the file omits; a removed host needs a new invitation
-    #[arg(long)]
-    prune: bool,
+    #[command(flatten)]
+    options: DiffOptions,
 }
 
 #[derive(Args)]
@@ -172,7 +171,16 @@ impl ShowFileArguments {
     ) -> anyhow::Result<(u64, Vec<Operation>)> {
         let show = ShowFile::read_file(&self.file)?;
         let manifest = connection.client.get_manifest(session).await?;
-        Ok((manifest.version, ShowFile::from(manifest).compute_diff(&show, self.prune)?))
+        let version = manifest.version;
+        let ShowDiff { operations, hosts_on_scene } =
+            ShowFile::from(manifest).compute_diff(show, self.options)?;
+        if !hosts_on_scene.is_empty() {
+            eprintln!(
+                "hosts={hosts_on_scene:?} show a scene, and keep its subscriptions and layouts; \
+                 pass --leave-scene to apply those in the file"
+            );
+        }
+        Ok((version, operations))
     }
 }
 

@@ -86,3 +86,56 @@ async fn the_event_feed_reports_changes_hosts_and_edits_until_the_session_ends()
     wait_for_event("type", "session_ended").await;
     assert!(follower.wait().await.unwrap().success());
 }
+
+#[tokio::test]
+async fn a_dry_run_covers_hosts_that_are_not_up() {
+    let cluster = Cluster::start().await;
+    let preview_show = |uplink_line: &str| {
+        let hosts = (0..4).map(|index| {
+            let others = (0..4).filter(|other| *other != index);
+            let tracks = Vec::from_iter(others.map(|other| format!("guest-{other}/camera")));
+            format!(
+                "[hosts.guest-{index}]\n{uplink_line}\nsubscriptions = {tracks:?}\n\
+                 tracks.camera = {{ kind = \"video\", bitrate = \"6 Mbps\" }}\n"
+            )
+        });
+        std::fs::write(cluster.directory.path().join("guests.toml"), String::from_iter(hosts))
+            .unwrap();
+        cluster.run_text(&["manifest", "apply", "guests.toml", "--dry-run"])
+    };
+    let unknown = preview_show("");
+    assert_contains(&unknown, "does not fit");
+    assert_contains(&unknown, "the uplink of 4 of the hosts is unknown");
+    assert_contains(&preview_show("uplink = \"10 Mbps\""), "does not fit");
+    assert_contains(&preview_show("uplink = \"50 Mbps\""), "the show fits");
+
+    wait_until(async || cluster.get_json("plan").await["load"][2].is_object()).await;
+    cluster.run_text(&["session", "uninvite", "host-00"]);
+    let expected = json!([{"host": "host-00", "uplink_bps": 25_000_000, "source": "last_known"}]);
+    wait_until(async || {
+        let (_, preview) =
+            cluster.post_body("changes?dry_run=true", json!({"operations": []})).await;
+        preview["assumed_uplinks"] == expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn applying_a_file_keeps_the_live_scene_and_makes_one_host_private() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["manifest", "take", "finale"]);
+    let mut expected = cluster.get_json("manifest").await;
+    let example = std::fs::read_to_string(EXAMPLE_SHOW).unwrap();
+    let text = example.replace("[hosts.host-02]", "[hosts.host-02]\nprivate = true");
+    std::fs::write(cluster.directory.path().join("private.toml"), text).unwrap();
+    cluster.run_text(&["manifest", "apply", "private.toml"]);
+    (expected["version"], expected["hosts"][2]["private"]) = (json!(4), json!(true));
+    assert_eq!(cluster.get_json("manifest").await, expected);
+
+    wait_until(async || {
+        let hosts = cluster.get_json("status").await["hosts"].take();
+        let count_links = |index: usize| hosts[index]["links"].as_array().unwrap().len();
+        hosts[2]["incarnation"] == 2 && [0, 1, 2].map(count_links) == [1, 1, 0]
+    })
+    .await;
+}

@@ -9,5 +9,6 @@ mod invalid_input;
 mod load;
 mod logging;
 mod media;
+mod memory;
 mod replicas;
 mod stored_data;

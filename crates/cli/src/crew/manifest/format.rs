@@ -106,7 +106,7 @@ pub fn summarize_change(change: &HistoryEntry) -> Vec<String> {
 
 pub(super) fn format_operations(operations: &[Operation]) -> String {
     if operations.is_empty() {
-        return "The manifest matches the file.".to_owned();
+        return "The file changes nothing.".to_owned();
     }
     Vec::from_iter(operations.iter().map(format_operation)).join("\n")
 }

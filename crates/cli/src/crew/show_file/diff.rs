@@ -2,12 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::ensure;
+use clap::Args;
 use trackmesh_protocol::layout::Layout;
-use trackmesh_protocol::manifest::{Rendition, Scene, SceneHost, SceneSubscription};
+use trackmesh_protocol::manifest::{HostRole, Rendition, Scene, SceneHost, SceneSubscription};
 use trackmesh_protocol::operation::Operation;
 
-use super::{ShowFile, ShowHost, ShowSceneHost};
+use super::{ShowFile, ShowHost, ShowSceneHost, Subscriptions};
+
+#[derive(Clone, Copy, Default, Args)]
+pub struct DiffOptions {
+    /// Also remove the hosts and scenes that the file omits; a removed host needs a new invitation
+    #[arg(long)]
+    pub prune: bool,
+    /// Also give the hosts that show a scene the file's subscriptions and layouts, which ends the scene
+    #[arg(long)]
+    pub leave_scene: bool,
+}
+
+pub struct ShowDiff {
+    pub operations: Vec<Operation>,
+    /// The hosts that keep the subscriptions and layout of a scene instead of those in the file.
+    pub hosts_on_scene: Vec<String>,
+}
 
 /// Removals come first, and each other operation follows those that add what it names.
 #[derive(Default)]
@@ -19,52 +35,107 @@ struct Diff {
 }
 
 impl ShowFile {
-    /// Returns the operations that make the hosts and scenes of `target` match it. `prune` also
-    /// removes all others, and permits replacing a host whose role or privacy differs.
+    /// Returns the operations that make the hosts and scenes of `target` match it, except for what
+    /// a taken scene has put on air.
     pub fn compute_diff(
-        mut self,
-        target: &ShowFile,
-        prune: bool,
-    ) -> anyhow::Result<Vec<Operation>> {
+        self,
+        mut target: ShowFile,
+        DiffOptions { prune, leave_scene }: DiffOptions,
+    ) -> anyhow::Result<ShowDiff> {
+        target.adopt_spellings(&self)?;
         let mut diff = Diff::default();
-        for (name, host) in &self.hosts.clone() {
-            let target_host = target.hosts.get(name);
-            if let Some(target_host) = target_host
-                && (host.role, host.private) == (target_host.role, target_host.private)
-            {
-                diff.remove_tracks(name, host, target_host);
-            } else if prune {
-                diff.remove_host(name, host);
-                self.hosts.remove(name);
-            } else {
-                ensure!(
-                    target_host.is_none(),
-                    "changing `role` or `private` of host={name:?} removes the host and revokes \
-                     its invitation; pass --prune to allow this"
-                );
+        let (new_host, no_hosts) = (ShowHost::default(), BTreeMap::new());
+        let [hosts, target_hosts] =
+            [&self.hosts, &target.hosts].map(|hosts| hosts.as_ref().unwrap_or(&no_hosts));
+        let get_host = |name| hosts.get(name).unwrap_or(&new_host);
+        for (name, host) in hosts {
+            match target_hosts.get(name) {
+                Some(target_host) => diff.remove_tracks(name, host, target_host),
+                None if prune && target.hosts.is_some() => diff.remove_host(name, host),
+                None => {}
             }
         }
-        let new_host = ShowHost::default();
-        for (name, target_host @ &ShowHost { role, private, .. }) in &target.hosts {
-            if !self.hosts.contains_key(name) {
+        // A host gets tracks after it stops being a relay node, and becomes one after it loses them.
+        let mut new_relays = Vec::new();
+        for (name, target_host @ &ShowHost { role, private, .. }) in target_hosts {
+            if !hosts.contains_key(name) {
                 diff.operations.push(Operation::AddHost { host: name.clone(), role, private });
             }
-            diff.set_tracks(name, self.hosts.get(name).unwrap_or(&new_host), target_host);
+            let update = build_host_update(name, hosts.get(name), target_host);
+            match role {
+                HostRole::Performer => diff.operations.extend(update),
+                HostRole::Relay => new_relays.extend(update),
+            }
+            diff.set_tracks(name, get_host(name), target_host);
         }
-        for (name, target_host) in &target.hosts {
-            diff.set_composition(name, self.hosts.get(name).unwrap_or(&new_host), target_host);
+        let keeps_scene = !leave_scene && self.current_scene != target.current_scene;
+        let mut hosts_on_scene = Vec::new();
+        for (name, target_host) in target_hosts {
+            let host = get_host(name);
+            if !(keeps_scene && self.is_on_scene(name, host)) {
+                diff.set_composition(name, host, target_host);
+            } else if !target_host.has_composition(&host.subscriptions, &host.layout) {
+                hosts_on_scene.push(name.clone());
+            }
         }
-        for name in self.scenes.keys().filter(|name| prune && !target.scenes.contains_key(*name)) {
-            diff.operations.push(Operation::RemoveScene { name: name.clone() });
+        // Removing the current scene and storing it again leaves no scene current.
+        let ended_scene = self.current_scene.as_ref().filter(|_| leave_scene);
+        for (name, scene_hosts) in &self.scenes {
+            let is_pruned = prune && !target.scenes.contains_key(name);
+            if is_pruned || ended_scene == Some(name) {
+                diff.operations.push(Operation::RemoveScene { name: name.clone() });
+            }
+            if !is_pruned && ended_scene == Some(name) {
+                target.scenes.entry(name.clone()).or_insert_with(|| scene_hosts.clone());
+            }
         }
         for (name, hosts) in &target.scenes {
-            if diff.alters_scene(hosts) || self.scenes.get(name) != Some(hosts) {
+            if diff.alters_scene(hosts)
+                || self.scenes.get(name) != Some(hosts)
+                || ended_scene == Some(name)
+            {
                 diff.operations
                     .push(Operation::SetScene { name: name.clone(), scene: build_scene(hosts) });
             }
         }
-        Ok(diff.operations)
+        diff.operations.extend(new_relays);
+        Ok(ShowDiff { operations: diff.operations, hosts_on_scene })
     }
+
+    /// Returns whether the host is in the current scene, or still shows an earlier one.
+    fn is_on_scene(&self, name: &str, host: &ShowHost) -> bool {
+        let Some(current_scene) = &self.current_scene else { return false };
+        self.scenes.iter().any(|(scene, hosts)| {
+            hosts.get(name).is_some_and(|ShowSceneHost { subscriptions, layout }| {
+                scene == current_scene || host.has_composition(subscriptions, layout)
+            })
+        })
+    }
+}
+
+impl ShowHost {
+    fn has_composition(&self, subscriptions: &Subscriptions, layout: &Layout) -> bool {
+        self.subscriptions == *subscriptions && self.layout == *layout
+    }
+}
+
+/// `current` is `None` for a host that has just been added with its role and privacy.
+fn build_host_update(
+    name: &str,
+    current: Option<&ShowHost>,
+    target: &ShowHost,
+) -> Option<Operation> {
+    let role = current.filter(|host| host.role != target.role).map(|_| target.role);
+    let private = current.filter(|host| host.private != target.private).map(|_| target.private);
+    let get_uplink_bps = |host: &ShowHost| host.uplink.map_or(0, |bitrate| bitrate.0);
+    let uplink_bps =
+        Some(get_uplink_bps(target)).filter(|bps| *bps != current.map_or(0, get_uplink_bps));
+    (role.is_some() || private.is_some() || uplink_bps.is_some()).then(|| Operation::UpdateHost {
+        host: name.to_owned(),
+        role,
+        private,
+        uplink_bps,
+    })
 }
 
 impl Diff {

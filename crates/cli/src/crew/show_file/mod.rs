@@ -1,20 +1,24 @@
 //! The TOML show file: a declarative description of a manifest.
 
 mod diff;
+mod spelling;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use trackmesh_protocol::api::ManifestView;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::{HostRole, SceneSubscription, TrackKind};
+use trackmesh_protocol::parse_error::describe_data_error;
 use trackmesh_protocol::units::Bitrate;
 use trackmesh_support::read_text_file;
+
+pub use self::diff::{DiffOptions, ShowDiff};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -23,7 +27,10 @@ const FORMAT_VERSION: u32 = 1;
 pub struct ShowFile {
     /// [`FORMAT_VERSION`] if absent.
     format_version: Option<u32>,
-    hosts: BTreeMap<String, ShowHost>,
+    /// The scene that was current at the export, whose effects `hosts` therefore includes.
+    current_scene: Option<String>,
+    /// `None` if the file has only scenes.
+    hosts: Option<BTreeMap<String, ShowHost>>,
     /// By scene name, then by host name.
     #[serde(default, skip_serializing_if = "is_default")]
     scenes: BTreeMap<String, BTreeMap<String, ShowSceneHost>>,
@@ -36,6 +43,7 @@ struct ShowHost {
     role: HostRole,
     #[serde(skip_serializing_if = "is_default")]
     private: bool,
+    uplink: Option<ShowBitrate>,
     /// By name without the `HOST/` prefix.
     #[serde(skip_serializing_if = "is_default")]
     tracks: BTreeMap<String, ShowTrack>,
@@ -69,7 +77,19 @@ impl ShowFile {
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {
-        let mut show: Self = toml::from_str(text)?;
+        let document: serde_json::Value = toml::from_str(text)?;
+        let deserializer = toml::Deserializer::parse(text)?;
+        let mut show: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let offset = error.inner().span().map_or(0, |span| span.start);
+            let line_number = 1 + text[..offset].matches('\n').count();
+            let message = error.inner().message();
+            let description = describe_data_error("the file", &document, error.path(), message);
+            anyhow!("line {line_number}: {description}")
+        })?;
+        ensure!(
+            show.hosts.is_some() || !show.scenes.is_empty(),
+            "the file has no hosts and no scenes"
+        );
         let version = *show.format_version.get_or_insert(FORMAT_VERSION);
         ensure!(version == FORMAT_VERSION, "format_version={version} must be {FORMAT_VERSION}");
         Ok(show)
@@ -82,6 +102,7 @@ impl From<ManifestView> for ShowFile {
         for view in manifest.hosts {
             let host = hosts.entry(view.host).or_default();
             (host.role, host.private, host.layout) = (view.role, view.private, view.layout);
+            host.uplink = view.uplink_bps.map(ShowBitrate);
         }
         for view in manifest.tracks {
             let (host, name) = view.track.split_once('/').unwrap_or_default();
@@ -110,7 +131,12 @@ impl From<ManifestView> for ShowFile {
             });
             (name, hosts.collect())
         });
-        Self { format_version: Some(FORMAT_VERSION), hosts, scenes: scenes.collect() }
+        Self {
+            format_version: Some(FORMAT_VERSION),
+            current_scene: manifest.current_scene,
+            hosts: Some(hosts),
+            scenes: scenes.collect(),
+        }
     }
 }
 
@@ -142,7 +168,9 @@ impl<'de> Deserialize<'de> for Subscriptions {
                 toml::Value::String(track) => {
                     SceneSubscription { track, priority: 0, standby: false }
                 }
-                table => table.try_into().map_err(de::Error::custom)?,
+                table => table
+                    .try_into()
+                    .map_err(|error: toml::de::Error| de::Error::custom(error.message()))?,
             };
             if let Some(SceneSubscription { track, .. }) = subscriptions.insert(subscription) {
                 return Err(de::Error::custom(format!("track={track:?} is listed twice")));

@@ -20,7 +20,8 @@ fn export_manifest(manifest: &Manifest) -> ShowFile {
 }
 
 fn compute_diff(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Vec<Operation>> {
-    export_manifest(manifest).compute_diff(&ShowFile::parse_text(text)?, prune)
+    let options = DiffOptions { prune, leave_scene: false };
+    Ok(export_manifest(manifest).compute_diff(ShowFile::parse_text(text)?, options)?.operations)
 }
 
 fn apply_text(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Manifest> {
@@ -49,6 +50,7 @@ fn one_change_turns_any_show_into_any_other() {
         DUET.replace("main", "camera").replace("solo", "finale"),
         DUET.replace("[\"aoi/main\", ", "["),
         "[hosts.aoi]\nrole = \"relay\"".to_owned(),
+        "[hosts.\"さくら\"]\nrole = \"relay\"\nuplink = \"1 Gbps\"".to_owned(),
     ];
     for source in &texts {
         for target in &texts {
@@ -70,8 +72,60 @@ fn an_exported_manifest_has_no_diff() {
 fn no_host_or_scene_is_removed_without_prune() {
     let manifest = build_manifest(DUET);
     assert_eq!(compute_diff(&manifest, "[hosts]", false).unwrap(), []);
-    let error = compute_diff(&manifest, "hosts.aoi.private = true", false).unwrap_err();
-    assert!(error.to_string().contains("--prune"), "error={error}");
+}
+
+#[test]
+fn making_a_host_private_changes_only_that_host() {
+    let text = DUET.replace("[hosts.aoi]", "[hosts.aoi]\nprivate = true");
+    let expected = Operation::UpdateHost {
+        host: "aoi".into(),
+        role: None,
+        private: Some(true),
+        uplink_bps: None,
+    };
+    assert_eq!(compute_diff(&build_manifest(DUET), &text, false).unwrap(), [expected]);
+}
+
+#[test]
+fn a_file_with_only_scenes_changes_no_host() {
+    for prune in [false, true] {
+        let operations = compute_diff(&build_manifest(DUET), "[scenes.solo.aoi]", prune).unwrap();
+        assert!(matches!(operations[..], [Operation::SetScene { .. }]), "{operations:?}");
+    }
+}
+
+#[test]
+fn taken_scenes_stay_on_air_unless_the_file_or_the_user_knows_of_them() {
+    let text = format!("{DUET}[scenes.second.aoi]");
+    let mut manifest = build_manifest(&text);
+    for name in ["solo", "second"] {
+        manifest =
+            manifest.apply_operations(&[Operation::TakeScene { name: name.into() }]).unwrap();
+        assert_eq!(compute_diff(&manifest, &text, true).unwrap(), []);
+    }
+    let operations = compute_diff(&manifest, &text.replace("64 kbps", "96 kbps"), true).unwrap();
+    assert!(matches!(operations[..], [Operation::UpdateTrack { .. }]), "{operations:?}");
+
+    let exported = toml::to_string(&export_manifest(&manifest)).unwrap();
+    let edited = exported.replacen("[\"aoi/extra\"]", "[\"aoi/extra\", \"aoi/main\"]", 1);
+    let operations = compute_diff(&manifest, &edited, true).unwrap();
+    assert!(matches!(operations[..], [Operation::Subscribe { .. }]), "{operations:?}");
+
+    let show = ShowFile::parse_text(&text).unwrap();
+    let options = DiffOptions { prune: false, leave_scene: true };
+    let diff = export_manifest(&manifest).compute_diff(show.clone(), options).unwrap();
+    assert_eq!(export_manifest(&manifest.apply_operations(&diff.operations).unwrap()), show);
+}
+
+#[test]
+fn normalization_of_names_makes_no_diff() {
+    let spell_names = |name| DUET.replace("さくら", name).replace("solo", &format!("\"{name}\""));
+    let [composed, decomposed] = ["ガク", "カ\u{3099}ク"].map(spell_names);
+    let manifest = build_manifest(&composed);
+    assert_eq!(compute_diff(&manifest, &decomposed, true).unwrap(), []);
+    let error =
+        compute_diff(&manifest, &format!("{decomposed}[hosts.\"ガク\"]"), true).unwrap_err();
+    assert!(error.to_string().contains("two spellings"), "error={error}");
 }
 
 #[test]
@@ -83,12 +137,15 @@ fn spelling_of_keywords_and_units_makes_no_diff() {
 #[test]
 fn an_invalid_file_is_reported_with_its_value() {
     for (text, expected) in [
-        (String::new(), "missing field `hosts`"),
+        (String::new(), "has no hosts and no scenes"),
         (format!("format_version = 2\n{DUET}"), "format_version=2"),
         (DUET.replace("\"1.5 Mbps\"", "1500"), "bitrate=1500 must be a string with a unit"),
         (DUET.replace("1.5 Mbps", "1,5 Mbps"), "comma is ambiguous"),
-        (DUET.replace("\"audio\"", "\"sound\""), "unknown variant `sound`"),
-        (DUET.replace("priority", "prio"), "unknown field `prio`"),
+        (
+            DUET.replace("\"audio\"", "\"sound\""),
+            "line 4: hosts.aoi.tracks.extra.kind=\"sound\" must be",
+        ),
+        (DUET.replace("priority", "prio"), "subscriptions[1].prio is not a known field"),
         (DUET.replace("track = \"aoi/extra\"", "track = \"aoi/main\""), "listed twice"),
         (DUET.replace("tracks.main", "tracks.other"), "track=\"aoi/main\" is not"),
         (DUET.replacen("main", "other", 2), "source=\"aoi/main\" is not"),
