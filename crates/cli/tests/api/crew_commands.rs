@@ -134,8 +134,9 @@ async fn applying_a_file_keeps_the_live_scene_and_makes_one_host_private() {
 
     wait_until(async || {
         let hosts = cluster.get_json("status").await["hosts"].take();
-        let count_links = |index: usize| hosts[index]["links"].as_array().unwrap().len();
-        hosts[2]["incarnation"] == 2 && [0, 1, 2].map(count_links) == [1, 1, 0]
+        let count_links =
+            |index: usize| hosts[index]["measurement"]["links"].as_array().map(Vec::len);
+        hosts[2]["incarnation"] == 2 && [0, 1, 2].map(count_links) == [1, 1, 0].map(Some)
     })
     .await;
 }

@@ -57,6 +57,18 @@ async fn invalid_requests_change_nothing() {
         ("/v1/sessions", r#"{"name": "show"}"#.into(), 409, "session=\"show\""),
         ("/v1/sessions", r#"{"name": "a/b"}"#.into(), 422, "session=\"a/b\""),
         ("/v1/tokens", r#"{"name": "mika", "role": "crew"}"#.into(), 422, "requires a session"),
+        (
+            "changes",
+            build_change(json!({"op": "add_host", "host": "ｇuest"})),
+            422,
+            "\"guest\" already exists",
+        ),
+        (
+            "changes",
+            build_change(json!({"op": "add_host", "host": "\u{200b}"})),
+            422,
+            "a visible character",
+        ),
         ("manifest", String::new(), 405, "method=POST"),
         ("/v2/sessions", String::new(), 404, "/v2/sessions"),
     ] {

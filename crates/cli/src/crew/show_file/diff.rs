@@ -57,14 +57,20 @@ impl ShowFile {
         }
         // A host gets tracks after it stops being a relay node, and becomes one after it loses them.
         let mut new_relays = Vec::new();
-        for (name, target_host @ &ShowHost { role, private, .. }) in target_hosts {
-            if !hosts.contains_key(name) {
-                diff.operations.push(Operation::AddHost { host: name.clone(), role, private });
-            }
-            let update = build_host_update(name, hosts.get(name), target_host);
-            match role {
-                HostRole::Performer => diff.operations.extend(update),
-                HostRole::Relay => new_relays.extend(update),
+        for (name, target_host) in target_hosts {
+            let host = hosts.get(name).cloned().unwrap_or_else(|| {
+                let &ShowHost { role, private, .. } = target_host;
+                diff.operations.push(Operation::AddHost {
+                    host: name.clone(),
+                    role: role.unwrap_or_default(),
+                    private: private.unwrap_or_default(),
+                });
+                ShowHost { role, private, ..ShowHost::default() }
+            });
+            let update = build_host_update(name, &host, target_host, prune);
+            match target_host.role {
+                Some(HostRole::Relay) => new_relays.extend(update),
+                _ => diff.operations.extend(update),
             }
             diff.set_tracks(name, get_host(name), target_host);
         }
@@ -119,17 +125,27 @@ impl ShowHost {
     }
 }
 
-/// `current` is `None` for a host that has just been added with its role and privacy.
+/// A setting that `target` omits stays, so that an older file does not make a private host public.
+/// `prune` resets it.
 fn build_host_update(
     name: &str,
-    current: Option<&ShowHost>,
+    current: &ShowHost,
     target: &ShowHost,
+    prune: bool,
 ) -> Option<Operation> {
-    let role = current.filter(|host| host.role != target.role).map(|_| target.role);
-    let private = current.filter(|host| host.private != target.private).map(|_| target.private);
-    let get_uplink_bps = |host: &ShowHost| host.uplink.map_or(0, |bitrate| bitrate.0);
-    let uplink_bps =
-        Some(get_uplink_bps(target)).filter(|bps| *bps != current.map_or(0, get_uplink_bps));
+    fn find_change<T: Default + PartialEq>(
+        current: Option<T>,
+        target: Option<T>,
+        prune: bool,
+    ) -> Option<T> {
+        target
+            .or_else(|| prune.then(T::default))
+            .filter(|value| *value != current.unwrap_or_default())
+    }
+    let role = find_change(current.role, target.role, prune);
+    let private = find_change(current.private, target.private, prune);
+    let get_uplink_bps = |host: &ShowHost| host.uplink.map(|bitrate| bitrate.0);
+    let uplink_bps = find_change(get_uplink_bps(current), get_uplink_bps(target), prune);
     (role.is_some() || private.is_some() || uplink_bps.is_some()).then(|| Operation::UpdateHost {
         host: name.to_owned(),
         role,

@@ -39,10 +39,9 @@ pub struct ShowFile {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct ShowHost {
-    #[serde(deserialize_with = "deserialize_keyword", skip_serializing_if = "is_default")]
-    role: HostRole,
-    #[serde(skip_serializing_if = "is_default")]
-    private: bool,
+    #[serde(deserialize_with = "deserialize_keyword")]
+    role: Option<HostRole>,
+    private: Option<bool>,
     uplink: Option<ShowBitrate>,
     /// By name without the `HOST/` prefix.
     #[serde(skip_serializing_if = "is_default")]
@@ -101,7 +100,9 @@ impl From<ManifestView> for ShowFile {
         let mut hosts = BTreeMap::<String, ShowHost>::new();
         for view in manifest.hosts {
             let host = hosts.entry(view.host).or_default();
-            (host.role, host.private, host.layout) = (view.role, view.private, view.layout);
+            host.role = Some(view.role).filter(|role| !is_default(role));
+            host.private = view.private.then_some(true);
+            host.layout = view.layout;
             host.uplink = view.uplink_bps.map(ShowBitrate);
         }
         for view in manifest.tracks {

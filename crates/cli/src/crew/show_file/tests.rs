@@ -40,7 +40,7 @@ fn build_manifest(text: &str) -> Manifest {
 #[test]
 fn one_change_turns_any_show_into_any_other() {
     let texts = [
-        EXAMPLE.to_owned(),
+        EXAMPLE.replace("role = \"performer\"", ""),
         DUET.to_owned(),
         DUET.replace("\"audio\"", "\"video\""),
         DUET.replace("[hosts.aoi]", "[hosts.aoi]\nprivate = true"),
@@ -84,6 +84,7 @@ fn making_a_host_private_changes_only_that_host() {
         uplink_bps: None,
     };
     assert_eq!(compute_diff(&build_manifest(DUET), &text, false).unwrap(), [expected]);
+    assert_eq!(compute_diff(&build_manifest(&text), DUET, false).unwrap(), []);
 }
 
 #[test]
