@@ -30,14 +30,14 @@ pub(super) async fn submit_edits(playback: Arc<Playback>, client: DirectorClient
                 schedule.pop_first().expect("an edit is due").1
             }
             Some(answer) = requests.next() => {
+                if playback.get_workload_time_us() > playback.workload.end_us {
+                    tracker.end_timeline();
+                }
                 if let Some((command, edit_id, verdict)) = answer
                     && let Some((delay_us, clear)) = tracker.record_verdict(command, edit_id, verdict)
                 {
                     let time_us = playback.get_workload_time_us() + delay_us;
-                    // A publisher that is down at the end of the timeline does not return.
-                    if delay_us == 0 || time_us <= playback.workload.end_us {
-                        schedule.extend([create_entry((time_us, clear))]);
-                    }
+                    schedule.extend([create_entry((time_us, clear))]);
                 }
                 continue;
             }

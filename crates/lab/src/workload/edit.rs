@@ -60,6 +60,7 @@ pub struct EditTracker {
     submitted_clears: BTreeMap<u32, (ScheduledEdit, EditId)>,
     /// A repeated `clear` is a new command, whose number follows this one.
     last_command: u32,
+    has_timeline_ended: bool,
 }
 
 impl EditTracker {
@@ -117,6 +118,11 @@ impl EditTracker {
         self.submitted_clears.clear();
     }
 
+    /// Stops repeating refused `clear` commands, because no publisher returns after the timeline.
+    pub fn end_timeline(&mut self) {
+        self.has_timeline_ended = true;
+    }
+
     /// Returns the `clear` that waited for this verdict, or that repeats a refused one, with the
     /// delay in microseconds after which to pass it to `prepare_edit`.
     pub fn record_verdict(
@@ -139,6 +145,26 @@ impl EditTracker {
         self.last_command += 1;
         let retry =
             ScheduledEdit { command: self.last_command, target: EditTarget::NextFrame, ..clear };
-        Some((CLEAR_RETRY_DELAY_US, retry))
+        (!self.has_timeline_ended).then_some((CLEAR_RETRY_DELAY_US, retry))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_clear_is_repeated_only_until_the_timeline_ends() {
+        let mut tracker = EditTracker { last_command: 1, ..EditTracker::default() };
+        tracker.record_verdict(0, EditId(1), EditVerdict::Accepted { target_timestamp_us: 0 });
+        let refuse_clear = |tracker: &mut EditTracker, clear: ScheduledEdit| {
+            tracker.prepare_edit(clear, SessionTimestamp(0), drop).unwrap();
+            tracker.record_verdict(clear.command, EditId(2), EditVerdict::PublisherUnavailable)
+        };
+        let action = EditAction::Clear { command: 0 };
+        let clear = ScheduledEdit { command: 1, track: 0, target: EditTarget::NextFrame, action };
+        let (_, retry) = refuse_clear(&mut tracker, clear).unwrap();
+        tracker.end_timeline();
+        assert_eq!(refuse_clear(&mut tracker, retry), None);
     }
 }

@@ -76,7 +76,15 @@ impl ShowFile {
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {
-        let document: serde_json::Value = toml::from_str(text)?;
+        let document: serde_json::Value = toml::from_str(text).map_err(|error| {
+            let has_unquoted_name = error.message().contains("unquoted key");
+            let hint = if has_unquoted_name {
+                "Put quotes around the name: [hosts.\"さくら\"]"
+            } else {
+                ""
+            };
+            anyhow!("{error}{hint}")
+        })?;
         let deserializer = toml::Deserializer::parse(text)?;
         let mut show: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
             let offset = error.inner().span().map_or(0, |span| span.start);

@@ -138,6 +138,7 @@ fn spelling_of_keywords_and_units_makes_no_diff() {
 #[test]
 fn an_invalid_file_is_reported_with_its_value() {
     for (text, expected) in [
+        ("[hosts.さくら]".to_owned(), "Put quotes around the name"),
         (String::new(), "has no hosts and no scenes"),
         (format!("format_version = 2\n{DUET}"), "format_version=2"),
         (DUET.replace("\"1.5 Mbps\"", "1500"), "bitrate=1500 must be a string with a unit"),
