@@ -32,6 +32,7 @@ enum Message {
     Segment(Segment),
     Signal(StreamId, Signal),
     Observation(Observation),
+    EditPage(EditPage),
 }
 
 fn encode_message(message: &Message) -> Vec<u8> {
@@ -46,6 +47,11 @@ fn encode_message(message: &Message) -> Vec<u8> {
         Message::Segment(ref segment) => encode_segment(segment).into(),
         Message::Signal(stream, ref signal) => encode_signal(stream, signal).into(),
         Message::Observation(observation) => encode_observation(observation).into(),
+        Message::EditPage(ref page) => {
+            let empty_page = EditPage { changes: Vec::new(), ..*page };
+            let mut messages = encode_edit_pages(empty_page, page.changes.iter().copied());
+            messages.next().unwrap_or_default().into()
+        }
     }
 }
 
@@ -63,6 +69,7 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         Signal::RepairRelease { route: route.id },
         Signal::Decline { route: route.id },
         Signal::KeyframeRequest,
+        Signal::EditRequest { incarnation, base_version: 0 },
         Signal::OffloadRequest { route: route.id },
         Signal::EditQuery(EditQuery { id: EditId(1), incarnation, target: Some(base_timestamp) }),
         Signal::EditObserved {
@@ -92,14 +99,22 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         number: 1,
         first_frame: 2,
         base_timestamp,
-        edits: vec![edit],
+        edit_version: 1,
+        is_idle: false,
     };
-    let header = FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true };
+    let page = EditPage {
+        track: stream.track,
+        incarnation,
+        head: LogHead { version: 1, edit_count: 1, ..LogHead::default() },
+        base_version: 0,
+        changes: vec![(1, EditChange::Insert(edit))],
+    };
+    let header = FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true, edit_version: 1 };
     let media =
         [Message::Fragment(stream, incarnation, 0, 2, header, 0, 100), Message::Segment(segment)];
     let signals = signals.into_iter().chain(requests).map(|signal| Message::Signal(stream, signal));
     let observation = Message::Observation(Observation::Timestamp(Some(base_timestamp)));
-    media.into_iter().chain(signals).chain([observation]).collect()
+    media.into_iter().chain(signals).chain([observation, Message::EditPage(page)]).collect()
 }
 
 fn run_steps(steps: Vec<Step>) {

@@ -12,12 +12,13 @@ use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
 use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
 use crate::message::{EditQuery, assemble_frame};
 use crate::relay::CachedFrame;
-use crate::segment::{Segment, select_edits};
+use crate::segment::Segment;
 
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// A new rendition replaces, without a keyframe, one that has fallen this far behind it.
@@ -93,6 +94,7 @@ pub(crate) struct Delivery {
     /// By publisher, the latest incarnation that is known to have ended.
     ended_incarnations: BTreeMap<HostId, Incarnation>,
     tracks: SmallMap<TrackId, Box<TrackDelivery>>,
+    pub edit_logs: EditLogs,
     keyframe_requests: Vec<StreamId>,
 }
 
@@ -102,6 +104,7 @@ impl Delivery {
             joined_at,
             ended_incarnations: BTreeMap::new(),
             tracks: SmallMap::default(),
+            edit_logs: EditLogs::default(),
             keyframe_requests: Vec::new(),
         }
     }
@@ -134,7 +137,7 @@ impl Delivery {
                 is_replaced,
             })
         });
-        track.witness.record_segment(segment);
+        track.witness.record_incarnation(segment.incarnation);
         if starts_subscription {
             track.dropped_rendition.take_if(|(rendition, _)| *rendition == stream.rendition);
             track.assigned_rendition = stream.rendition;
@@ -151,6 +154,7 @@ impl Delivery {
     }
 
     /// Delivers the complete frame `number` of `segment`, unless the track has moved past it.
+    /// This host must have the frame's version of the edit log.
     pub fn deliver_frame(
         &mut self,
         links: &mut Links,
@@ -176,6 +180,14 @@ impl Delivery {
         let timestamp = SessionTimestamp(
             segment.base_timestamp.0.saturating_add_signed(header.timestamp_offset_us),
         );
+        let Some(edits) = self.edit_logs.select_edits(
+            stream.track,
+            segment.incarnation,
+            header.edit_version,
+            timestamp,
+        ) else {
+            return;
+        };
         track.witness.record_frame(segment.incarnation, timestamp);
         let position = DeliveredPosition {
             incarnation: segment.incarnation,
@@ -206,12 +218,8 @@ impl Delivery {
             self.keyframe_requests.push(stream);
         }
         links.events.counters.delivered_frames += 1;
-        let edits = select_edits(&segment.edits, timestamp);
-        let (payload, format) = if edits.iter().any(|edit| edit.operation.removes_payload()) {
-            (Bytes::new(), payload)
-        } else {
-            (payload, Bytes::new())
-        };
+        let (payload, format) =
+            if edits.removes_payload() { (Bytes::new(), payload) } else { (payload, Bytes::new()) };
         links.events.push_event(HostEvent::Frame(DeliveredFrame {
             metadata: FrameMetadata {
                 track: track.name.clone(),
@@ -273,6 +281,9 @@ impl Delivery {
     }
 
     pub fn infer_verdict(&self, track: TrackId, edit: &EditQuery) -> Verdict {
+        if let Some(target) = self.edit_logs.find_target(track, edit.incarnation, edit.id) {
+            return Verdict::Accepted { target };
+        }
         self.tracks
             .get(&track)
             .and_then(|track| track.witness.infer_verdict(edit))
@@ -286,5 +297,7 @@ impl Delivery {
                 || manifest.tracks.contains_key(id)
                 || now - *track.removed_at.get_or_insert(now) < REMOVED_TRACK_RETENTION
         });
+        self.edit_logs
+            .retain_tracks(|id| self.tracks.contains_key(&id) || manifest.tracks.contains_key(&id));
     }
 }

@@ -2,74 +2,51 @@
 //!
 //! The director uses it to settle a command whose publisher does not answer.
 
-use std::collections::BTreeMap;
-
 use trackmesh_protocol::edit::{Refusal, Verdict};
-use trackmesh_protocol::ids::{EditId, Incarnation};
-use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
+use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::message::EditQuery;
-use crate::segment::Segment;
 
-const RETAINED_INCARNATIONS: usize = 4;
-
-#[derive(Default)]
-struct Observations {
-    accepted: BTreeMap<EditId, SessionTimestamp>,
-    newest_timestamp: Option<SessionTimestamp>,
-}
+pub(crate) const RETAINED_INCARNATIONS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct EditWitness {
-    incarnations: SmallMap<Incarnation, Observations>,
+    newest_timestamps: SmallMap<Incarnation, Option<SessionTimestamp>>,
 }
 
 impl EditWitness {
-    pub fn record_segment(&mut self, segment: &Segment) {
-        let accepted = &mut self
-            .incarnations
-            .get_or_insert_with(segment.incarnation, Observations::default)
-            .accepted;
-        accepted.extend(segment.edits.iter().map(|edit| (edit.id, edit.target_timestamp_us)));
-        while accepted.len() > MAX_EDITS_PER_TRACK {
-            accepted.pop_first();
-        }
-        if self.incarnations.len() > RETAINED_INCARNATIONS {
-            self.incarnations.pop_first();
+    pub fn record_incarnation(&mut self, incarnation: Incarnation) {
+        self.newest_timestamps.get_or_insert_with(incarnation, || None);
+        if self.newest_timestamps.len() > RETAINED_INCARNATIONS {
+            self.newest_timestamps.pop_first();
         }
     }
 
+    /// This host must have the version of the edit log that the frame names.
     pub fn record_frame(&mut self, incarnation: Incarnation, timestamp: SessionTimestamp) {
-        if let Some(observations) = self.incarnations.get_mut(&incarnation) {
-            observations.newest_timestamp = observations.newest_timestamp.max(Some(timestamp));
+        if let Some(newest) = self.newest_timestamps.get_mut(&incarnation) {
+            *newest = (*newest).max(Some(timestamp));
         }
     }
 
-    /// Returns the publisher's decision if the received media shows it. For a next-frame edit that
-    /// no frame listed, returns `Indeterminate` with the first target that contradicts no frame.
+    /// Returns the publisher's decision on an edit that its log lacks, if a frame shows it. For a
+    /// next-frame edit, returns `Indeterminate` with the first target that contradicts no frame.
     pub fn infer_verdict(&self, edit: &EditQuery) -> Option<Verdict> {
-        let observations = self.incarnations.get(&edit.incarnation);
-        if let Some(&target) = observations.and_then(|seen| seen.accepted.get(&edit.id)) {
-            return Some(Verdict::Accepted { target });
-        }
         let newest_timestamp = self.find_newest_timestamp(edit.incarnation);
         let Some(target) = edit.target else {
             let target = SessionTimestamp(newest_timestamp?.0.saturating_add(1));
             return Some(Verdict::Indeterminate { target });
         };
-        // Had the publisher accepted, that frame's segment would have listed the edit. Frames of
-        // earlier incarnations predate the command.
+        // Had the publisher accepted, that frame's version of the log would have had the edit.
+        // Frames of earlier incarnations predate the command.
         refuse_if_late(target, newest_timestamp)
     }
 
     /// Returns the greatest timestamp seen from `last_incarnation` or an earlier one.
     pub fn find_newest_timestamp(&self, last_incarnation: Incarnation) -> Option<SessionTimestamp> {
-        self.incarnations
-            .range(..=last_incarnation)
-            .filter_map(|(_, seen)| seen.newest_timestamp)
-            .max()
+        self.newest_timestamps.range(..=last_incarnation).filter_map(|(_, newest)| *newest).max()
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::Rejection;
-use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::frame::{FrameMetadata, TrackEdits};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::time::MonotonicTime;
@@ -23,6 +23,8 @@ pub enum HostEvent {
     },
     ManifestApplied(Arc<Manifest>),
     Frame(DeliveredFrame),
+    /// The edits in force on a published or subscribed track have changed. `Joined` resets all to none.
+    EditsChanged(TrackEdits),
     /// A subscriber needs a keyframe of this host's `track`, named without the host prefix.
     KeyframeRequested {
         track: String,

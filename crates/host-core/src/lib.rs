@@ -11,6 +11,7 @@
 
 mod control;
 mod delivery;
+mod edit_log;
 mod edit_witness;
 mod event;
 mod host;

@@ -135,9 +135,14 @@ impl Links<'_> {
         self.send_message(peer, class, self.now, self.now + PROXY_MESSAGE_LIFETIME, body);
     }
 
-    fn send_control_message(&mut self, peer: HostId, body: Bytes) {
+    pub fn send_control_message(&mut self, peer: HostId, body: Bytes) {
         let expires_at = self.now + DELIVERY_DEADLINE;
         self.send_message(peer, MessageClass::Control, self.now, expires_at, body);
+    }
+
+    /// Sends `body`, of at most one datagram, when no media waits.
+    pub fn send_background_message(&mut self, peer: HostId, body: &Bytes) {
+        self.send_fragment(peer, TrackKind::Video, self.now, Urgency::Excess, body);
     }
 
     /// `captured_at` is the capture time of the advertised frame.

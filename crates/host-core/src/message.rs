@@ -1,7 +1,8 @@
 //! The messages that hosts exchange over links. The link's version covers this format.
 //!
 //! A message starts with a varint: 0 for a signal, 1 for a segment, 2 for an observation, 3 for
-//! a proxy message, and otherwise the stream of a fragment. Segments are MessagePack; everything else is postcard.
+//! a proxy message, 4 for an edit page, and otherwise the stream of a fragment. Segments are
+//! MessagePack; everything else is postcard.
 
 use std::net::SocketAddr;
 
@@ -16,15 +17,19 @@ use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
+pub use crate::edit_log::{EditChange, EditPage, LogHead};
 pub use crate::segment::Segment;
 
 const SIGNAL_TAG: u8 = 0;
 const SEGMENT_TAG: u8 = 1;
 const OBSERVATION_TAG: u8 = 2;
 const PROXY_TAG: u8 = 3;
-const FIRST_STREAM_TAG: u64 = 4;
+const EDIT_PAGE_TAG: u8 = 4;
+const FIRST_STREAM_TAG: u64 = 5;
 const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
 const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
+/// The tag and all fields of an edit page but its changes.
+const MAX_EDIT_PAGE_HEADER_BYTES: usize = 56;
 const MIN_FRAGMENT_PAYLOAD_BYTES: usize = MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES;
 const MAX_FRAGMENTS_PER_FRAME: usize = MAX_FRAME_BYTES / MIN_FRAGMENT_PAYLOAD_BYTES + 2;
 /// Each fragment but the last belongs to the parity group `index % PARITY_GROUP_COUNT`.
@@ -45,6 +50,7 @@ pub enum PeerMessage {
     Signal(StreamId, Signal),
     Observation(Observation),
     Proxy(ProxyMessage),
+    EditPage(EditPage),
 }
 
 /// Precedes one datagram-sized part of a frame.
@@ -69,6 +75,8 @@ pub struct FrameHeader {
     /// The track's sequence number minus the stream's frame number.
     pub sequence_offset: u64,
     pub keyframe: bool,
+    /// The version of the track's edit log that gives the frame its edits.
+    pub edit_version: u64,
 }
 
 /// A control message about one stream.
@@ -106,6 +114,11 @@ pub enum Signal {
     /// supplier. It sends its copy until `RepairRelease`, and repeats the request while that is suspended.
     OffloadRequest {
         route: RouteId,
+    },
+    /// Asks for the changes of the track's edit log after `base_version`.
+    EditRequest {
+        incarnation: Incarnation,
+        base_version: u64,
     },
 }
 
@@ -219,6 +232,28 @@ pub fn encode_segment(segment: &Segment) -> Bytes {
     [&[SEGMENT_TAG], codec::encode_wire(segment).as_slice()].concat().into()
 }
 
+/// Splits `changes` into pages of one datagram each. `page` is the first one, without changes.
+pub fn encode_edit_pages(
+    mut page: EditPage,
+    changes: impl Iterator<Item = (u64, EditChange)>,
+) -> impl Iterator<Item = Bytes> {
+    let mut changes = changes.peekable();
+    std::iter::from_fn(move || {
+        changes.peek()?;
+        let mut page_bytes = MAX_EDIT_PAGE_HEADER_BYTES;
+        while let Some(change) = changes.next_if(|change| {
+            page_bytes += append_postcard(Vec::new(), change).len();
+            page_bytes <= MAX_MEDIA_MESSAGE_BYTES
+        }) {
+            page.changes.push(change);
+        }
+        let message = append_postcard(vec![EDIT_PAGE_TAG], &page);
+        page.base_version = page.get_last_version();
+        page.changes.clear();
+        Some(message.into())
+    })
+}
+
 pub fn is_segment(message: &[u8]) -> bool {
     message.first() == Some(&SEGMENT_TAG)
 }
@@ -300,6 +335,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
         (&OBSERVATION_TAG, rest) => PeerMessage::Observation(postcard::from_bytes(rest).ok()?),
         (&PROXY_TAG, rest) => PeerMessage::Proxy(postcard::from_bytes(rest).ok()?),
+        (&EDIT_PAGE_TAG, rest) => PeerMessage::EditPage(postcard::from_bytes(rest).ok()?),
         _ => decode_media_header(message)?,
     };
     let is_valid = match &decoded {
@@ -313,6 +349,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
         PeerMessage::Segment(segment) => {
             segment.first_frame < MAX_FRAME_NUMBER && segment.route.is_well_formed()
         }
+        PeerMessage::EditPage(page) => page.is_well_formed(),
         PeerMessage::Signal(_, Signal::Advertisement { frame, .. }) => *frame < MAX_FRAME_NUMBER,
         PeerMessage::Signal(_, Signal::RepairRequest(request)) => {
             request.first_frame < MAX_FRAME_NUMBER

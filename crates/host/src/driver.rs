@@ -5,12 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::sleep_until;
 use trackmesh_host_core::{
     DatagramError, DeliveredFrame, HostConfig, HostCore, HostEvent, decode_tunnel_address,
 };
 use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::frame::TrackEdits;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_support::WarningThrottle;
@@ -19,7 +20,7 @@ use trackmesh_support::stun::is_stun_datagram;
 use crate::batching::{BATCH_INTERVAL, BatchSchedule};
 use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
-use crate::handle::HostHandle;
+use crate::handle::{EditsInForce, HostHandle};
 use crate::network::{Discovery, Traversal, TunnelEvent};
 use crate::publisher::PublisherRegistry;
 use crate::socket::MediaSocket;
@@ -73,6 +74,7 @@ pub struct Driver {
     schedule: BatchSchedule,
     director: DirectorLink,
     calls: mpsc::Receiver<Call>,
+    edits: watch::Sender<EditsInForce>,
     trace: Option<TraceWriter>,
     transmit_buffer: Vec<u8>,
     version_warnings: WarningThrottle,
@@ -106,6 +108,7 @@ impl Driver {
             publishers: PublisherRegistry::default(),
         };
         let (sender, calls) = mpsc::channel(CALL_QUEUE_LENGTH);
+        let (edits, edit_receiver) = watch::channel(EditsInForce::new());
         let schedule = BatchSchedule::new(BATCH_INTERVAL, clock.now());
         let driver = Self {
             state,
@@ -115,11 +118,12 @@ impl Driver {
             schedule,
             director,
             calls,
+            edits,
             trace,
             transmit_buffer: vec![],
             version_warnings: WarningThrottle::default(),
         };
-        (driver, HostHandle::new(sender, clock))
+        (driver, HostHandle::new(sender, edit_receiver, clock))
     }
 
     /// Runs until the host has left or the director has rejected it.
@@ -230,12 +234,22 @@ impl Driver {
         match event {
             HostEvent::Joined { name, incarnation } => {
                 tracing::info!(name, incarnation = incarnation.0, "joined the session");
+                self.edits.send_modify(EditsInForce::clear);
             }
             HostEvent::ManifestApplied(manifest) => {
                 state.manifest = Some(manifest.clone());
                 state.manifests.send(manifest);
             }
             HostEvent::Frame(frame) => state.frames.send(Arc::new(frame)),
+            HostEvent::EditsChanged(TrackEdits { track, edits }) => {
+                self.edits.send_modify(|tracks| {
+                    if edits.is_empty() {
+                        tracks.remove(&track);
+                    } else {
+                        tracks.insert(track, edits);
+                    }
+                });
+            }
             HostEvent::KeyframeRequested { track, rendition } => {
                 state.publishers.request_keyframe(track, rendition)
             }

@@ -1,12 +1,14 @@
 //! The interface through which the local API, ingest and output use a running host.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh_host_core::{HostStatus, PublishError};
+use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -29,9 +31,13 @@ pub enum HostError {
     Publish(#[from] PublishError),
 }
 
+/// By `HOST/TRACK`. A track without edits has no entry.
+pub type EditsInForce = BTreeMap<Arc<str>, EditSet>;
+
 #[derive(Clone)]
 pub struct HostHandle {
     pub(crate) calls: mpsc::Sender<Call>,
+    edits: watch::Receiver<EditsInForce>,
     pub(crate) clock: Clock,
     /// Frames that local readers lost by reading too slowly.
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
@@ -39,8 +45,12 @@ pub struct HostHandle {
 }
 
 impl HostHandle {
-    pub(crate) fn new(calls: mpsc::Sender<Call>, clock: Clock) -> Self {
-        Self { calls, clock, reader_dropped_frames: Arc::default(), media: Arc::default() }
+    pub(crate) fn new(
+        calls: mpsc::Sender<Call>,
+        edits: watch::Receiver<EditsInForce>,
+        clock: Clock,
+    ) -> Self {
+        Self { calls, edits, clock, reader_dropped_frames: Arc::default(), media: Arc::default() }
     }
 
     /// Runs `function` on the driver's task.
@@ -78,6 +88,12 @@ impl HostHandle {
         let (name, manifest) = (self.get_status().await?.name, self.get_manifest().await?);
         let host_id = name.and_then(|name| manifest.find_host(&name));
         Ok((host_id.ok_or(HostError::NotJoined)?, manifest))
+    }
+
+    /// Follows the edits in force on the tracks that this host publishes or subscribes to, whether
+    /// or not they send frames.
+    pub fn watch_edits(&self) -> watch::Receiver<EditsInForce> {
+        self.edits.clone()
     }
 
     /// Yields the current manifest once the host has joined, then each one that it applies. A

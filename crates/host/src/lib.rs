@@ -33,7 +33,7 @@ use trackmesh_protocol::validation::validate_range;
 
 pub use clock::ClockSkew;
 pub use frame_reader::FrameReader;
-pub use handle::{HostError, HostHandle};
+pub use handle::{EditsInForce, HostError, HostHandle};
 pub use ingest::{IngestAddress, IngestListener};
 pub use publisher::Publisher;
 pub use trace::TraceRecord;

@@ -1,8 +1,11 @@
 //! Timed edit commands and their verdicts.
 
+mod set;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::set::EditSet;
 use crate::ids::{EditId, Incarnation, TrackId};
 use crate::layout::Region;
 use crate::manifest::TrackKind;

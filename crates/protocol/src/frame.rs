@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::edit::AppliedEdit;
+use crate::edit::{AppliedEdit, EditSet};
 use crate::ids::Incarnation;
 use crate::limits::MAX_FRAME_METADATA_BYTES;
 use crate::time::SessionTimestamp;
@@ -37,13 +37,24 @@ pub struct FrameMetadata {
     pub timestamp_us: SessionTimestamp,
     pub keyframe: bool,
     /// The edits to apply, in order of ID. A `clear` and the edit that it ended are not listed.
-    pub edits: Vec<AppliedEdit>,
+    #[schema(value_type = Vec<AppliedEdit>)]
+    pub edits: EditSet,
     /// 0 for the full-quality encoding.
     pub rendition: u8,
     /// True if the frame before this one was not delivered.
     pub gap: bool,
     /// The host's estimate of the time from capture to delivery.
     pub delay_us: u32,
+}
+
+/// The edits that are in force on a track now, whether or not it sends frames.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TrackEdits {
+    /// `HOST/TRACK`.
+    #[schema(value_type = String)]
+    pub track: Arc<str>,
+    #[schema(value_type = Vec<AppliedEdit>)]
+    pub edits: EditSet,
 }
 
 #[derive(Debug, thiserror::Error)]

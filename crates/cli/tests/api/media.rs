@@ -76,7 +76,7 @@ async fn an_edit_is_named_on_its_frames_until_cleared_and_a_late_one_is_refused(
     assert_eq!(cluster.run_json(&["edit", "show", &id]), mask);
     cluster.run_text(&["edit", "blank", "host-00/camera", "--in", "1h"]);
     cluster.run_text(&["edit", "clear", &id]);
-    assert_eq!(path.transfer_frame(b"cleared").await.edits, []);
+    assert!(path.transfer_frame(b"cleared").await.edits.is_empty());
     assert_contains(&cluster.run_text(&["edit", "list"]), "refused (too_late by");
 }
 

@@ -250,8 +250,10 @@ impl Member {
         self.clock.handle_timeout(now);
         self.endpoint.handle_timeout(now);
         self.process_transport_events(outputs, now);
-        let (mut links, relay, _) = self.split_media_path(outputs, now);
+        let (manifest, session_time) = (self.manifest.clone(), self.clock.get_timestamp(now));
+        let (mut links, relay, publisher) = self.split_media_path(outputs, now);
         relay.handle_timeout(&mut links);
+        publisher.update_edits(&mut links, relay, &manifest, session_time);
         self.update_proxied_connection(outputs, now);
         self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());
         if now >= self.reporter.poll_timeout() {

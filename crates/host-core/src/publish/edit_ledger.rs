@@ -1,13 +1,20 @@
 //! The publisher's decisions on the edit commands of one track.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_protocol::edit::{AppliedEdit, Edit, Refusal, Verdict};
+use trackmesh_protocol::edit::{AppliedEdit, Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
+use crate::edit_log::EditChange;
 use crate::edit_witness::refuse_if_late;
-use crate::segment::find_ended_edits;
+
+/// An edit enters the log this long before its target, so that many with one target arrive in time.
+const LOOKAHEAD_US: u64 = 30_000_000;
+/// The edits that one call of `take_background_changes` inserts, and the least that it removes.
+const BACKGROUND_EDIT_COUNT: usize = 20;
+/// That call removes at most this fraction of the clears, so that removal keeps up with any rate.
+const REMOVAL_DIVISOR: usize = 64;
 
 pub(super) struct EditLedger {
     incarnation: Incarnation,
@@ -15,8 +22,14 @@ pub(super) struct EditLedger {
     pub newest_timestamp: Option<SessionTimestamp>,
     /// Earlier incarnations may have sent frames up to this timestamp.
     pub inherited_timestamp: Option<SessionTimestamp>,
-    /// In order of ID.
-    in_force: Vec<AppliedEdit>,
+    /// Includes scheduled edits and each `clear`.
+    in_force: BTreeMap<EditId, AppliedEdit>,
+    /// The edits of `in_force` that are not in the log yet, by target.
+    scheduled: BTreeSet<(SessionTimestamp, EditId)>,
+    /// Each `clear` of `in_force` by target, with the edit that it ends.
+    clears: BTreeMap<(SessionTimestamp, EditId), EditId>,
+    /// The edits that are still in the log and no longer in `in_force`.
+    removed: Vec<EditId>,
     /// Decisions whose verdict is not committed yet.
     decisions: BTreeMap<EditId, Verdict>,
     /// Pending commands that an earlier incarnation may have accepted.
@@ -29,14 +42,13 @@ impl EditLedger {
             incarnation,
             newest_timestamp: None,
             inherited_timestamp,
-            in_force: Vec::new(),
+            in_force: BTreeMap::new(),
+            scheduled: BTreeSet::new(),
+            clears: BTreeMap::new(),
+            removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
         }
-    }
-
-    pub fn edits_in_force(&self) -> &[AppliedEdit] {
-        &self.in_force
     }
 
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
@@ -55,6 +67,15 @@ impl EditLedger {
             self.decisions.remove(&edit.id);
             self.inherited.remove(&edit.id);
             self.enforce_verdict(edit, edit.verdict);
+            // A snapshot also lists the edits that have ended recently.
+            if let EditOperation::Clear { edit_id } = edit.operation
+                && let Some(target) = edit.verdict.effective_target()
+                && target < compute_min_timestamp(oldest_timestamp)
+                && self.is_committed(edit_id)
+            {
+                self.remove_edit(edit_id);
+                self.remove_edit(edit.id);
+            }
             return None;
         }
         if edit.incarnation != self.incarnation {
@@ -75,19 +96,41 @@ impl EditLedger {
     }
 
     fn enforce_verdict(&mut self, edit: &Edit, verdict: Verdict) {
-        self.in_force.retain(|applied| applied.id != edit.id);
-        if let Some(target_timestamp_us) = verdict.effective_target() {
-            let index = self.in_force.partition_point(|applied| applied.id < edit.id);
-            self.in_force.insert(
-                index,
-                AppliedEdit { id: edit.id, target_timestamp_us, operation: edit.operation },
-            );
+        let Edit { id, operation, .. } = *edit;
+        let applied = (verdict.effective_target()).map(|target_timestamp_us| AppliedEdit {
+            id,
+            target_timestamp_us,
+            operation,
+        });
+        if self.in_force.get(&id) == applied.as_ref() {
+            return;
         }
+        self.remove_edit(id);
+        let Some(applied) = applied else { return };
+        self.in_force.insert(id, applied);
+        self.scheduled.insert((applied.target_timestamp_us, id));
+        if let EditOperation::Clear { edit_id } = operation {
+            self.clears.insert((applied.target_timestamp_us, id), edit_id);
+        }
+    }
+
+    fn remove_edit(&mut self, id: EditId) {
+        let Some(edit) = self.in_force.remove(&id) else { return };
+        self.clears.remove(&(edit.target_timestamp_us, id));
+        if !self.scheduled.remove(&(edit.target_timestamp_us, id)) {
+            self.removed.push(id);
+        }
+    }
+
+    fn is_committed(&self, id: EditId) -> bool {
+        !self.decisions.contains_key(&id) && !self.inherited.contains_key(&id)
     }
 
     /// Forgets the edits that a snapshot no longer lists.
     pub fn retain_edits(&mut self, is_listed: impl Fn(EditId) -> bool) {
-        self.in_force.retain(|applied| is_listed(applied.id));
+        for id in Vec::from_iter(self.in_force.keys().copied().filter(|id| !is_listed(*id))) {
+            self.remove_edit(id);
+        }
         self.decisions.retain(|id, _| is_listed(*id));
         self.inherited.retain(|id, _| is_listed(*id));
     }
@@ -100,17 +143,43 @@ impl EditLedger {
             .map(|(id, _)| *id)
     }
 
-    /// Records a sent frame, and drops the edits that were cleared before `oldest_timestamp`.
-    pub fn record_frame(
-        &mut self,
-        timestamp: SessionTimestamp,
-        oldest_timestamp: SessionTimestamp,
-    ) {
+    /// Records a frame, and returns the changes that the log needs before it.
+    pub fn record_frame(&mut self, timestamp: SessionTimestamp) -> Vec<EditChange> {
         self.newest_timestamp = self.newest_timestamp.max(Some(timestamp));
-        // Subscribers infer an uncommitted decision from its presence in a segment.
-        if self.decisions.is_empty() && self.inherited.is_empty() {
-            let ended = find_ended_edits(&self.in_force, oldest_timestamp);
-            self.in_force.retain(|applied| !ended.contains(&applied.id));
-        }
+        self.take_changes(timestamp, usize::MAX)
     }
+
+    /// Returns the edits that are due at `session_time`, and a bounded number of those that are near
+    /// or have ended. No later frame can have a timestamp before `oldest_timestamp`.
+    pub fn take_background_changes(
+        &mut self,
+        session_time: SessionTimestamp,
+        oldest_timestamp: SessionTimestamp,
+    ) -> Vec<EditChange> {
+        let ended = self.clears.range(..(compute_min_timestamp(oldest_timestamp), EditId(0)));
+        let pairs = ended
+            .map(|((_, clear_id), edit_id)| [*edit_id, *clear_id])
+            // Subscribers infer an uncommitted decision from its presence in the log.
+            .filter(|pair| pair.iter().all(|id| self.is_committed(*id)))
+            .take(BACKGROUND_EDIT_COUNT.max(self.clears.len() / REMOVAL_DIVISOR));
+        for id in Vec::from_iter(pairs.flatten()) {
+            self.remove_edit(id);
+        }
+        let mut changes = self.take_changes(session_time, usize::MAX);
+        let near_timestamp = SessionTimestamp(session_time.0.saturating_add(LOOKAHEAD_US));
+        changes.extend(self.take_changes(near_timestamp, BACKGROUND_EDIT_COUNT));
+        changes
+    }
+
+    /// Returns all removals, and up to `max_count` insertions with a target up to `max_target`.
+    fn take_changes(&mut self, max_target: SessionTimestamp, max_count: usize) -> Vec<EditChange> {
+        let due = self.scheduled.extract_if(..=(max_target, EditId(u64::MAX)), |_| true);
+        let insertions = due.take(max_count).map(|(_, id)| EditChange::Insert(self.in_force[&id]));
+        self.removed.drain(..).map(EditChange::Remove).chain(insertions).collect()
+    }
+}
+
+/// Returns the timestamp before which no frame is still in transit, with a second to spare.
+pub(super) fn compute_min_timestamp(oldest_timestamp: SessionTimestamp) -> SessionTimestamp {
+    SessionTimestamp(oldest_timestamp.0.saturating_sub(1_000_000))
 }

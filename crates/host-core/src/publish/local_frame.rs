@@ -7,7 +7,6 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::{PublishReceipt, Publisher, compute_capture_time};
 use crate::event::DeliveredFrame;
 use crate::links::{FRAME_LIFETIME, to_microseconds_u32};
-use crate::segment::select_edits;
 
 /// A full-quality frame that this host has just published.
 pub struct LocalFrame<'a> {
@@ -27,8 +26,8 @@ impl Publisher {
         LocalFrame { track, receipt, keyframe, payload, format }: LocalFrame,
     ) -> Option<DeliveredFrame> {
         let track = self.tracks.values().find(|other| other.descriptor.local_name() == track)?;
-        let edits = select_edits(track.edits.edits_in_force(), receipt.timestamp);
-        let removes_payload = edits.iter().any(|edit| edit.operation.removes_payload());
+        let edits = track.latest_frame_edits.clone();
+        let removes_payload = edits.removes_payload();
         let captured_at = compute_capture_time(now, session_time, receipt.timestamp);
         Some(DeliveredFrame {
             metadata: FrameMetadata {

@@ -20,7 +20,7 @@ use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use self::edit_ledger::EditLedger;
+use self::edit_ledger::{EditLedger, compute_min_timestamp};
 pub use self::error::PublishError;
 pub use self::local_frame::LocalFrame;
 use self::stream::OutgoingFrame;
@@ -28,7 +28,6 @@ use self::track::PublishedTrack;
 use crate::event::HostEvent;
 use crate::links::Links;
 use crate::relay::Relay;
-use crate::segment::select_edits;
 
 /// How far a frame's timestamp may be ahead of the session clock.
 const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
@@ -36,6 +35,8 @@ const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 const RESTART_CLOCK_MARGIN_US: u64 = 150_000;
 /// The longest time for which a restarted host holds back frames that repeat earlier timestamps.
 const MAX_RESTART_HOLD_US: u64 = 2_000_000;
+/// How often the edit logs advance without a frame.
+const EDIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Identifies a published frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +85,7 @@ pub(crate) struct Publisher {
     /// A new track continues after the sequence numbers of removed ones, whose name it may have.
     first_sequence: u64,
     newest_route_id: Option<RouteId>,
+    next_edit_update_at: MonotonicTime,
 }
 
 impl Publisher {
@@ -99,6 +101,7 @@ impl Publisher {
             tracks: BTreeMap::new(),
             first_sequence: 0,
             newest_route_id: None,
+            next_edit_update_at: MonotonicTime::MIN,
         }
     }
 
@@ -110,8 +113,8 @@ impl Publisher {
         uplink_limit_bps: u64,
     ) -> Result<PublishReceipt, PublishError> {
         let track =
-            self.tracks.values_mut().find(|track| track.descriptor.local_name() == frame.track);
-        let track =
+            self.tracks.iter_mut().find(|(_, track)| track.descriptor.local_name() == frame.track);
+        let (&track_id, track) =
             track.ok_or_else(|| PublishError::UnknownTrack { track: frame.track.to_owned() })?;
         let (rendition, bitrate_bps) = track.find_rendition(frame.rendition).ok_or_else(|| {
             PublishError::UnknownRendition {
@@ -129,12 +132,19 @@ impl Publisher {
         let transfer_time =
             track.streams[rendition].validate_size(frame.payload.len(), uplink_limit_bps)?;
 
-        track.edits.record_frame(timestamp, compute_oldest_timestamp(frame.session_time));
-        let edits_in_force = track.edits.edits_in_force();
-        let removes_payload = select_edits(edits_in_force, timestamp)
-            .iter()
-            .any(|edit| edit.operation.removes_payload());
-        let payload = if removes_payload { &frame.annotations.format } else { frame.payload };
+        let edit_logs = &mut relay.delivery.edit_logs;
+        let min_timestamp = compute_min_timestamp(compute_oldest_timestamp(frame.session_time));
+        let changes = track.edits.record_frame(timestamp);
+        edit_logs.append_changes(track_id, self.incarnation, changes, min_timestamp);
+        let edit_version = edit_logs.get_version(track_id, self.incarnation);
+        track.latest_frame_edits = edit_logs
+            .select_edits(track_id, self.incarnation, edit_version, timestamp)
+            .ok_or(PublishError::NotJoined)?;
+        let payload = if track.latest_frame_edits.removes_payload() {
+            &frame.annotations.format
+        } else {
+            frame.payload
+        };
         let stream = &mut track.streams[rendition];
         let is_excess = stream.meter.record_frame(links.now, payload.len(), bitrate_bps);
         let outgoing = OutgoingFrame {
@@ -144,7 +154,7 @@ impl Publisher {
             captured_at: compute_capture_time(links.now, frame.session_time, timestamp),
             keyframe: frame.metadata.keyframe,
             excess: is_excess,
-            edits_in_force,
+            edit_version,
             payload,
         };
         if !frame.is_held && Some(timestamp) > self.held_through {
@@ -162,6 +172,33 @@ impl Publisher {
         links.events.counters.published_frames += 1;
         let incarnation = self.incarnation;
         Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
+    }
+
+    /// Advances the edit logs of this host's tracks, sends those whose encoder is silent, and reports
+    /// the edits in force on all tracks.
+    pub fn update_edits(
+        &mut self,
+        links: &mut Links,
+        relay: &mut Relay,
+        manifest: &Manifest,
+        session_time: SessionTimestamp,
+    ) {
+        if links.now < self.next_edit_update_at {
+            return;
+        }
+        self.next_edit_update_at = links.now + EDIT_INTERVAL;
+        let oldest_timestamp = compute_oldest_timestamp(session_time);
+        let min_timestamp = compute_min_timestamp(oldest_timestamp);
+        for (id, track) in &mut self.tracks {
+            let changes = track.edits.take_background_changes(session_time, oldest_timestamp);
+            let edit_logs = &mut relay.delivery.edit_logs;
+            edit_logs.append_changes(*id, self.incarnation, changes, min_timestamp);
+            let edit_version = edit_logs.get_version(*id, self.incarnation);
+            for stream in track.streams.iter_mut().filter(|_| edit_version > 0) {
+                stream.send_idle_segment(links, relay, self.incarnation, edit_version);
+            }
+        }
+        relay.delivery.edit_logs.report_changes(links, manifest, session_time);
     }
 
     pub fn apply_manifest(&mut self, manifest: &Manifest) {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_protocol::edit::AppliedEdit;
 use trackmesh_protocol::ids::{Incarnation, RouteId};
 use trackmesh_protocol::route::{Route, compute_transfer_bytes};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -21,6 +20,8 @@ use crate::segment::Segment;
 
 /// After this long without a frame, the next one starts a segment, which peers may have forgotten.
 const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
+/// After this long without a frame, a new route or edit does not wait for the next one.
+const ENCODER_IDLE_TIME: Duration = Duration::from_millis(100);
 /// Requests are coalesced, because each keyframe is a burst on every relay of the track.
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,7 +32,7 @@ pub(super) struct OutgoingFrame<'a> {
     pub captured_at: MonotonicTime,
     pub keyframe: bool,
     pub excess: bool,
-    pub edits_in_force: &'a [AppliedEdit],
+    pub edit_version: u64,
     pub payload: &'a [u8],
 }
 
@@ -52,7 +53,7 @@ pub(super) struct PublishedStream {
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
     pub last_sequence: Option<u64>,
-    /// The open segment and the time of its latest frame.
+    /// The newest segment, and the time of its latest frame or else of its start.
     segment: Option<(Segment, MonotonicTime)>,
     next_segment: u32,
     next_frame: u64,
@@ -93,20 +94,9 @@ impl PublishedStream {
             keyframe: frame.keyframe,
             route: route.id,
         });
-        let mut send_message = |decoded: PeerMessage, body: Bytes| {
-            let message = InboundMessage {
-                peer: links.local_host,
-                body,
-                retransmitted: false,
-                origin_time: frame.captured_at,
-                sent_at: now,
-            };
-            relay.handle_message(links, decoded, &message);
-        };
-
         self.segment.take_if(|(segment, last_frame_at)| {
             segment.route.id != route.id
-                || segment.edits != frame.edits_in_force
+                || segment.is_idle
                 || now - *last_frame_at > SEGMENT_IDLE_TIME
         });
         let (segment, last_frame_at) = self.segment.get_or_insert_with(|| {
@@ -116,13 +106,15 @@ impl PublishedStream {
                 number: self.next_segment,
                 first_frame: self.next_frame,
                 base_timestamp: frame.timestamp,
-                edits: frame.edits_in_force.to_vec(),
+                edit_version: frame.edit_version,
+                is_idle: false,
             };
             self.next_segment += 1;
-            send_message(PeerMessage::Segment(segment.clone()), encode_segment(&segment));
+            send_segment(links, relay, frame.captured_at, &segment);
             (segment, now)
         });
         *last_frame_at = now;
+        relay.forward_edit_pages(links, links.local_host, route.stream.track, frame.incarnation);
 
         let header = FragmentHeader {
             stream: route.stream,
@@ -141,11 +133,45 @@ impl PublishedStream {
                 .cast_signed(),
             sequence_offset: frame.sequence - self.next_frame,
             keyframe: frame.keyframe,
+            edit_version: frame.edit_version,
         };
         self.next_frame += 1;
         for (header, body) in encode_fragments(header, &frame_header, frame.payload) {
-            send_message(PeerMessage::Fragment(header), body);
+            send_message(links, relay, frame.captured_at, PeerMessage::Fragment(header), body);
         }
+    }
+
+    /// While no frames flow, sends each new route and edit version, and repeats them so that a host
+    /// that missed one catches up.
+    pub fn send_idle_segment(
+        &mut self,
+        links: &mut Links,
+        relay: &mut Relay,
+        incarnation: Incarnation,
+        edit_version: u64,
+    ) {
+        let now = links.now;
+        let Some(route) = &self.route else { return };
+        let is_due = self.segment.as_ref().is_none_or(|(segment, used_at)| {
+            let is_current = segment.route.id == route.id && segment.edit_version == edit_version;
+            now - *used_at >= if is_current { SEGMENT_IDLE_TIME } else { ENCODER_IDLE_TIME }
+        });
+        if !is_due {
+            return;
+        }
+        let segment = Segment {
+            route: route.clone(),
+            incarnation,
+            number: self.next_segment,
+            first_frame: self.next_frame,
+            base_timestamp: SessionTimestamp::default(),
+            edit_version,
+            is_idle: true,
+        };
+        self.next_segment += 1;
+        send_segment(links, relay, now, &segment);
+        self.segment = Some((segment, now));
+        relay.forward_edit_pages(links, links.local_host, route.stream.track, incarnation);
     }
 
     /// Returns whether a keyframe request may be passed to the encoder now.
@@ -159,4 +185,27 @@ impl PublishedStream {
         }
         is_admitted
     }
+}
+
+fn send_segment(
+    links: &mut Links,
+    relay: &mut Relay,
+    started_at: MonotonicTime,
+    segment: &Segment,
+) {
+    let body = encode_segment(segment);
+    send_message(links, relay, started_at, PeerMessage::Segment(segment.clone()), body);
+}
+
+/// Passes `decoded`, the content of `body`, to this host's own relay.
+fn send_message(
+    links: &mut Links,
+    relay: &mut Relay,
+    origin_time: MonotonicTime,
+    decoded: PeerMessage,
+    body: Bytes,
+) {
+    let (peer, sent_at) = (links.local_host, links.now);
+    let message = InboundMessage { peer, body, retransmitted: false, origin_time, sent_at };
+    relay.handle_message(links, decoded, &message);
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
 use trackmesh_protocol::manifest::{Track, TrackKind};
@@ -23,6 +24,7 @@ const DOWNGRADE_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct PublishedTrack {
     pub descriptor: Track,
     pub edits: EditLedger,
+    pub latest_frame_edits: EditSet,
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
@@ -34,6 +36,7 @@ impl PublishedTrack {
         Self {
             descriptor,
             edits,
+            latest_frame_edits: EditSet::default(),
             streams: Default::default(),
             next_sequence: first_sequence,
             recent_frames: VecDeque::new(),

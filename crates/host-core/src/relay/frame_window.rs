@@ -30,6 +30,8 @@ pub(crate) struct CachedFrame {
     pub excess: bool,
     /// False until the first fragment has arrived, and for a frame that has no other.
     pub keyframe: bool,
+    /// `FrameHeader::edit_version`, or 0 until the first fragment has arrived.
+    pub edit_version: u64,
     /// False for an excess frame that met a busy uplink.
     pub forwardable: bool,
     /// The single fragment of an audio frame needs no allocation.
@@ -181,6 +183,7 @@ impl FrameWindow {
                 excess: header.excess,
                 forwardable,
                 keyframe: false,
+                edit_version: 0,
                 fragments: SmallVec::with_capacity(capacity),
                 parities: Vec::new(),
                 received_count: 0,
@@ -206,8 +209,11 @@ impl FrameWindow {
             frame.fragments.resize(index + 1, None);
         }
         frame.fragments[index] = Some(message.clone());
-        if index == 0 && !header.last {
-            frame.keyframe = decode_frame_header(message).is_some_and(|header| header.keyframe);
+        if index == 0
+            && let Some(frame_header) = decode_frame_header(message)
+        {
+            frame.keyframe = frame_header.keyframe && !header.last;
+            frame.edit_version = frame_header.edit_version;
         }
         frame.received_count += 1;
         frame.has_last |= header.last;
@@ -236,8 +242,8 @@ impl FrameWindow {
 
     /// Moves the cursor past each frame that `release` accepts or that can no longer be awaited.
     ///
-    /// `release` gets complete frames in order, and returns false while it lacks the segment.
-    /// Returns the ranges of the skipped frames.
+    /// `release` gets complete frames in order, and returns false while it lacks the segment or
+    /// the edits. Returns the ranges of the skipped frames.
     pub fn advance_cursor(
         &mut self,
         now: MonotonicTime,

@@ -2,6 +2,7 @@
 
 mod admission;
 mod backlog;
+mod edit_pages;
 mod forwarder;
 mod frame_window;
 mod offload;
@@ -108,6 +109,7 @@ impl Relay {
             PeerMessage::Signal(stream_id, signal) => {
                 self.handle_signal(links, stream_id, signal, message)
             }
+            PeerMessage::EditPage(page) => self.handle_edit_page(links, message.peer, page),
             // `Member` handles them.
             PeerMessage::Observation(_) | PeerMessage::Proxy(_) => {}
         }
@@ -177,6 +179,9 @@ impl Relay {
                 }
             }
             Signal::KeyframeRequest => self.send_keyframe_request(links, stream_id),
+            Signal::EditRequest { incarnation, base_version } => {
+                self.handle_edit_request(links, peer, stream_id.track, incarnation, base_version)
+            }
             Signal::EditQuery(query) => {
                 self.delivery.fence_incarnation(peer, query.incarnation);
                 let verdict = self.delivery.infer_verdict(stream_id.track, &query);
@@ -284,6 +289,7 @@ impl Relay {
                 stream.release_unused_copy(links);
             }
         }
+        self.send_edit_requests(links);
         for stream_id in self.delivery.take_keyframe_requests() {
             self.send_keyframe_request(links, stream_id);
         }

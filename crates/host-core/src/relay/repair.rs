@@ -366,6 +366,9 @@ impl Stream {
                 links.send_fragment(peer, route.kind, frame.captured_at, urgency, body);
             }
         }
+        for (_, page) in self.recent_edit_pages.iter().filter(|_| !segment_numbers.is_empty()) {
+            links.send_control_message(peer, page.clone());
+        }
         for live in segment_numbers.iter().map(|number| &self.segments[number]) {
             links.send_segment(peer, live.started_at, &live.encoded);
         }

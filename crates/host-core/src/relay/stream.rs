@@ -1,6 +1,6 @@
 //! Forwarding of one stream: its live segments, its frames and this host's route positions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +59,8 @@ pub(super) struct Stream {
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
     first_live_segment: u32,
     pub forwarder: Forwarder,
+    /// The edit pages forwarded within the last deadline, which a backfill repeats.
+    pub recent_edit_pages: VecDeque<(MonotonicTime, Bytes)>,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
 }
@@ -77,6 +79,7 @@ impl Stream {
             repair_deadlines: SmallMap::default(),
             first_live_segment: 0,
             forwarder: Forwarder::default(),
+            recent_edit_pages: VecDeque::new(),
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
         }
@@ -144,7 +147,18 @@ impl Stream {
             if previous_position.is_none() {
                 self.window.start_at(segment.first_frame, started_at);
             }
-            self.window.record_existence(segment.first_frame, started_at);
+            if !segment.is_idle {
+                self.window.record_existence(segment.first_frame, started_at);
+            }
+        }
+        if position.is_some() {
+            delivery.edit_logs.require_version(
+                links.now,
+                message.peer,
+                self.id.track,
+                self.incarnation,
+                segment.edit_version,
+            );
         }
         let [was_subscriber, is_subscriber] = [previous_position, position]
             .map(|position| position.is_some_and(RoutePosition::is_subscriber));
@@ -238,6 +252,10 @@ impl Stream {
             }
             Insertion::Refused => return,
         };
+        if header.index == 0 && frame.edit_version > 0 {
+            let (track, version) = (self.id.track, frame.edit_version);
+            delivery.edit_logs.require_version(now, message.peer, track, self.incarnation, version);
+        }
         if is_repair {
             frame.repaired_indexes.insert(header.index);
         }
@@ -313,6 +331,7 @@ impl Stream {
         let now = links.now;
         self.release_frames(links, delivery);
         self.window.remove_expired_frames(now);
+        self.recent_edit_pages.retain(|(sent_at, _)| now - *sent_at <= DELIVERY_DEADLINE);
         self.forwarder.repetitions.send_due_messages(links);
         if let Some(unknown) = self.unknown_segment.take_if(|unknown| unknown.request_at <= now)
             && !self.segments.contains_key(&unknown.number)
@@ -338,7 +357,7 @@ impl Stream {
         }
     }
 
-    fn release_frames(&mut self, links: &mut Links, delivery: &mut Delivery) {
+    pub fn release_frames(&mut self, links: &mut Links, delivery: &mut Delivery) {
         // The first segment decides at which frame the cursor starts.
         if self.segments.is_empty() {
             return;
@@ -348,6 +367,12 @@ impl Stream {
                 return false;
             };
             if self.positions.get(&live.route_id).is_some_and(RoutePosition::is_subscriber) {
+                let edit_logs = &delivery.edit_logs;
+                if frame.edit_version > 0
+                    && frame.edit_version > edit_logs.get_version(self.id.track, self.incarnation)
+                {
+                    return false;
+                }
                 delivery.deliver_frame(links, &live.segment, number, frame);
             }
             true

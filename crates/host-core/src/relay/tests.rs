@@ -87,7 +87,8 @@ fn build_segment() -> Segment {
         number: 0,
         first_frame: 0,
         base_timestamp: SessionTimestamp(0),
-        edits: Vec::new(),
+        edit_version: 0,
+        is_idle: false,
     }
 }
 
@@ -101,7 +102,8 @@ fn encode_keyframe() -> Vec<Bytes> {
         last: false,
         excess: false,
     };
-    let frame_header = FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true };
+    let frame_header =
+        FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true, edit_version: 0 };
     let fragments = encode_fragments(header, &frame_header, &[7; 40_000]);
     fragments.into_iter().map(|(_, body)| body).collect()
 }

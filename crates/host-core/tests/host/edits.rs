@@ -15,7 +15,12 @@ fn start_chain() -> Network {
     network
 }
 
-fn build_edit(network: &Network, id: u64, lead_us: Option<i64>, operation: EditOperation) -> Edit {
+pub fn build_edit(
+    network: &Network,
+    id: u64,
+    lead_us: Option<i64>,
+    operation: EditOperation,
+) -> Edit {
     Edit {
         id: EditId(id),
         track: network.get_track_id(),

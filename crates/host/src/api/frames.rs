@@ -1,5 +1,7 @@
 //! The WebSocket that carries delivered frames to a local reader.
 
+use std::collections::BTreeSet;
+
 use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
@@ -25,7 +27,10 @@ const MAX_BATCH_BYTES: usize = 16 << 10;
 #[utoipa::path(
     get,
     path = "/v1/frames",
-    params(("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`")),
+    params(
+        ("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`"),
+        ("edits" = Option<String>, Query, description = "`merged` shortens long lists of edits"),
+    ),
     responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
 )]
 pub async fn read_frames(
@@ -40,7 +45,10 @@ pub async fn read_frames(
 #[utoipa::path(
     get,
     path = "/v1/published-frames",
-    params(("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`")),
+    params(
+        ("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`"),
+        ("edits" = Option<String>, Query, description = "`merged` shortens long lists of edits"),
+    ),
     responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
 )]
 pub async fn read_published_frames(
@@ -54,9 +62,23 @@ pub async fn read_published_frames(
 async fn accept_reader(
     host: &HostHandle,
     origin: FrameOrigin,
-    parameters: Vec<(String, String)>,
+    mut parameters: Vec<(String, String)>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
+    let options = parameters.extract_if(.., |(name, value)| name == "edits" && value == "merged");
+    let merges_edits = options.count() > 0;
+    let reader =
+        FrameReader::open_with_origin(host, origin, parse_track_filter(parameters)?).await?;
+    Ok(limit_incoming_messages(upgrade).on_upgrade(async move |socket| {
+        if let Err(error) = forward_frames(socket, reader, merges_edits).await {
+            tracing::debug!(%error, "frame reader disconnected");
+        }
+    }))
+}
+
+pub(super) fn parse_track_filter(
+    parameters: Vec<(String, String)>,
+) -> Result<BTreeSet<String>, Problem> {
     let tracks = parameters.into_iter().map(|(name, value)| {
         if name == "track" && value.contains('/') {
             return Ok(value);
@@ -64,13 +86,7 @@ async fn accept_reader(
         let detail = format!("parameter {name}={value:?} must have the form track=HOST/TRACK");
         Err(Problem::new(400, "invalid_query", detail))
     });
-    let reader =
-        FrameReader::open_with_origin(host, origin, tracks.collect::<Result<_, _>>()?).await?;
-    Ok(limit_incoming_messages(upgrade).on_upgrade(|socket| async {
-        if let Err(error) = forward_frames(socket, reader).await {
-            tracing::debug!(%error, "frame reader disconnected");
-        }
-    }))
+    tracks.collect()
 }
 
 pub(super) fn limit_incoming_messages(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
@@ -80,11 +96,15 @@ pub(super) fn limit_incoming_messages(upgrade: WebSocketUpgrade) -> WebSocketUpg
         .max_message_size(MAX_INCOMING_BYTES)
 }
 
-async fn forward_frames(mut socket: WebSocket, mut reader: FrameReader) -> Result<(), axum::Error> {
+async fn forward_frames(
+    mut socket: WebSocket,
+    mut reader: FrameReader,
+    merges_edits: bool,
+) -> Result<(), axum::Error> {
     loop {
         tokio::select! {
             frame = reader.read_frame() => match frame {
-                Some(frame) => send_batch(&mut socket, &mut reader, frame).await?,
+                Some(frame) => send_batch(&mut socket, &mut reader, frame, merges_edits).await?,
                 None => return socket.close().await,
             },
             message = socket.recv() => match message.transpose()? {
@@ -117,10 +137,14 @@ async fn send_batch(
     socket: &mut WebSocket,
     reader: &mut FrameReader,
     first: DeliveredFrame,
+    merges_edits: bool,
 ) -> Result<(), axum::Error> {
     let mut next = Some(first);
     let mut batch_bytes = 0;
-    while let Some(frame) = next.take() {
+    while let Some(mut frame) = next.take() {
+        if merges_edits {
+            frame.metadata.edits = frame.metadata.edits.merge_edits();
+        }
         let message = encode_frame_message(&frame.metadata, &frame.payload);
         batch_bytes += message.len();
         socket.feed(Message::Binary(message)).await?;

@@ -2,6 +2,7 @@
 
 mod access;
 mod composition;
+mod edits;
 mod frames;
 mod media;
 mod metrics;
@@ -60,6 +61,7 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(whip::delete_connection, whip::get_connection))
         .routes(routes!(media::list_connections))
         .routes(routes!(frames::read_published_frames))
+        .routes(routes!(edits::watch_edits))
         .routes(routes!(composition::watch_composition))
         .routes(routes!(state::get_clock))
         .routes(routes!(state::get_status))

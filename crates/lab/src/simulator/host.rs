@@ -270,7 +270,7 @@ impl SimulatedHost {
         let host = self.index;
         let name = &world.workload.hosts[host as usize].name;
         match event {
-            HostEvent::Joined { .. } => {}
+            HostEvent::Joined { .. } | HostEvent::EditsChanged(_) => {}
             HostEvent::ManifestApplied(manifest) => {
                 self.record_event(
                     world,

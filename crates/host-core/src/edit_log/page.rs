@@ -1,0 +1,69 @@
+//! The message that carries a part of an edit log.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
+use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
+use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::time::SessionTimestamp;
+
+/// The changes that a log retains from `base_version`, exclusive, to the last one listed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EditPage {
+    pub track: TrackId,
+    pub incarnation: Incarnation,
+    pub head: LogHead,
+    pub base_version: u64,
+    /// Each with its version, in increasing order. Never empty.
+    pub changes: Vec<(u64, EditChange)>,
+}
+
+/// Describes a whole log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogHead {
+    /// Counts the changes.
+    pub version: u64,
+    /// The edits that were inserted and not removed.
+    pub edit_count: usize,
+    /// Removed edits may have applied to earlier timestamps.
+    pub min_timestamp: SessionTimestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum EditChange {
+    Insert(#[serde(with = "CompactEdit")] AppliedEdit),
+    Remove(EditId),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AppliedEdit")]
+struct CompactEdit {
+    id: EditId,
+    target_timestamp_us: SessionTimestamp,
+    #[serde(with = "CompactOperation")]
+    operation: EditOperation,
+}
+
+/// Postcard cannot decode the internally tagged form of the public API.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "EditOperation")]
+enum CompactOperation {
+    Mask(Region),
+    Crop(Region),
+    Blank,
+    Mute,
+    Gain { gain_db: f64 },
+    Clear { edit_id: EditId },
+}
+
+impl EditPage {
+    pub fn get_last_version(&self) -> u64 {
+        self.changes.last().map_or(self.base_version, |(version, _)| *version)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        let versions = self.changes.iter().map(|(version, _)| *version);
+        !self.changes.is_empty()
+            && std::iter::once(self.base_version).chain(versions).is_sorted_by(|a, b| a < b)
+            && self.get_last_version() <= self.head.version
+    }
+}
