@@ -1,14 +1,14 @@
 //! Long edit lists, and edits on a track without frames.
 
 use trackmesh_host_core::HostEvent;
-use trackmesh_protocol::control::{DirectorMessage, HostReport, SessionUpdate};
+use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
-use crate::edits::build_edit;
+use crate::edits::{build_edit, query_edit};
 use crate::network::Network;
 
 const MASK: EditOperation = EditOperation::Mask(Region { x: 0.1, y: 0.2, width: 0.3, height: 0.4 });
@@ -226,13 +226,6 @@ fn a_subscriber_shows_an_uncommitted_decision_after_thousands_of_later_edits() {
         show.network.send_update(0, SessionUpdate::EditChanged(edit));
     }
     show.network.publish_frames(90);
-    let now = show.network.now;
-    show.network.hosts[2].core.handle_director_message(now, DirectorMessage::EditQuery(pending));
-    show.network.advance_time(1);
-    let verdict = Verdict::Accepted { target: pending.target.unwrap() };
-    assert!(
-        show.network.hosts[2]
-            .reports
-            .contains(&HostReport::EditObserved { edit: edit_id, verdict })
-    );
+    let verdict = query_edit(&mut show.network, pending);
+    assert_eq!(verdict, Verdict::Accepted { target: pending.target.unwrap() });
 }

@@ -38,7 +38,7 @@ fn decide_edit(network: &mut Network, edit: Edit) -> Verdict {
     find_verdict(network, 0, edit.id)
 }
 
-fn query_edit(network: &mut Network, edit: Edit) -> Verdict {
+pub fn query_edit(network: &mut Network, edit: Edit) -> Verdict {
     network.hosts[1].core.handle_director_message(
         network.now,
         DirectorMessage::EditQuery { revision: network.revision, edit },
