@@ -63,7 +63,7 @@ impl RequestLimit {
         self.0.consume_units(convert_timestamp(now), request_count);
     }
 
-    fn is_exceeded(&self, now: SessionTimestamp) -> bool {
+    pub fn is_exceeded(&self, now: SessionTimestamp) -> bool {
         self.0.get_available_time() > convert_timestamp(now)
     }
 }
@@ -89,7 +89,8 @@ pub struct RateLimiter {
 }
 
 impl RateLimiter {
-    /// Admits all actions other than changes, edits and joins. A join must be authenticated.
+    /// Admits all actions other than changes, edits and joins, and each valid `blank`, `mute` and
+    /// `clear`. A join must be authenticated.
     ///
     /// A refusal before the log cannot be the outcome of an idempotency key, because another
     /// replica may admit the same request. So the only refusal here is one that clients retry.
@@ -114,6 +115,11 @@ impl RateLimiter {
             }
             Action::ChangeManifest { operations, .. } => {
                 session.manifest.estimate_change_cost(operations)
+            }
+            Action::SubmitEdit { track, operation, .. }
+                if session.is_exempt_edit(track, operation) =>
+            {
+                return Ok(());
             }
             _ => 0,
         };

@@ -37,6 +37,11 @@ impl EditOperation {
         matches!(self, Self::Blank | Self::Mute)
     }
 
+    /// Returns whether the operation is admitted beyond the limits on the number and rate of edits.
+    pub fn is_exempt_from_limits(&self) -> bool {
+        self.removes_payload() || matches!(self, Self::Clear { .. })
+    }
+
     /// Checks the parameters, and that the operation applies to `kind`. A `clear` always passes.
     pub fn validate_for_track(&self, track: &str, kind: TrackKind) -> Result<(), InvalidValue> {
         let (type_name, expected_kind, result) = match self {

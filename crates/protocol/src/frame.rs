@@ -79,15 +79,29 @@ pub fn encode_frame_message(metadata: &impl Serialize, payload: &[u8]) -> Bytes 
     message.into()
 }
 
+/// The metadata of a frame message.
+pub trait MessageMetadata: DeserializeOwned {
+    const MAX_BYTES: usize;
+}
+
+impl MessageMetadata for PublishMetadata {
+    const MAX_BYTES: usize = MAX_FRAME_METADATA_BYTES;
+}
+
+impl MessageMetadata for FrameMetadata {
+    /// The director limits the number of edits.
+    const MAX_BYTES: usize = usize::MAX;
+}
+
 /// Returns the metadata and the payload of `message`.
-pub fn decode_frame_message<T: DeserializeOwned>(
+pub fn decode_frame_message<T: MessageMetadata>(
     message: &Bytes,
 ) -> Result<(T, Bytes), FrameMessageError> {
     let (prefix, rest) = message
         .split_first_chunk::<LENGTH_PREFIX_BYTES>()
         .ok_or(FrameMessageError::MissingPrefix { length: message.len() })?;
     let metadata_length = u32::from_be_bytes(*prefix) as usize;
-    let limit = rest.len().min(MAX_FRAME_METADATA_BYTES);
+    let limit = rest.len().min(T::MAX_BYTES);
     if metadata_length > limit {
         return Err(FrameMessageError::MetadataLength { metadata_length, limit });
     }

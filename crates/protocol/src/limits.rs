@@ -10,14 +10,15 @@ pub const MAX_HOSTS_PER_SESSION: usize = 250;
 pub const MAX_TRACKS_PER_HOST: usize = 64;
 /// Lower renditions of one track, not counting the full-quality encoding.
 pub const MAX_RENDITIONS_PER_TRACK: usize = 3;
-/// Edits of one track that are pending, scheduled or applied and not yet cleared.
-pub const MAX_EDITS_PER_TRACK: usize = 512;
+/// Edits of one track that are pending, scheduled or applied and not yet cleared. A `blank`, a
+/// `mute` and a `clear` are admitted beyond it.
+pub const MAX_EDITS_PER_TRACK: usize = 32_768;
 pub const MAX_OPERATIONS_PER_CHANGE: usize = 20_000;
 /// UTF-8 bytes in the name of a session, host, track, rendition, slot or scene.
 pub const MAX_NAME_BYTES: usize = 128;
 /// Payload bytes of one frame.
 pub const MAX_FRAME_BYTES: usize = 2 << 20;
-/// JSON metadata bytes of one frame message.
+/// JSON metadata bytes of one published frame.
 pub const MAX_FRAME_METADATA_BYTES: usize = 128 << 10;
 /// Bytes of one HTTP request body, show file or scenario file.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;

@@ -7,6 +7,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
@@ -19,7 +20,8 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::host_tracker::{HostTracker, HostTrackers};
 use super::{LeaderOutput, Outputs};
 use crate::{
-    Action, EditRecord, ForwardedReport, MemberChange, MemberStatus, MemberUpdate, Notice, Session,
+    Action, EditRecord, EditStore, ForwardedReport, Member, MemberChange, MemberStatus,
+    MemberUpdate, Notice, Session,
 };
 
 /// The time that the publisher has to answer, and the first interval between queries.
@@ -32,11 +34,14 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// Bounds how far one host's answer can postpone an indeterminate next-frame edit.
 const MAX_TARGET_LEAD_US: u64 = 60_000_000;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct EditSettlement {
     pending: BTreeMap<EditId, PendingEdit>,
-    /// No later than the earliest `PendingEdit::query_at`.
-    timeout: MonotonicTime,
+    /// One entry for each of `pending`, by its `due_at`.
+    timers: BTreeSet<(MonotonicTime, EditId)>,
+    /// The state that `pending` reflects.
+    edits: EditStore,
+    members: Arc<BTreeMap<HostId, Member>>,
 }
 
 #[derive(Debug)]
@@ -44,6 +49,8 @@ struct PendingEdit {
     /// When the edit became pending or orphaned. The query interval grows with the time since.
     waiting_since: MonotonicTime,
     query_at: MonotonicTime,
+    /// `query_at`, or earlier after a host has answered.
+    due_at: MonotonicTime,
     proposed_at: MonotonicTime,
     /// A revision by which the edit's incarnation had ended.
     orphaned_revision: Option<u64>,
@@ -55,34 +62,57 @@ struct PendingEdit {
 
 impl EditSettlement {
     pub fn new(now: MonotonicTime, session: &Session) -> Self {
-        let mut settlement = Self { pending: BTreeMap::new(), timeout: MonotonicTime::MAX };
+        let mut settlement = Self::default();
         settlement.handle_session_changed(now, session);
         settlement
     }
 
+    /// Reads all pending edits only if a member has changed.
     pub fn handle_session_changed(&mut self, now: MonotonicTime, session: &Session) {
-        let is_pending = |id| {
-            session.edits.get(id).is_some_and(|record| record.edit.verdict == Verdict::Pending)
-        };
-        self.pending.retain(|id, _| is_pending(*id));
-        for record in session.edits.list_pending() {
-            let pending = self.pending.entry(record.edit.id).or_insert_with(|| PendingEdit {
-                waiting_since: now,
-                query_at: now + MIN_QUERY_INTERVAL,
-                proposed_at: MonotonicTime::MIN,
-                orphaned_revision: None,
-                responders: BTreeSet::new(),
-                min_target: SessionTimestamp::default(),
-            });
-            let is_orphaned =
-                session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
-            if is_orphaned && pending.orphaned_revision.is_none() {
-                pending.orphaned_revision = Some(session.revision);
-                pending.waiting_since = now;
-                // Relays may still be forwarding the last frames.
-                pending.query_at = now + DELIVERY_DEADLINE;
+        let mut ids = BTreeSet::from_iter(session.edits.list_pending_changes(&self.edits));
+        if !Arc::ptr_eq(&self.members, &session.members) {
+            ids.extend(self.pending.keys());
+        }
+        (self.edits, self.members) = (session.edits.clone(), session.members.clone());
+        for id in ids {
+            let record = session.edits.get(id);
+            match record.filter(|record| record.edit.verdict == Verdict::Pending) {
+                Some(record) => self.update_pending_edit(now, session, record),
+                None => {
+                    if let Some(pending) = self.pending.remove(&id) {
+                        self.timers.remove(&(pending.due_at, id));
+                    }
+                }
             }
-            self.timeout = self.timeout.min(pending.query_at);
+        }
+    }
+
+    fn update_pending_edit(&mut self, now: MonotonicTime, session: &Session, record: &EditRecord) {
+        let pending = self.pending.entry(record.edit.id).or_insert_with(|| PendingEdit {
+            waiting_since: now,
+            query_at: now + MIN_QUERY_INTERVAL,
+            due_at: MonotonicTime::MAX,
+            proposed_at: MonotonicTime::MIN,
+            orphaned_revision: None,
+            responders: BTreeSet::new(),
+            min_target: SessionTimestamp::default(),
+        });
+        let is_orphaned =
+            session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
+        if is_orphaned && pending.orphaned_revision.is_none() {
+            pending.orphaned_revision = Some(session.revision);
+            pending.waiting_since = now;
+            // Relays may still be forwarding the last frames.
+            pending.query_at = now + DELIVERY_DEADLINE;
+        }
+        let due_at = pending.due_at.min(pending.query_at);
+        self.set_timer(record.edit.id, due_at);
+    }
+
+    fn set_timer(&mut self, id: EditId, due_at: MonotonicTime) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            self.timers.remove(&(std::mem::replace(&mut pending.due_at, due_at), id));
+            self.timers.insert((due_at, id));
         }
     }
 
@@ -125,13 +155,13 @@ impl EditSettlement {
             _ => return None,
         }
         if pending.responders.insert(responder?) {
-            self.timeout = now;
+            self.set_timer(id, now);
         }
         None
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        self.timeout
+        self.timers.first().map_or(MonotonicTime::MAX, |(due_at, _)| *due_at)
     }
 
     pub fn handle_timeout(
@@ -141,12 +171,12 @@ impl EditSettlement {
         hosts: &HostTrackers,
         outputs: &mut Outputs,
     ) {
-        if self.timeout > now {
-            return;
-        }
-        self.timeout = MonotonicTime::MAX;
         let mut expired_publishers = BTreeMap::new();
-        for (record, pending) in session.edits.list_pending().zip(self.pending.values_mut()) {
+        while let Some(&(due_at, id)) = self.timers.first()
+            && due_at <= now
+        {
+            let pending = self.pending.get_mut(&id).expect("each timer has a pending edit");
+            let record = self.edits.get(id).expect("each pending edit has a record");
             if pending.orphaned_revision.is_none()
                 && let Some(publisher) = hosts.get(&record.publisher)
                 && !publisher.is_up
@@ -155,7 +185,8 @@ impl EditSettlement {
                 expired_publishers.insert(record.publisher, record.edit.incarnation);
             }
             outputs.extend(pending.advance_settlement(now, session, hosts, record));
-            self.timeout = self.timeout.min(pending.query_at);
+            let query_at = pending.query_at;
+            self.set_timer(id, query_at);
         }
         for (host, incarnation) in expired_publishers {
             let change = MemberChange::Status(MemberStatus::Expired);

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet, Vector};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
@@ -29,14 +30,44 @@ pub struct EditRecord {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct EditStore {
     records: OrdMap<EditId, Arc<EditRecord>>,
     /// The edits that a restarted publisher needs: pending, in force or recently cleared.
-    active: OrdMap<TrackId, Arc<Vec<EditId>>>,
+    active: OrdMap<TrackId, OrdSet<EditId>>,
     pending: OrdSet<EditId>,
     /// The records that are not active, in the order in which they are evicted.
     finished: Vector<EditId>,
     last_id: EditId,
+    /// Not stored: it follows from `active`.
+    #[serde(skip)]
+    clears: OrdMap<TrackId, ClearIndex>,
+}
+
+/// The active clears of one track.
+#[derive(Clone, Debug, Default)]
+struct ClearIndex {
+    /// The edits that they name. No two name the same edit.
+    edit_ids: OrdSet<EditId>,
+    /// Those in force, by target and ID, with the edit that each ends.
+    by_target: OrdMap<(SessionTimestamp, EditId), EditId>,
+}
+
+impl Serialize for EditStore {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for EditStore {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut store = Self::deserialize(deserializer)?;
+        let records = store.active.values().flatten().filter_map(|id| store.records.get(id));
+        for edit in Vec::from_iter(records.map(|record| record.edit)) {
+            store.index_clear(&edit);
+        }
+        Ok(store)
+    }
 }
 
 impl EditStore {
@@ -49,14 +80,73 @@ impl EditStore {
         self.records.values()
     }
 
+    /// Lists the records that `previous` lacks or has with other content, in order of ID. It does not
+    /// read the parts that both stores share.
+    pub fn list_changed_records<'a>(
+        &'a self,
+        previous: &'a Self,
+    ) -> impl Iterator<Item = &'a Arc<EditRecord>> {
+        previous.records.diff(&self.records).filter_map(|item| match item {
+            DiffItem::Add(_, record) | DiffItem::Update { new: (_, record), .. } => Some(record),
+            DiffItem::Remove(..) => None,
+        })
+    }
+
+    /// Lists the edits that are pending in only one of the two stores.
+    pub fn list_pending_changes<'a>(&'a self, previous: &'a Self) -> impl Iterator<Item = EditId> {
+        use imbl::ordset::DiffItem::{Add, Remove};
+        previous.pending.diff(&self.pending).map(|(Add(id) | Remove(id))| *id)
+    }
+
     pub fn list_pending(&self) -> impl Iterator<Item = &Arc<EditRecord>> {
         self.pending.iter().map(|id| &self.records[id])
     }
 
     /// Lists the edits of `track` that are pending, in force or recently cleared, in order of ID.
-    pub fn list_active(&self, track: TrackId) -> impl Iterator<Item = &Edit> {
+    pub fn list_active(&self, track: TrackId) -> impl DoubleEndedIterator<Item = &Edit> {
         let ids = self.active.get(&track).into_iter().flat_map(|ids| ids.iter());
         ids.map(|id| &self.records[id].edit)
+    }
+
+    pub(super) fn find_active(&self, track: TrackId, id: EditId) -> Option<&Edit> {
+        self.active.get(&track)?.contains(&id).then(|| &self.records[&id].edit)
+    }
+
+    /// Returns whether a `clear` that is pending or in force names the edit `id`.
+    pub(super) fn has_clear(&self, track: TrackId, id: EditId) -> bool {
+        self.clears.get(&track).is_some_and(|clears| clears.edit_ids.contains(&id))
+    }
+
+    pub(super) fn count_records(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Returns whether `track` has at least `count` edits, other than clears, that no clear has
+    /// ended by `now`.
+    pub(super) fn has_uncleared_edits(
+        &self,
+        now: SessionTimestamp,
+        track: TrackId,
+        count: usize,
+    ) -> bool {
+        let clear_count = self.clears.get(&track).map_or(0, |clears| clears.edit_ids.len());
+        let edit_count = self.active.get(&track).map_or(0, OrdSet::len) - clear_count;
+        let Some(excess_count) = edit_count.checked_sub(count) else { return false };
+        let due_clears = self.list_clears(track, SessionTimestamp(now.0.saturating_add(1)));
+        let mut ended =
+            due_clears.filter(|(_, edit_id)| self.find_active(track, *edit_id).is_some());
+        ended.nth(excess_count).is_none()
+    }
+
+    /// Lists the ID of each `clear` in force with a target before `end`, and the edit that it ends.
+    fn list_clears(
+        &self,
+        track: TrackId,
+        end: SessionTimestamp,
+    ) -> impl Iterator<Item = (EditId, EditId)> {
+        let clears = self.clears.get(&track).into_iter();
+        let entries = clears.flat_map(move |clears| clears.by_target.range(..(end, EditId(0))));
+        entries.map(|((_, id), edit_id)| (*id, *edit_id))
     }
 
     pub(super) fn get_next_id(&self) -> EditId {
@@ -69,16 +159,29 @@ impl EditStore {
 
     /// Inserts the next edit, or replaces a pending one, and prunes the edits of its track.
     pub(super) fn upsert(&mut self, now: SessionTimestamp, record: EditRecord) {
-        let Edit { id, track, verdict, .. } = record.edit;
+        let edit @ Edit { id, track, verdict, .. } = record.edit;
         if self.records.insert(id, Arc::new(record)).is_none() {
             self.last_id = id;
-            Arc::make_mut(self.active.entry(track).or_default()).push(id);
+            self.active.entry(track).or_default().insert(id);
+        }
+        if self.find_active(track, id).is_some() {
+            self.index_clear(&edit);
         }
         match verdict {
             Verdict::Pending => self.pending.insert(id),
             _ => self.pending.remove(&id),
         };
-        self.finish_edits(track, self.find_obsolete_edits(now, track));
+        self.finish_edits(track, self.find_obsolete_edits(now, &edit));
+    }
+
+    fn index_clear(&mut self, edit: &Edit) {
+        if let EditOperation::Clear { edit_id } = edit.operation {
+            let clears = self.clears.entry(edit.track).or_default();
+            clears.edit_ids.insert(edit_id);
+            if let Some(target) = edit.verdict.effective_target() {
+                clears.by_target.insert((target, edit.id), edit_id);
+            }
+        }
     }
 
     /// A pending edit of a removed track stays active, because frames may show its verdict.
@@ -90,32 +193,37 @@ impl EditStore {
         }
     }
 
-    /// Returns the refused edits, and each old clear together with the edit that it ended.
-    fn find_obsolete_edits(&self, now: SessionTimestamp, track: TrackId) -> Vec<EditId> {
-        let cutoff = now.0.saturating_sub(CLEARED_EDIT_RETENTION_US);
-        let mut obsolete = Vec::new();
-        for edit in self.list_active(track) {
-            if matches!(edit.verdict, Verdict::Refused(_)) {
-                obsolete.push(edit.id);
-            } else if let EditOperation::Clear { edit_id } = edit.operation
-                && edit.verdict.effective_target().is_some_and(|target| target.0 < cutoff)
-                && !self.pending.contains(&edit_id)
-            {
-                obsolete.extend([edit_id, edit.id]);
-            }
+    /// Returns `changed` if it is refused, and each old clear of its track together with the edit
+    /// that it ended. Their order, by the ID of the refused edit or the clear, is replicated state.
+    fn find_obsolete_edits(&self, now: SessionTimestamp, changed: &Edit) -> Vec<EditId> {
+        let cutoff = SessionTimestamp(now.0.saturating_sub(CLEARED_EDIT_RETENTION_US));
+        let clears = self.list_clears(changed.track, cutoff);
+        let mut pairs =
+            Vec::from_iter(clears.filter(|(_, edit_id)| !self.pending.contains(edit_id)));
+        if matches!(changed.verdict, Verdict::Refused(_)) {
+            pairs.push((changed.id, changed.id));
         }
-        obsolete
+        pairs.sort_unstable();
+        pairs.into_iter().flat_map(|(id, edit_id)| [edit_id, id]).collect()
     }
 
     fn finish_edits(&mut self, track: TrackId, ids: Vec<EditId>) {
         let Some(active) = self.active.get_mut(&track) else { return };
-        for id in ids {
-            if let Ok(index) = active.binary_search(&id) {
-                self.finished.push_back(Arc::make_mut(active).remove(index));
+        for id in ids.into_iter().filter(|id| active.remove(id).is_some()) {
+            self.finished.push_back(id);
+            let edit = &self.records[&id].edit;
+            if let EditOperation::Clear { edit_id } = edit.operation
+                && let Some(clears) = self.clears.get_mut(&track)
+            {
+                clears.edit_ids.remove(&edit_id);
+                if let Some(target) = edit.verdict.effective_target() {
+                    clears.by_target.remove(&(target, id));
+                }
             }
         }
         if active.is_empty() {
             self.active.remove(&track);
+            self.clears.remove(&track);
         }
         while self.finished.len() > MAX_FINISHED_EDITS
             && let Some(oldest) = self.finished.pop_front()

@@ -15,6 +15,13 @@ use crate::command::{CommandError, EditTarget};
 /// A target further ahead than a day indicates a wrong unit or clock.
 const MAX_TARGET_OFFSET_US: i64 = 24 * 3600 * 1_000_000;
 
+/// Replaces `MAX_EDITS_PER_TRACK` under `RulesVersion::V1`, where it also refuses `blank` and `mute`.
+const V1_MAX_EDITS_PER_TRACK: usize = 512;
+/// Counts all retained edits, clears included.
+const MAX_EDITS_PER_SESSION: usize = 262_144;
+/// At twice either limit, only a command whose target is within this time takes further memory.
+const MAX_OVERFLOW_LEAD_US: u64 = 10_000_000;
+
 pub(super) fn resolve_target(
     target: EditTarget,
     now: SessionTimestamp,
@@ -45,6 +52,9 @@ impl Session {
             InvalidValue::new("track", track_name, "is not a HOST/TRACK of the session")
         })?;
         self.validate_operation(track, &operation)?;
+        if let Some(id) = self.apply_limits(track, target, &operation)? {
+            return Ok(Receipt::Edit(id));
+        }
         let publisher = self.manifest.tracks[&track].publisher;
         let member = self.members.get(&publisher);
         // A publisher that is down keeps its routes, and may be sending.
@@ -69,7 +79,10 @@ impl Session {
             exposed_hosts: Vec::new(),
         };
         self.edits.upsert(self.updated_at, record);
-        self.saved_requests.record_request(self.updated_at, 0);
+        // Commands that the rate limit does not refuse must not lock out all others for long.
+        if !self.saved_requests.is_exceeded(self.updated_at) || !operation.is_exempt_from_limits() {
+            self.saved_requests.record_request(self.updated_at, 0);
+        }
         if is_available {
             self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
         }
@@ -102,30 +115,26 @@ impl Session {
         }
     }
 
+    /// Returns whether the command is valid, and of a type that no rate limit refuses.
+    pub(crate) fn is_exempt_edit(&self, track_name: &str, operation: &EditOperation) -> bool {
+        operation.is_exempt_from_limits()
+            && (self.manifest.find_track(track_name))
+                .is_some_and(|track| self.validate_operation(track, operation).is_ok())
+    }
+
     fn validate_operation(
         &self,
         id: TrackId,
         operation: &EditOperation,
     ) -> Result<(), InvalidValue> {
-        // A clear is exempt from the limit, which it relieves.
-        if let EditOperation::Clear { edit_id } = operation {
-            return self.validate_clear(id, *edit_id);
-        }
-        let track = &self.manifest.tracks[&id];
-        operation.validate_for_track(&track.name, track.kind)?;
-        if self.count_uncleared_edits(id) >= MAX_EDITS_PER_TRACK {
-            let reason = format!("has reached the limit of {MAX_EDITS_PER_TRACK} uncleared edits");
-            return Err(InvalidValue::new("track", &track.name, reason));
-        }
-        Ok(())
-    }
-
-    fn validate_clear(&self, track: TrackId, edit_id: EditId) -> Result<(), InvalidValue> {
-        let clear = EditOperation::Clear { edit_id };
-        let reason = match self.edits.list_active(track).find(|edit| edit.id == edit_id) {
+        let EditOperation::Clear { edit_id } = *operation else {
+            let track = &self.manifest.tracks[&id];
+            return operation.validate_for_track(&track.name, track.kind);
+        };
+        let reason = match self.edits.find_active(id, edit_id) {
             None => "is not an edit of the track that is pending or in force",
             Some(Edit { operation: EditOperation::Clear { .. }, .. }) => "is itself a clear",
-            Some(_) if self.edits.list_active(track).any(|edit| edit.operation == clear) => {
+            Some(_) if self.edits.has_clear(id, edit_id) => {
                 "already has a clear that is pending or in force"
             }
             Some(_) => return Ok(()),
@@ -133,18 +142,47 @@ impl Session {
         Err(InvalidValue::new("operation.edit_id", edit_id.0, reason))
     }
 
-    /// Counts the edits, other than clears, that no clear has ended by now.
-    fn count_uncleared_edits(&self, track: TrackId) -> usize {
-        let mut uncleared = std::collections::BTreeSet::new();
-        for edit in self.edits.list_active(track) {
-            let EditOperation::Clear { edit_id } = edit.operation else {
-                uncleared.insert(edit.id);
-                continue;
-            };
-            if edit.verdict.effective_target().is_some_and(|target| target <= self.updated_at) {
-                uncleared.remove(&edit_id);
-            }
+    /// Bounds the retained edits. Returns an existing edit if it stands in for the new one.
+    fn apply_limits(
+        &self,
+        track: TrackId,
+        target: Option<SessionTimestamp>,
+        operation: &EditOperation,
+    ) -> Result<Option<EditId>, InvalidValue> {
+        let now = self.updated_at;
+        let refuse =
+            |reason| InvalidValue::new("track", &self.manifest.tracks[&track].name, reason);
+        let check_track_limit = |limit| match self.edits.has_uncleared_edits(now, track, limit) {
+            true => Err(refuse(format!("has reached the limit of {limit} uncleared edits"))),
+            false => Ok(None),
+        };
+        if self.rules_version < RulesVersion::V2 {
+            let is_clear = matches!(operation, EditOperation::Clear { .. });
+            return if is_clear { Ok(None) } else { check_track_limit(V1_MAX_EDITS_PER_TRACK) };
         }
-        uncleared.len()
+        let factor = if operation.is_exempt_from_limits() { 2 } else { 1 };
+        let session_limit = factor * MAX_EDITS_PER_SESSION;
+        let result = if self.edits.count_records() >= session_limit {
+            Err(refuse(format!(
+                "is in a session that has reached the limit of {session_limit} edits"
+            )))
+        } else {
+            check_track_limit(factor * MAX_EDITS_PER_TRACK)
+        };
+        if result.is_ok() || !operation.is_exempt_from_limits() {
+            return result;
+        }
+        let target = target.unwrap_or(now);
+        let covers_target = |edit: &&Edit| {
+            edit.operation.removes_payload()
+                && edit.verdict.effective_target().or(edit.target) <= Some(target)
+                && !self.edits.has_clear(track, edit.id)
+        };
+        if operation.removes_payload()
+            && let Some(edit) = self.edits.list_active(track).rfind(covers_target)
+        {
+            return Ok(Some(edit.id));
+        }
+        if target.0 <= now.0.saturating_add(MAX_OVERFLOW_LEAD_US) { Ok(None) } else { result }
     }
 }

@@ -137,11 +137,7 @@ fn list_events(previous: &Session, current: &Arc<Session>) -> Events {
         manifest_version: current.plan.manifest_version,
         degradations: describe_degradations(&current.manifest, &current.plan),
     });
-    let edits = (current.edits.list_records())
-        .filter(|record| {
-            previous.edits.get(record.edit.id).map(|old| old.edit.verdict)
-                != Some(record.edit.verdict)
-        })
+    let edits = (current.edits.list_changed_records(&previous.edits))
         .map(|record| SessionEvent::EditChanged(describe_edit(record)));
     Box::new(changes.chain(Vec::from_iter(hosts.chain(plan).chain(edits))))
 }

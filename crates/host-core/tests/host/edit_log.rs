@@ -95,10 +95,11 @@ impl Show {
         latest.iter().flat_map(|edits| edits.iter()).map(|edit| edit.id).collect()
     }
 
-    /// Returns what the publisher sends during `action`.
+    /// Returns what the publisher sends during `action`, without the padding of uplink probes.
     fn measure_sent_bytes(&mut self, action: impl FnOnce(&mut Self)) -> u64 {
         let get_sent_bytes = |network: &Network| {
-            network.hosts[0].core.get_status(network.now).transport.sent_ip_bytes
+            let counters = network.hosts[0].core.get_status(network.now).transport;
+            counters.sent_ip_bytes - counters.sent_padding_bytes
         };
         let start_bytes = get_sent_bytes(&self.network);
         action(self);
