@@ -108,17 +108,26 @@ impl Replica {
         operation: EditOperation,
         target: EditTarget,
     ) -> Result<Edit, CommandError> {
-        let request = create_request(key);
-        match self.apply_action(Action::SubmitEdit {
-            request,
-            track: track.into(),
-            target,
-            operation,
-            publisher_clock_lead_us: 0,
-        })? {
+        match self.apply_action(create_edit(key, track, operation, target))? {
             Response::Edit { record, .. } => Ok(record.edit),
             response => panic!("unexpected {response:?}"),
         }
+    }
+}
+
+pub fn create_edit(
+    key: Option<&str>,
+    track: &str,
+    operation: EditOperation,
+    target: EditTarget,
+) -> Action {
+    let request = create_request(key);
+    Action::SubmitEdit {
+        request,
+        track: track.into(),
+        target,
+        operation,
+        publisher_clock_lead_us: 0,
     }
 }
 

@@ -1,6 +1,7 @@
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
+use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::plan::PlanDelta;
@@ -8,7 +9,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::*;
 use crate::test_harness::*;
-use crate::{RateLimiter, SessionClock, prepare_hello};
+use crate::{EditTarget, RateLimiter, SessionClock, prepare_hello};
 
 fn create_replica_with_publisher() -> Replica {
     let mut replica = Replica::new(2);
@@ -105,19 +106,86 @@ fn invalid_edit_names_its_parameter() {
 }
 
 #[test]
-fn track_at_edit_limit_accepts_a_clear() {
+fn track_at_edit_limit_accepts_a_mute_and_a_clear() {
     let mut replica = create_replica_with_publisher();
-    let edits =
-        (0..MAX_EDITS_PER_TRACK).map(|_| accept_edit(&mut replica, None, EditOperation::Blank));
-    let edit_id = edits.map(|edit| edit.id).min().unwrap();
-    let error = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap_err();
-    assert_eq!(
-        error.to_string(),
-        r#"track="h0/video" has reached the limit of 512 uncleared edits"#
-    );
-    accept_edit(&mut replica, None, EditOperation::Clear { edit_id });
+    let gain = EditOperation::Gain { gain_db: -1.0 };
+    for _ in 0..MAX_EDITS_PER_TRACK {
+        replica.submit_edit(None, "h0/audio", gain).unwrap();
+    }
+    let error = replica.submit_edit(None, "h0/audio", gain).unwrap_err();
+    let expected = r#"track="h0/audio" has reached the limit of 32768 uncleared edits"#;
+    assert_eq!(error.to_string(), expected);
+    let mute = replica.submit_edit(None, "h0/audio", EditOperation::Mute).unwrap();
+    for edit_id in [EditId(1), mute.id] {
+        let clear =
+            replica.submit_edit(None, "h0/audio", EditOperation::Clear { edit_id }).unwrap();
+        let verdict = Verdict::Accepted { target: clear.target.unwrap() };
+        let action = Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict };
+        replica.apply_action(action).unwrap();
+    }
+    replica.state = decode(&encode_stored(&replica.state)).unwrap();
+    assert!(replica.submit_edit(None, "h0/audio", gain).is_err());
     replica.timestamp.0 += SECOND_US;
-    assert!(replica.submit_edit(None, "h0/video", EditOperation::Blank).is_ok());
+    assert!(replica.submit_edit(None, "h0/audio", gain).is_ok());
+}
+
+#[test]
+fn blanks_take_no_more_memory_at_twice_the_edit_limit() {
+    let mut replica = create_replica_with_publisher();
+    let mut submit_blank = |offset_s: i64| {
+        let target = EditTarget::Offset(offset_s * SECOND_US as i64);
+        replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target).map(|edit| edit.id)
+    };
+    let last_id = (0..2 * MAX_EDITS_PER_TRACK).map(|_| submit_blank(3600).unwrap()).max().unwrap();
+    assert_eq!(submit_blank(3601), Ok(last_id));
+    assert!(submit_blank(60).unwrap_err().to_string().contains("limit of 65536"));
+    let next_id = EditId(last_id.0 + 1);
+    assert_eq!([0, 0, 60].map(submit_blank), [Ok(next_id), Ok(next_id), Ok(next_id)]);
+}
+
+#[test]
+fn the_rate_limit_admits_every_valid_blank_and_clear_and_recovers_from_them() {
+    let mut replica = create_replica_with_publisher();
+    let mut limiter = RateLimiter::default();
+    let edit_id = (0..5000).map(|_| accept_edit(&mut replica, None, EditOperation::Blank).id).max();
+    let mut is_admitted = |replica: &Replica, operation| {
+        let action = create_edit(None, "h0/video", operation, EditTarget::NextFrame);
+        limiter.admit_action(replica.timestamp, &replica.state, &action).is_ok()
+    };
+    let mask = EditOperation::Mask(Region::default());
+    for (operation, expected) in [
+        (mask, false),
+        (EditOperation::Mute, false),
+        (EditOperation::Blank, true),
+        (EditOperation::Clear { edit_id: edit_id.unwrap() }, true),
+        (EditOperation::Clear { edit_id: EditId(9999) }, false),
+    ] {
+        assert_eq!(is_admitted(&replica, operation), expected, "operation={operation:?}");
+    }
+    replica.timestamp.0 += SECOND_US / 10;
+    assert!(is_admitted(&replica, mask));
+}
+
+#[test]
+fn a_long_edit_list_reports_exactly_its_changes() {
+    let mut replica = create_replica_with_publisher();
+    for index in 1..3000 {
+        let previous = replica.get_session().edits.clone();
+        replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        let mut expected = vec![EditId(index)];
+        if index % 3 == 0 {
+            let (edit, verdict) =
+                (EditId(index / 3), Verdict::Refused(Refusal::PublisherUnavailable));
+            replica
+                .apply_action(Action::SettleEdit { session: SESSION_ID, edit, verdict })
+                .unwrap();
+            expected.insert(0, edit);
+        }
+        let edits = &replica.get_session().edits;
+        let changed = edits.list_changed_records(&previous).map(|record| record.edit.id);
+        assert_eq!(Vec::from_iter(changed), expected);
+        assert_eq!(Vec::from_iter(edits.list_pending_changes(&previous)), expected);
+    }
 }
 
 #[test]

@@ -95,15 +95,8 @@ impl Show {
         latest.iter().flat_map(|edits| edits.iter()).map(|edit| edit.id).collect()
     }
 
-    /// Returns what the publisher sends during `action`, without the padding of uplink probes.
-    fn measure_sent_bytes(&mut self, action: impl FnOnce(&mut Self)) -> u64 {
-        let get_sent_bytes = |network: &Network| {
-            let counters = network.hosts[0].core.get_status(network.now).transport;
-            counters.sent_ip_bytes - counters.sent_padding_bytes
-        };
-        let start_bytes = get_sent_bytes(&self.network);
-        action(self);
-        get_sent_bytes(&self.network) - start_bytes
+    fn get_published_bytes(&self) -> u64 {
+        self.network.hosts[0].core.get_status(self.network.now).transport.sent_ip_bytes
     }
 }
 
@@ -145,17 +138,18 @@ fn a_blank_without_frames_passes_a_failed_relay_and_outlasts_its_publisher() {
 
 #[test]
 fn ten_thousand_distant_edits_send_nothing_and_sixty_a_second_send_only_their_changes() {
-    let mut show = Show::start();
-    let unedited_bytes = show.measure_sent_bytes(|show| show.network.publish_frames(60));
-    let scheduled_bytes = show.measure_sent_bytes(|show| {
-        for _ in 0..10_000 {
-            show.accept_edit(HOUR_US, MASK);
-        }
-        show.network.publish_frames(60);
-    });
-    assert!(scheduled_bytes < unedited_bytes * 102 / 100, "{scheduled_bytes} of {unedited_bytes}");
-    let edited_bytes = show.measure_sent_bytes(|show| show.move_mask(60));
-    assert!(edited_bytes < unedited_bytes + 60 * 250, "{edited_bytes} of {unedited_bytes}");
+    let [mut show, mut unedited] = [Show::start(), Show::start()];
+    for _ in 0..200 {
+        (0..50).for_each(|_| _ = show.accept_edit(HOUR_US, MASK));
+        show.network.publish_frames(1);
+    }
+    unedited.network.publish_frames(200);
+    let [bytes, unedited_bytes] = [&show, &unedited].map(Show::get_published_bytes);
+    assert!(bytes < unedited_bytes + 10_000, "bytes={bytes} unedited_bytes={unedited_bytes}");
+    show.move_mask(300);
+    unedited.network.publish_frames(300);
+    let bytes_per_edit = (show.get_published_bytes() - unedited.get_published_bytes()) / 600;
+    assert!(bytes_per_edit < 100, "bytes_per_edit={bytes_per_edit}");
     show.network.assert_all_delivered(&[1, 2]);
     show.assert_exact_edits();
 }
