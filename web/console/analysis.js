@@ -35,24 +35,19 @@ export function groupTracks(manifest) {
 }
 
 /**
- * Returns, for each track, the hosts that draw or mix it.
+ * Returns the subscription of `host` to `track`, if it has one.
  *
  * @param {Manifest} manifest
+ * @param {string} host
+ * @param {string} track
  */
-export function computeTally(manifest) {
-  const tally = new Map(
-    manifest.tracks.map(({ track }) => [track, /** @type {Set<string>} */ (new Set())]),
-  );
-  for (const { host, layout } of manifest.hosts) {
-    for (const { source } of layout.slots) tally.get(source ?? "")?.add(host);
-  }
-  const audioTracks = new Set(
-    manifest.tracks.filter(({ kind }) => kind === "audio").map(({ track }) => track),
-  );
-  for (const { host, track, standby } of manifest.subscriptions) {
-    if (!standby && audioTracks.has(track)) tally.get(track)?.add(host);
-  }
-  return tally;
+export function findSubscription({ subscriptions }, host, track) {
+  return subscriptions.find((entry) => entry.host === host && entry.track === track);
+}
+
+/** @param {Edit} edit */
+export function isRemoval({ operation }) {
+  return operation.type === "blank" || operation.type === "mute";
 }
 
 /** @param {Edit} edit */

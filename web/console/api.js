@@ -1,9 +1,16 @@
-// Requests to the director that served the page.
+// Requests to the director group.
+
+import { getReplica, searchReplica, setGroupOrigins } from "./replicas.js";
+import { sleep } from "./sleep.js";
 
 const TOKEN_KEY = "trackmesh-token";
+/** Includes all retries. A director waits up to 3 s for a leader and 4 s for an edit's verdict. */
 const REQUEST_TIMEOUT_MS = 8000;
-const MAX_ATTEMPTS = 3;
-const RETRY_DELAY_MS = 300;
+const RETRY_DELAY_MS = 200;
+/** A read without an answer for this long starts a search for another replica. */
+const SILENCE_TIMEOUT_MS = 750;
+/** These are no result, so the request is repeated. */
+const RETRIED_STATUSES = [408, 429, 503];
 
 export class ApiError extends Error {
   /** @param {{status: number, code: string, detail: string}} problem */
@@ -24,9 +31,15 @@ export function setToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** @param {number} milliseconds */
-export function sleep(milliseconds) {
-  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+/**
+ * Returns the token's sessions and role, and learns of the other replicas.
+ *
+ * @returns {Promise<import("./types.js").SessionList>}
+ */
+export async function listSessions() {
+  const list = await callApi("/v1/sessions");
+  setGroupOrigins(list.console_origins);
+  return list;
 }
 
 /**
@@ -37,47 +50,40 @@ export function sleep(milliseconds) {
  * @returns {Promise<any>}
  */
 export async function callApi(path, body) {
+  const token = getToken() ?? "";
+  if (!/^[!-~]+$/.test(token)) {
+    const detail = "The token has a space or a character that is not ASCII. Copy it again.";
+    throw new ApiError({ status: 401, code: "unauthorized", detail });
+  }
   const headers = {
-    authorization: `Bearer ${getToken()}`,
-    "content-type": "application/json",
-    "idempotency-key": crypto.randomUUID(),
+    authorization: `Bearer ${token}`,
+    ...(body && { "content-type": "application/json", "idempotency-key": crypto.randomUUID() }),
   };
   const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
-  for (let attempt = 1; ; attempt++) {
-    try {
-      const response = await fetch(path, {
-        ...request,
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-      });
-      if (response.headers.get("content-type")?.includes("problem+json"))
-        throw new ApiError(await response.json());
-      // Status 409 carries a refused edit. Any other error comes from a reverse proxy.
-      if (!response.ok && response.status !== 409)
-        throw new Error(`HTTP status ${response.status}`);
-      return await response.json();
-    } catch (error) {
-      if (error instanceof ApiError && error.status !== 503) throw error;
-      if (attempt === MAX_ATTEMPTS) {
-        throw body
-          ? new Error(`The request is unconfirmed and may have taken effect (${error})`)
-          : error;
-      }
+  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  // A write may wait for a verdict. It moves to another replica when a read does.
+  const silenceTimer = body ? undefined : setInterval(searchReplica, SILENCE_TIMEOUT_MS);
+  let cause = "the director does not answer";
+  try {
+    while (!timeout.aborted) {
+      const { origin, abandonment } = getReplica();
+      const signal = AbortSignal.any([timeout, abandonment.signal]);
+      const response = await fetch(origin + path, { ...request, signal }).catch(() => undefined);
+      const reply = await response?.json().catch(() => undefined);
+      if (reply && response?.headers.get("content-type")?.includes("problem+json")) {
+        if (!RETRIED_STATUSES.includes(response.status)) throw new ApiError(reply);
+        cause = reply.detail;
+      } else if (response && !response.ok && response.status !== 409) {
+        // Status 409 carries a refused edit.
+        cause = `a proxy answered with status ${response.status}`;
+      } else if (reply) return reply;
+      if (abandonment.signal.aborted) continue;
+      searchReplica();
       await sleep(RETRY_DELAY_MS);
     }
+  } finally {
+    clearInterval(silenceTimer);
   }
-}
-
-/**
- * Calls `handleData` whenever the event feed at `path` has data, until the feed ends.
- *
- * @param {string} path
- * @param {AbortSignal} signal
- * @param {() => void} handleData
- */
-export async function followFeed(path, signal, handleData) {
-  const response = await fetch(path, {
-    headers: { authorization: `Bearer ${getToken()}` },
-    signal,
-  });
-  if (response.ok) await response.body?.pipeTo(new WritableStream({ write: handleData }));
+  const prefix = body ? "The request is unconfirmed and may have taken effect: " : "";
+  throw new Error(prefix + cause, { cause });
 }

@@ -1,7 +1,6 @@
-// Controls that the views share.
+// Elements that the views share.
 
 import { createElement } from "../common/dom.js";
-import { showNotice } from "./notice.js";
 
 /** @type {WeakMap<Element, string>} */
 const renderedData = new WeakMap();
@@ -21,57 +20,6 @@ export function renderChildren(container, data, createChildren) {
 }
 
 /**
- * Runs `action` and shows its error, if any.
- *
- * @param {() => unknown} action
- */
-export async function runAction(action) {
-  try {
-    await action();
-  } catch (error) {
-    showNotice(error instanceof Error ? error.message : String(error), "bad");
-  }
-}
-
-/**
- * Disables `button` while `action` runs, so that another click does not repeat the request.
- *
- * @param {HTMLButtonElement} button
- * @param {() => unknown} action
- */
-async function runButtonAction(button, action) {
-  button.disabled = true;
-  await runAction(action);
-  button.disabled = false;
-}
-
-/**
- * @param {string} text
- * @param {() => unknown} action
- * @param {Partial<HTMLButtonElement>} [properties]
- */
-export function createButton(text, action, properties = {}) {
-  const button = createElement("button", { type: "button", ...properties }, text);
-  button.onclick = () => runButtonAction(button, action);
-  return button;
-}
-
-/**
- * @param {string} submitText
- * @param {() => unknown} action
- * @param {...Node} fields
- */
-export function createForm(submitText, action, ...fields) {
-  const button = createElement("button", { className: "primary" }, submitText);
-  const form = createElement("form", { className: "toolbar" }, ...fields, button);
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    runButtonAction(button, action);
-  };
-  return form;
-}
-
-/**
  * @param {string} text
  * @param {HTMLElement} control
  */
@@ -81,16 +29,39 @@ export function createField(text, control) {
 }
 
 /**
- * Replaces the options of `select`, and keeps the selection if it still exists.
+ * Replaces the options of `select`. A selection that `values` lacks stays, so that the user's
+ * input never goes to another value.
  *
  * @param {HTMLSelectElement} select
  * @param {string[]} values
  */
 export function setOptions(select, values) {
   const selected = select.value;
-  renderChildren(select, values, () =>
-    values.map((value) => createElement("option", { value, selected: value === selected }, value)),
+  const removed = selected && !values.includes(selected) ? [selected] : [];
+  renderChildren(select, [values, removed], () =>
+    [...removed, ...values].map((value) =>
+      createElement(
+        "option",
+        { value, selected: value === selected },
+        removed.includes(value) ? `${value} (removed)` : value,
+      ),
+    ),
   );
+}
+
+/**
+ * Creates a search field for names.
+ *
+ * @param {string} text
+ * @param {() => void} handleInput
+ */
+export function createFilter(text, handleInput) {
+  const input = createElement("input", { type: "search", oninput: handleInput });
+  const fold = (/** @type {string} */ name) => name.normalize("NFKC").toLowerCase();
+  return {
+    element: createField(text, input),
+    matches: (/** @type {string} */ name) => fold(name).includes(fold(input.value.trim())),
+  };
 }
 
 /**
@@ -132,31 +103,4 @@ export function createTable(headings, rows, emptyText) {
       );
   }
   return table;
-}
-
-/**
- * Creates fields that edit `region` in percent.
- *
- * @param {string} prefix
- * @param {import("../common/protocol.js").Region} region
- * @param {() => void} [handleChange]
- */
-export function createRegionFields(prefix, region, handleChange) {
-  return /** @type {const} */ (["x", "y", "width", "height"]).map((key) => {
-    const value = String(Math.round(region[key] * 1000) / 10);
-    const input = createElement("input", {
-      type: "number",
-      min: "0",
-      max: "100",
-      step: "any",
-      required: true,
-      value,
-    });
-    input.oninput = () => {
-      if (!input.validity.valid) return;
-      region[key] = input.valueAsNumber / 100;
-      handleChange?.();
-    };
-    return createField(`${prefix}${key} %`, input);
-  });
 }

@@ -16,6 +16,36 @@ export function formatTime(timestampUs) {
   });
 }
 
+/** @param {number} timestampUs */
+export function formatDateTime(timestampUs) {
+  const date = new Date(timestampUs / 1000).toLocaleDateString([], { dateStyle: "medium" });
+  return `${date} ${formatTime(timestampUs)}`;
+}
+
+/** @type {Record<string, string>} */
+const CAUSES = {
+  uplink_capacity: "the uplinks are full",
+  downlink_capacity: "the subscriber's downlink is full",
+  backup_capacity: "no uplink has room for a backup",
+  delay_budget: "every path is too slow",
+  no_link: "the hosts cannot reach each other",
+  route_transition: "an earlier route is still in use",
+  rendition_not_sent: "no encoder sends a better rendition",
+  publisher_down: "the publisher is not connected",
+  subscriber_down: "the subscriber is not connected",
+};
+
+/** @param {string} cause Of a degraded subscription. */
+export function describeCause(cause) {
+  return CAUSES[cause] ?? formatIdentifier(cause);
+}
+
+/** @param {import("./types.js").PacketLoss} loss */
+export function describePacketLoss({ sender, receiver, loss_permille: lossPermille }) {
+  const path = `${sender ? ` from ${sender}` : ""}${receiver ? ` to ${receiver}` : ""}`;
+  return `${Math.round(lossPermille / 10)}% of the packets${path} are lost`;
+}
+
 /** @param {string} identifier In snake case. */
 export function formatIdentifier(identifier) {
   return identifier.replaceAll("_", " ");
@@ -31,7 +61,13 @@ export function formatList(items, limit) {
 }
 
 /** @param {import("./types.js").Edit} edit */
-export function describeVerdict({ verdict, reason, late_by_us: lateByUs }) {
+export function describeVerdict({
+  verdict,
+  reason,
+  late_by_us: lateByUs,
+  exposed_hosts: exposedHosts,
+}) {
+  if (exposedHosts) return `${verdict}, may not apply at ${formatList(exposedHosts, 10)}`;
   const amount = lateByUs === undefined ? "" : ` by ${Math.round(lateByUs / 1000)} ms`;
   return reason ? `${verdict}, ${formatIdentifier(reason)}${amount}` : verdict;
 }

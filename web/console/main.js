@@ -1,10 +1,11 @@
 // Navigation: sign-in, the session list and a session's tabs. The URL fragment holds the position.
 
 import { createElement } from "../common/dom.js";
-import { DEGRADATION_STATES } from "./analysis.js";
-import { ApiError, callApi, getToken, setToken } from "./api.js";
-import { createBadge, createField, createForm, createTable, renderChildren } from "./elements.js";
+import { ApiError, getToken, listSessions, setToken } from "./api.js";
+import { createButton, createForm } from "./buttons.js";
+import { createField, createTable } from "./elements.js";
 import { Session } from "./session.js";
+import { showSummary } from "./summary.js";
 import { createEditsView } from "./views/edits.js";
 import { createHistoryView } from "./views/history.js";
 import { createHostsView } from "./views/hosts.js";
@@ -12,6 +13,8 @@ import { createLayoutView } from "./views/layout.js";
 import { createMatrixView } from "./views/matrix.js";
 import { createShowView } from "./views/show.js";
 import { createTreesView } from "./views/trees.js";
+
+/** @import { View } from "./types.js" */
 
 const VIEWS = new Map([
   ["Show", createShowView],
@@ -23,16 +26,20 @@ const VIEWS = new Map([
   ["History", createHistoryView],
 ]);
 
-const [main, navigationBar, summary, signOutButton, connectionError] = [
+const [main, navigationBar, signOutButton, connectionError] = [
   "main",
   "nav",
-  "#summary",
   "#sign-out",
   "#connection-error",
 ].map((selector) => /** @type {HTMLElement} */ (document.querySelector(selector)));
 
-/** @type {Session | undefined} */
-let currentSession;
+/**
+ * The sessions that were opened, with their views. They keep the user's input until sign-out.
+ *
+ * @type {Map<string, {session: Session, views: Map<string, View>}>}
+ */
+const workspaces = new Map();
+let navigation = new AbortController();
 
 function showLocation() {
   const parameters = new URLSearchParams(location.hash.slice(1));
@@ -42,17 +49,17 @@ function showLocation() {
     parameters.delete("token");
     history.replaceState(null, "", `#${parameters}`);
   }
-  currentSession?.close();
-  currentSession = undefined;
+  navigation.abort();
+  navigation = new AbortController();
   main.replaceChildren();
   navigationBar.replaceChildren();
-  renderChildren(summary, null, () => []);
+  showSummary();
   connectionError.hidden = true;
   signOutButton.hidden = !getToken();
   const sessionName = parameters.get("session");
   if (!getToken()) showSignIn();
   else if (sessionName) showSession(sessionName, parameters.get("view") ?? "Show");
-  else showSessionList().catch(showConnectionError);
+  else showSessionList().catch((error) => showConnectionError(error, "Reload the page."));
 }
 
 function showSignIn() {
@@ -63,19 +70,25 @@ function showSignIn() {
   };
   main.append(
     createElement("h2", {}, "Crew console"),
-    createForm("Sign in", signIn, createField("Token", input)),
+    createForm(createButton("Sign in", signIn), createField("Token", input)),
   );
 }
 
+function hasUnsavedInput() {
+  const views = [...workspaces.values()].flatMap((workspace) => [...workspace.views.values()]);
+  return views.some((view) => view.hasUnsavedInput?.());
+}
+
 function signOut() {
+  if (hasUnsavedInput() && !confirm("A layout is not saved. Discard it and sign out?")) return;
+  workspaces.clear();
   setToken("");
   showLocation();
 }
 
 async function showSessionList() {
   const container = main.appendChild(createElement("div", {}, createElement("h2", {}, "Sessions")));
-  /** @type {{sessions: import("./types.js").SessionSummary[]}} */
-  const { sessions } = await callApi("/v1/sessions");
+  const { sessions } = await listSessions();
   const rows = sessions.map((session) => [
     createElement(
       "a",
@@ -108,42 +121,41 @@ function showSession(name, viewName) {
       createElement("a", { href, ariaCurrent: view === viewName ? "page" : null }, view),
     );
   }
-  const session = (currentSession = new Session(name));
-  const view = (VIEWS.get(viewName) ?? createShowView)(session);
-  session.run(() => {
+  const { session, views } = workspaces.get(name) ?? {
+    session: new Session(name),
+    views: new Map(),
+  };
+  workspaces.set(name, { session, views });
+  const showState = () => {
     connectionError.hidden = true;
-    showSummary(session.state.status);
+    showSummary(session);
+    // A view's controls depend on the role, which changes with the token.
+    const key = `${viewName} ${session.isReadOnly}`;
+    const view = views.get(key) ?? (VIEWS.get(viewName) ?? createShowView)(session);
+    views.set(key, view);
     view.update();
-    if (!view.element.isConnected) main.append(view.element);
-  }, showConnectionError);
+    if (!view.element.isConnected) main.replaceChildren(view.element);
+  };
+  session.run(navigation.signal, showState, (error) => showConnectionError(error, "Retrying."));
 }
 
-/** @param {import("./types.js").Status} status */
-function showSummary(status) {
-  const upCount = status.hosts.filter(({ state }) => state === "up").length;
-  const badges = [
-    ...DEGRADATION_STATES.filter((state) => status[state].length > 0).map((state) => [
-      `${status[state].length} ${state}`,
-      state,
-    ]),
-    [`${upCount}/${status.hosts.length} hosts up`, upCount === status.hosts.length ? "up" : "down"],
-    [`version ${status.manifest_version}`, ""],
-  ];
-  renderChildren(summary, badges, () =>
-    badges.map(([text, className]) => createBadge(text, className)),
-  );
-}
-
-/** @param {unknown} error */
-function showConnectionError(error) {
-  if (error instanceof ApiError && error.status === 401) signOut();
+/**
+ * @param {unknown} error
+ * @param {string} remedy
+ */
+function showConnectionError(error, remedy) {
+  if (error instanceof ApiError && error.status === 401) {
+    setToken("");
+    showLocation();
+  }
+  showSummary();
+  const message = error instanceof Error ? error.message : error;
   connectionError.textContent =
-    error instanceof ApiError
-      ? error.message
-      : `This page is out of date (${error}). ${currentSession ? "It keeps retrying" : "Reload it"}; any other director serves the same console.`;
+    error instanceof ApiError ? error.message : `This page is out of date: ${message}. ${remedy}`;
   connectionError.hidden = false;
 }
 
 signOutButton.onclick = signOut;
+addEventListener("beforeunload", (event) => hasUnsavedInput() && event.preventDefault());
 addEventListener("hashchange", showLocation);
 showLocation();

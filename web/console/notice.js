@@ -1,19 +1,22 @@
-// The result of the user's latest action.
+// The results of the user's latest actions.
 
-const SUCCESS_DURATION_MS = 4000;
-const FAILURE_DURATION_MS = 15_000;
-let timer = 0;
+import { createElement } from "../common/dom.js";
+
+const DURATIONS_MS = { good: 4000, bad: 15_000 };
+const MAX_NOTICE_COUNT = 5;
 
 /**
+ * Replaces the previous success. A failure stays for its whole duration.
+ *
  * @param {string} text
  * @param {"good" | "bad"} tone
  */
 export function showNotice(text, tone) {
-  const element = /** @type {HTMLElement} */ (document.querySelector("#notice"));
-  Object.assign(element, { textContent: text, className: tone, hidden: false });
-  clearTimeout(timer);
-  timer = setTimeout(
-    () => (element.hidden = true),
-    tone === "good" ? SUCCESS_DURATION_MS : FAILURE_DURATION_MS,
-  );
+  const list = /** @type {HTMLElement} */ (document.querySelector("#notices"));
+  for (const other of [...list.children]) {
+    if (other.className === "good" || other.textContent === text) other.remove();
+  }
+  if (list.childElementCount === MAX_NOTICE_COUNT) list.firstElementChild?.remove();
+  const notice = list.appendChild(createElement("p", { className: tone }, text));
+  setTimeout(() => notice.remove(), DURATIONS_MS[tone]);
 }

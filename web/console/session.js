@@ -1,24 +1,41 @@
 // The live state of one session, and the writes to it.
 
-import { ApiError, callApi, followFeed, sleep } from "./api.js";
+import { ApiError, callApi, listSessions } from "./api.js";
 import { describeVerdict } from "./format.js";
 import { showNotice } from "./notice.js";
+import { sleep } from "./sleep.js";
 
-/** @import { Edit, Operation, Plan, SessionState, Status } from "./types.js" */
+/** @import { Change, Edit, Manifest, Operation, Preview, SessionState, Status } from "./types.js" */
 
-/** Measurements cause no event, so the status is also polled. */
-const POLL_INTERVAL_MS = 2000;
-const MIN_REFRESH_INTERVAL_MS = 150;
+/**
+ * The console polls the revision instead of following the event feed, because all tabs of a browser
+ * share 6 connections to a director.
+ */
+const POLL_INTERVAL_MS = 250;
+/** Measurements do not advance the revision. */
+const MEASUREMENT_INTERVAL_MS = 1000;
+/** A poll that takes longer means that the page is out of date. */
+const STALE_TIMEOUT_MS = 1500;
+/** A click answers what was on the screen this long before it. */
+const REACTION_TIME_MS = 400;
 const HISTORY_LENGTH = 100;
-const MAX_SAVE_ATTEMPTS = 5;
+const MAX_SAVE_ATTEMPTS = 20;
 
 export class Session {
   /** Set before the first call of `handleState`. */
   state = /** @type {SessionState} */ ({});
+  /** Whether the token may only read. */
+  isReadOnly = true;
   #path;
-  #abort = new AbortController();
-  #isStale = true;
-  #wake = () => {};
+  #handleState = () => {};
+  /** @type {Manifest | undefined} The manifest that the user has had time to see. */
+  #seenManifest;
+  /** @type {number[]} The latest versions that this tab saved. */
+  #ownVersions = [];
+  /** @type {Promise<unknown>} */
+  #lastRefresh = Promise.resolve();
+  /** @type {Promise<unknown>} */
+  #lastWrite = Promise.resolve();
 
   /** @param {string} name */
   constructor(name) {
@@ -26,51 +43,54 @@ export class Session {
   }
 
   /**
-   * Refreshes `state` until `close` is called.
+   * Refreshes `state` until `signal` aborts.
    *
+   * @param {AbortSignal} signal
    * @param {() => void} handleState
-   * @param {(error: unknown) => void} handleError
+   * @param {(error: unknown) => void} handleError Also called while a poll is overdue.
    */
-  async run(handleState, handleError) {
-    const { signal } = this.#abort;
-    this.#followEvents();
+  async run(signal, handleState, handleError) {
+    this.#seenManifest = undefined;
+    this.#handleState = () => {
+      if (signal.aborted) return;
+      handleState();
+      const { manifest } = this.state;
+      this.#seenManifest ??= manifest;
+      setTimeout(() => signal.aborted || (this.#seenManifest = manifest), REACTION_TIME_MS);
+    };
+    const reportError = (/** @type {unknown} */ error) => signal.aborted || handleError(error);
+    let [revision, refreshedAt, hasRole] = [-1, 0, false];
     while (!signal.aborted) {
-      this.#isStale = false;
+      const timer = setTimeout(() => {
+        revision = -1;
+        reportError(new Error("the director does not answer"));
+      }, STALE_TIMEOUT_MS);
       try {
-        const previous = this.state;
-        const state = await this.#fetchState();
-        // `saveChange` may have stored a newer manifest meanwhile.
-        if (this.state === previous) this.state = state;
-        if (!signal.aborted) handleState();
+        if (!hasRole) this.isReadOnly = (await listSessions()).role === "viewer";
+        hasRole = true;
+        const summary = await callApi(this.#path);
+        const isDue = performance.now() - refreshedAt >= MEASUREMENT_INTERVAL_MS;
+        if (summary.revision !== revision || isDue) {
+          [revision, refreshedAt] = [summary.revision, performance.now()];
+          await this.#refreshState();
+        }
       } catch (error) {
-        if (!signal.aborted) handleError(error);
+        revision = -1;
+        reportError(error);
       }
-      await sleep(MIN_REFRESH_INTERVAL_MS);
-      if (this.#isStale) continue;
-      await new Promise((resolve) => {
-        this.#wake = () => resolve(undefined);
-        setTimeout(resolve, POLL_INTERVAL_MS);
-      });
+      clearTimeout(timer);
+      await waitForNextPoll();
     }
   }
 
-  close() {
-    this.#abort.abort();
-  }
-
-  async #followEvents() {
-    while (!this.#abort.signal.aborted) {
-      // Polling continues without the feed, and reports the failure.
-      await followFeed(`${this.#path}/events`, this.#abort.signal, () =>
-        this.#requestRefresh(),
-      ).catch(() => {});
-      await sleep(POLL_INTERVAL_MS);
-    }
-  }
-
-  #requestRefresh() {
-    this.#isStale = true;
-    this.#wake();
+  /** Refreshes follow one another, so that an older state never replaces a newer one. */
+  #refreshState() {
+    const refresh = this.#lastRefresh.then(async () => {
+      this.state = await this.#fetchState();
+      this.#handleState();
+    });
+    this.#lastRefresh = refresh.catch(() => {});
+    return refresh;
   }
 
   /** @returns {Promise<SessionState>} */
@@ -108,46 +128,86 @@ export class Session {
   }
 
   /**
-   * @param {Operation[]} operations
-   * @param {number} [expectedVersion]
+   * Call it at a click. Returns a function that tells whether someone else has changed the value
+   * of `selectValue` since the user saw it. That returns `undefined` for an object that does not
+   * exist; the user has seen one that has just appeared, or could not have clicked it.
+   *
+   * @param {(manifest: Manifest) => unknown} selectValue
    */
-  async saveChange(operations, expectedVersion) {
+  watchValue(selectValue) {
+    const earlier = this.#seenManifest;
+    const seen = earlier && selectValue(earlier) !== undefined ? earlier : this.state.manifest;
+    return (/** @type {Manifest} */ manifest) => {
+      const isNew = (/** @type {number} */ version) =>
+        version > seen.version && version <= manifest.version;
+      return (
+        this.#ownVersions.filter(isNew).length !== manifest.version - seen.version &&
+        JSON.stringify(selectValue(manifest)) !== JSON.stringify(selectValue(seen))
+      );
+    };
+  }
+
+  /**
+   * Runs `write` after the writes of earlier clicks.
+   *
+   * @template Result
+   * @param {() => Promise<Result>} write
+   */
+  enqueueWrite(write) {
+    const result = this.#lastWrite.then(write);
+    this.#lastWrite = result.catch(() => {});
+    return result;
+  }
+
+  /**
+   * Saves a change against the version from which it was built. If another change is saved first,
+   * builds it again. Returns false if the user declines its question.
+   *
+   * @param {(manifest: Manifest) => Change} buildChange
+   */
+  async saveChange(buildChange) {
+    let { manifest } = this.state;
+    let acceptedQuestion;
+    for (let attempt = 1; attempt <= MAX_SAVE_ATTEMPTS; attempt++) {
+      const { operations, question } = buildChange(manifest);
+      if (question && question !== acceptedQuestion && !confirm(question)) return false;
+      acceptedQuestion = question;
+      try {
+        if (operations.length > 0) await this.#postChange(operations, manifest.version);
+        await this.#refreshAfterWrite();
+        return true;
+      } catch (error) {
+        if (!(error instanceof ApiError)) throw error;
+        if (error.code !== "version_conflict") throw new Error(`Not saved: ${error.message}`);
+      }
+      manifest = await callApi(`${this.#path}/manifest`).catch((error) => {
+        throw new Error(`Not saved: ${error.message}`);
+      });
+    }
+    throw new Error(`Not saved: other changes came first ${MAX_SAVE_ATTEMPTS} times. Try again.`);
+  }
+
+  /**
+   * @param {Operation[]} operations
+   * @param {number} expectedVersion
+   */
+  async #postChange(operations, expectedVersion) {
     const { version } = await callApi(`${this.#path}/changes`, {
       operations,
       expected_version: expectedVersion,
     });
-    // The next action must start from the saved version. `run` reports a read that fails.
-    const manifest = await callApi(`${this.#path}/manifest`).catch(() => this.state.manifest);
-    this.state = { ...this.state, manifest };
+    this.#ownVersions = [...this.#ownVersions, version].slice(-HISTORY_LENGTH);
     showNotice(`Saved as version ${version}`, "good");
-    this.#requestRefresh();
   }
 
-  /**
-   * Saves operations that are valid only for the manifest from which they were built. If another
-   * change is saved first, reads the manifest and builds them again. Returns false if cancelled.
-   *
-   * @param {() => Operation[] | null} buildOperations Reads `state.manifest`; null cancels.
-   */
-  async saveConditionalChange(buildOperations) {
-    for (let attempt = 1; ; attempt++) {
-      const operations = buildOperations();
-      if (!operations) return false;
-      try {
-        await this.saveChange(operations, this.state.manifest.version);
-        return true;
-      } catch (error) {
-        const isConflict = error instanceof ApiError && error.code === "version_conflict";
-        if (!isConflict || attempt === MAX_SAVE_ATTEMPTS) throw error;
-      }
-      const manifest = await callApi(`${this.#path}/manifest`);
-      this.state = { ...this.state, manifest };
-    }
+  /** The next click must start from the result of the write. `run` reports a read that fails. */
+  #refreshAfterWrite() {
+    return this.#refreshState().catch(() => {});
   }
 
   /**
    * @param {Operation[]} operations
-   * @returns {Promise<{fits: boolean, plan: Plan}>}
+   * @returns {Promise<Preview>}
    */
   previewChange(operations) {
     return callApi(`${this.#path}/changes?dry_run=true`, { operations });
@@ -165,6 +225,18 @@ export class Session {
       `${operation.type} on ${track}: ${describeVerdict(edit)}`,
       edit.verdict === "accepted" ? "good" : "bad",
     );
-    this.#requestRefresh();
+    await this.#refreshAfterWrite();
   }
+}
+
+/** A browser slows the timers of a hidden tab, so the wait also ends when the tab is shown. */
+async function waitForNextPoll() {
+  const listener = new AbortController();
+  await Promise.race([
+    sleep(POLL_INTERVAL_MS),
+    new Promise((resolve) =>
+      document.addEventListener("visibilitychange", resolve, { signal: listener.signal }),
+    ),
+  ]);
+  listener.abort();
 }

@@ -9,6 +9,11 @@ export interface SessionSummary {
   track_count: number;
   subscription_count: number;
 }
+export interface SessionList {
+  sessions: SessionSummary[];
+  role: "viewer" | "crew" | "administrator";
+  console_origins: string[];
+}
 export interface Subscription {
   host: string;
   track: string;
@@ -38,7 +43,17 @@ export interface Link {
   peer: string;
   reachable: boolean;
   round_trip_us: number;
+}
+export interface PacketLoss {
+  sender: string | null;
+  receiver: string | null;
   loss_permille: number;
+}
+export interface Encoder {
+  track: string;
+  rendition: number;
+  state: "not_started" | "sending" | "stopped" | "refused";
+  reason: string | null;
 }
 
 export interface HostStatus {
@@ -53,6 +68,8 @@ export interface HostStatus {
     send_rate_bps: number;
     links: Link[];
     tracks_over_bitrate: string[];
+    encoders: Encoder[];
+    refused_input: string | null;
   } | null;
 }
 
@@ -61,6 +78,7 @@ export interface Status extends Degradations {
   manifest_version: number;
   plan_version: number;
   hosts: HostStatus[];
+  packet_losses: PacketLoss[];
 }
 export interface RouteNode {
   host: string;
@@ -80,11 +98,18 @@ export interface Plan extends Degradations {
   routes: Route[];
 }
 
+export interface Preview {
+  fits: boolean;
+  plan: Plan;
+  assumed_uplinks?: { host: string; uplink_bps: number; source: string }[];
+}
+
 export interface Edit {
   id: number;
   verdict: "pending" | "accepted" | "refused" | "indeterminate";
   reason?: string;
   late_by_us?: number;
+  exposed_hosts?: string[];
   track: string;
   target_timestamp_us: number | null;
   operation: EditOperation;
@@ -95,6 +120,11 @@ export type Operation = { op: string; host?: string; track?: string; name?: stri
   string,
   unknown
 >;
+export interface Change {
+  operations: Operation[];
+  /** The user must confirm it first, because the operations replace someone else's work. */
+  question?: string | false;
+}
 export interface HistoryEntry {
   version: number;
   timestamp_us: number;
@@ -113,4 +143,5 @@ export interface SessionState {
 export interface View {
   element: HTMLElement;
   update(): void;
+  hasUnsavedInput?(): boolean;
 }

@@ -2,37 +2,41 @@
 
 import { createElement } from "../../common/dom.js";
 import { listEditsInForce } from "../analysis.js";
+import { createForm, createWriteButton } from "../buttons.js";
 import {
   createBadge,
   createBox,
-  createButton,
   createField,
-  createForm,
-  createRegionFields,
   createTable,
   renderChildren,
   setOptions,
 } from "../elements.js";
-import { describeVerdict, formatTime } from "../format.js";
+import { describeVerdict, formatDateTime } from "../format.js";
+import { createRegionFields, findRegionError } from "./region-fields.js";
 
 /** @import { EditOperation } from "../../common/protocol.js" */
 
 const OPERATION_TYPES = { video: ["mask", "crop", "blank"], audio: ["gain", "mute"] };
 /** Edits in force are always listed. */
 const RECENT_EDIT_COUNT = 100;
+const MAX_DELAY_SECONDS = 24 * 3600;
 
 /**
  * @param {import("../session.js").Session} session
  * @returns {import("../types.js").View}
  */
 export function createEditsView(session) {
-  const track = createElement("select", { onchange: updateForm });
+  const track = createElement("select", { onchange: updateForm, required: true });
   const type = createElement("select", { onchange: updateForm });
   const region = { x: 0.25, y: 0.25, width: 0.5, height: 0.5 };
+  const regionFields = createRegionFields("", (key, value) => (region[key] = value));
+  regionFields.showRegion(region);
   const gain = createElement("input", { type: "number", step: "any", required: true, value: "-6" });
   const delay = createElement("input", {
     type: "number",
     step: "any",
+    min: String(-MAX_DELAY_SECONDS),
+    max: String(MAX_DELAY_SECONDS),
     placeholder: "next frame",
     className: "wide",
   });
@@ -43,17 +47,20 @@ export function createEditsView(session) {
   function updateForm() {
     const { tracks } = session.state.manifest;
     setOptions(track, tracks.map((entry) => entry.track).sort());
-    setOptions(
-      type,
-      OPERATION_TYPES[tracks.find((entry) => entry.track === track.value)?.kind ?? "video"],
-    );
+    const kind = tracks.find((entry) => entry.track === track.value)?.kind;
+    if (kind)
+      renderChildren(type, kind, () =>
+        OPERATION_TYPES[kind].map((name) => createElement("option", {}, name)),
+      );
     renderChildren(parameters, type.value, () => {
-      if (hasRegion()) return createRegionFields("", region);
+      if (hasRegion()) return regionFields.elements;
       return type.value === "gain" ? [createField("dB", gain)] : [];
     });
   }
 
   function submitEdit() {
+    const error = hasRegion() && findRegionError(region);
+    if (error) throw new Error(`Not submitted: ${error}`);
     const operation = {
       type: type.value,
       ...(hasRegion() && region),
@@ -75,12 +82,17 @@ export function createEditsView(session) {
           edit.id,
           edit.track,
           describeOperation(edit.operation),
-          edit.target_timestamp_us === null ? "next frame" : formatTime(edit.target_timestamp_us),
+          edit.target_timestamp_us === null
+            ? "next frame"
+            : formatDateTime(edit.target_timestamp_us),
           createBadge(describeVerdict(edit), edit.verdict),
           edit.author,
           inForce.has(edit)
-            ? createButton("Clear", () =>
-                session.submitEdit(edit.track, { type: "clear", edit_id: edit.id }),
+            ? createWriteButton(
+                session,
+                "Clear",
+                () => session.submitEdit(edit.track, { type: "clear", edit_id: edit.id }),
+                { ariaLabel: `Clear edit ${edit.id}` },
               )
             : "",
         ]);
@@ -95,14 +107,14 @@ export function createEditsView(session) {
   }
 
   const form = createForm(
-    "Submit edit",
-    submitEdit,
+    createWriteButton(session, "Submit edit", submitEdit),
     createField("Track", track),
     createField("Operation", type),
     parameters,
     createField("Seconds from now", delay),
   );
-  return { element: createBox("", form, list), update };
+  const fields = createElement("fieldset", { disabled: session.isReadOnly }, form);
+  return { element: createBox("", fields, list), update };
 }
 
 /** @param {EditOperation} operation */

@@ -1,7 +1,10 @@
 // The latest changes with their authors.
 
+import { createElement } from "../../common/dom.js";
 import { createBox, createTable, renderChildren } from "../elements.js";
-import { formatIdentifier, formatList, formatTime } from "../format.js";
+import { formatDateTime, formatIdentifier, formatList } from "../format.js";
+
+/** @import { HistoryEntry } from "../types.js" */
 
 /**
  * @param {import("../session.js").Session} session
@@ -9,15 +12,24 @@ import { formatIdentifier, formatList, formatTime } from "../format.js";
  */
 export function createHistoryView(session) {
   const element = createBox("");
+  /** @type {WeakMap<HistoryEntry, HTMLElement>} Keeps an entry expanded when others arrive. */
+  const detailsByEntry = new WeakMap();
+
+  /** @param {HistoryEntry} entry */
+  function getDetails(entry) {
+    const details = detailsByEntry.get(entry) ?? createDetails(entry);
+    detailsByEntry.set(entry, details);
+    return details;
+  }
 
   function update() {
     const entries = session.state.history.toReversed();
     renderChildren(element, entries[0]?.version ?? 0, () => {
       const rows = entries.map((entry) => [
         entry.version,
-        formatTime(entry.timestamp_us),
+        formatDateTime(entry.timestamp_us),
         entry.author,
-        formatList(entry.operations.map(describeOperation), 3),
+        getDetails(entry),
       ]);
       return [
         createTable(["Version", "Time", "Author", "Change"], rows, "Nothing has been saved yet."),
@@ -26,6 +38,19 @@ export function createHistoryView(session) {
   }
 
   return { element, update };
+}
+
+/** @param {HistoryEntry} entry */
+function createDetails({ operations }) {
+  const summary = createElement("summary", {}, formatList(operations.map(describeOperation), 3));
+  const details = createElement("details", {}, summary);
+  // A change has up to 20,000 operations, so they are rendered on demand.
+  const renderOperations = () =>
+    details.append(
+      createElement("pre", {}, operations.map((operation) => JSON.stringify(operation)).join("\n")),
+    );
+  details.addEventListener("toggle", renderOperations, { once: true });
+  return details;
 }
 
 /** @param {import("../types.js").Operation} operation */

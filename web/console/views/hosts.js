@@ -2,13 +2,13 @@
 
 import { createElement } from "../../common/dom.js";
 import { DEGRADATION_STATES, computePathDelays } from "../analysis.js";
-import { createBadge, createBox, createTable, renderChildren } from "../elements.js";
-import { formatIdentifier, formatList, formatMbps } from "../format.js";
+import { createBadge, createBox, createFilter, createTable, renderChildren } from "../elements.js";
+import { describePacketLoss, formatIdentifier, formatList, formatMbps } from "../format.js";
+import { describeEncoder } from "../tally.js";
 import { createDegradationTable } from "./degradations.js";
 
 /** @import { HostStatus, View } from "../types.js" */
 
-const BAD_LOSS_PERMILLE = 20;
 /** One retransmission over a slower link would miss the deadline. */
 const BAD_ROUND_TRIP_US = 250_000;
 
@@ -19,6 +19,7 @@ const BAD_ROUND_TRIP_US = 250_000;
 export function createHostsView(session) {
   const degradations = createBox("");
   const hosts = createBox("");
+  const filter = createFilter("Filter hosts", update);
 
   function update() {
     const { status, plan } = session.state;
@@ -31,18 +32,27 @@ export function createHostsView(session) {
     const upHosts = new Set(
       status.hosts.filter(({ state }) => state === "up").map(({ host }) => host),
     );
-    const rows = status.hosts.map((host) => {
-      const cells = [host.host, createBadge(formatIdentifier(host.state), host.state)];
-      if (!host.measurement || host.state !== "up") return [...cells, "", "", "", ""];
-      const { send_rate_bps: sendRateBps, uplink_estimate_bps: estimateBps } = host.measurement;
-      return [
-        ...cells,
-        createLoadBar(host, estimateBps),
-        `${formatMbps(sendRateBps)} of ${formatMbps(estimateBps)} Mbps`,
-        `${Math.max(0, ...delays.map((delay) => delay.get(host.host) ?? 0))} ms`,
-        createBox("problem", formatList(listProblems(host.measurement, upHosts), 3)),
-      ];
-    });
+    const rows = status.hosts
+      .filter(({ host }) => filter.matches(host))
+      .map((host) => {
+        const cells = [host.host, createBadge(formatIdentifier(host.state), host.state)];
+        if (!host.measurement || host.state !== "up") return [...cells, "", "", "", ""];
+        const { send_rate_bps: sendRateBps, uplink_estimate_bps: estimateBps } = host.measurement;
+        const losses = status.packet_losses.filter(({ sender, receiver }) =>
+          [sender, receiver].includes(host.host),
+        );
+        const problems = [
+          ...losses.map(describePacketLoss),
+          ...listProblems(host.measurement, upHosts),
+        ];
+        return [
+          ...cells,
+          createLoadBar(host, estimateBps),
+          `${formatMbps(sendRateBps)} of ${formatMbps(estimateBps)} Mbps`,
+          `${Math.max(0, ...delays.map((delay) => delay.get(host.host) ?? 0))} ms`,
+          createBox("problem", formatList(problems, 3)),
+        ];
+      });
     const headings = [
       "Host",
       "State",
@@ -51,7 +61,7 @@ export function createHostsView(session) {
       "Longest path",
       "Problems",
     ];
-    hosts.replaceChildren(createTable(headings, rows, "The session has no host."));
+    hosts.replaceChildren(createTable(headings, rows, "No host"));
   }
 
   return {
@@ -60,6 +70,7 @@ export function createHostsView(session) {
       createElement("h2", {}, "Subscriptions"),
       degradations,
       createElement("h2", {}, "Hosts"),
+      createBox("toolbar", filter.element),
       hosts,
     ),
     update,
@@ -91,7 +102,13 @@ function createLoadBar({ planned_bps: planned, reserve_bps: reserve }, uplinkBps
  * @param {Set<string>} upHosts
  */
 function listProblems(measurement, upHosts) {
-  const problems = measurement.tracks_over_bitrate.map((track) => `${track} exceeds its bitrate`);
+  const problems = [
+    ...measurement.encoders
+      .filter(({ state }) => state === "stopped" || state === "refused")
+      .map((encoder) => `${encoder.track}: ${describeEncoder(encoder)}`),
+    ...(measurement.refused_input ? [`refused input: ${measurement.refused_input}`] : []),
+    ...measurement.tracks_over_bitrate.map((track) => `${track} exceeds its bitrate`),
+  ];
   if (measurement.uplink_estimate_bps < measurement.uplink_limit_bps) {
     problems.push(`uplink is below its limit of ${formatMbps(measurement.uplink_limit_bps)} Mbps`);
   }
@@ -100,8 +117,6 @@ function listProblems(measurement, upHosts) {
   }
   for (const link of measurement.links.filter(({ peer }) => upHosts.has(peer))) {
     if (!link.reachable) problems.push(`cannot reach ${link.peer}`);
-    else if (link.loss_permille >= BAD_LOSS_PERMILLE)
-      problems.push(`${link.loss_permille / 10}% loss to ${link.peer}`);
     else if (link.round_trip_us >= BAD_ROUND_TRIP_US)
       problems.push(`${Math.round(link.round_trip_us / 1000)} ms round trip to ${link.peer}`);
   }

@@ -1,116 +1,66 @@
-// Edits one host's layout as a draft, and cuts a slot to another source with one click.
+// Edits each host's layout as a draft, and changes a slot's source with one click.
 
 import { createElement } from "../../common/dom.js";
-import { getPublisher, listPerformers } from "../analysis.js";
-import {
-  createBadge,
-  createBox,
-  createButton,
-  createField,
-  renderChildren,
-  setOptions,
-} from "../elements.js";
+import { listPerformers } from "../analysis.js";
+import { createButton, createWriteButton } from "../buttons.js";
+import { createBadge, createBox, createField, renderChildren, setOptions } from "../elements.js";
+import { formatList } from "../format.js";
+import { LayoutDraft } from "../layout-draft.js";
+import { findSlot } from "../layout-merge.js";
+import { getTallies } from "../tally.js";
 import { createSlotBox } from "./slot-box.js";
 import { createSlotFields } from "./slot-fields.js";
 
-/** @import { Layout } from "../../common/protocol.js" */
+/** @import { Slot } from "../../common/protocol.js" */
 
 /**
  * @param {import("../session.js").Session} session
  * @returns {import("../types.js").View}
  */
 export function createLayoutView(session) {
-  const host = createElement("select", { onchange: discardDraft });
-  const [canvas, fields, sources] = ["canvas", "slot-fields", "toolbar"].map((className) =>
+  const host = createElement("select", { onchange: update });
+  const [canvas, badges, sources] = ["canvas", "fields", "toolbar"].map((className) =>
     createBox(className),
   );
-  const unsavedBadge = createBadge("not saved", "pending");
-  /** @type {Layout} */
-  let draft = { slots: [], background: null };
-  /** The JSON of the saved layout from which the draft started. */
-  let base = JSON.stringify(draft);
+  /** @type {Map<string, LayoutDraft>} */
+  const drafts = new Map();
   let selectedName = "";
+  let isDragging = false;
 
-  const getSavedLayout = () =>
-    session.state.manifest.hosts.find((entry) => entry.host === host.value)?.layout ?? draft;
-  const getSelectedSlot = () =>
-    draft.slots.find(({ name }) => name === selectedName) ?? draft.slots.at(-1);
-  const isModified = () => JSON.stringify(draft) !== base;
-
-  function discardDraft() {
-    base = JSON.stringify(getSavedLayout());
-    draft = JSON.parse(base);
-    renderDraft();
+  function getDraft() {
+    const draft = drafts.get(host.value) ?? new LayoutDraft(session, host.value);
+    drafts.set(host.value, draft);
+    return draft;
   }
 
-  function renderCanvas() {
-    host.disabled = isModified();
-    unsavedBadge.hidden = !isModified();
-    const boxes = draft.slots.map((slot) =>
-      createSlotBox(slot, slot === getSelectedSlot(), () => {
-        selectedName = slot.name;
-        renderDraft();
-      }),
-    );
-    canvas.replaceChildren(...boxes);
-  }
+  const listUnsavedHosts = () => [...drafts.keys()].filter((key) => drafts.get(key)?.isModified());
+  const getSelectedSlot = () => findSlot(getDraft().layout, selectedName);
 
-  function renderDraft() {
-    renderCanvas();
-    renderSources();
+  /** @param {(slot: Slot) => Partial<Slot>} buildChange */
+  function changeSlot(buildChange) {
     const slot = getSelectedSlot();
-    fields.replaceChildren(
-      ...(slot
-        ? createSlotFields(slot, renderCanvas)
-        : [createBox("hint", "The layout has no slot.")]),
-    );
-    if (!slot) return;
-    selectedName = slot.name;
-    const others = draft.slots.filter((other) => other !== slot);
-    const orders = {
-      "Bring to front": [...others, slot],
-      "Send to back": [slot, ...others],
-      "Remove slot": others,
-    };
-    const buttons = Object.entries(orders).map(([text, slots]) =>
-      createButton(text, () => {
-        draft.slots = slots;
-        renderDraft();
-      }),
-    );
-    fields.append(createBox("toolbar", ...buttons));
+    if (slot) Object.assign(slot, buildChange(slot));
+    update();
   }
 
-  function renderSources() {
-    const slot = getSelectedSlot();
-    const tracks = slot
-      ? session.state.manifest.tracks
-          .filter(({ kind }) => kind === "video")
-          .map(({ track }) => track)
-          .sort()
-      : [];
-    renderChildren(sources, [tracks, slot?.source], () =>
-      tracks.map((track) =>
-        createButton(track, () => cutToSource(track), {
-          className: track === slot?.source ? "on-air" : "",
-        }),
-      ),
-    );
-  }
-
-  /** @param {string} track */
-  function cutToSource(track) {
-    const slot = getSelectedSlot();
-    if (slot) slot.source = track;
-    return saveDraft();
+  /** @param {(slot: Slot, others: Slot[]) => Slot[]} arrangeSlots */
+  function reorderSlots(arrangeSlots) {
+    const [{ layout }, slot] = [getDraft(), getSelectedSlot()];
+    if (slot)
+      layout.slots = arrangeSlots(
+        slot,
+        layout.slots.filter((other) => other !== slot),
+      );
+    update();
   }
 
   function addSlot() {
+    const { slots } = getDraft().layout;
     let number = 1;
-    while (draft.slots.some(({ name }) => name === `slot-${number}`)) number++;
+    while (slots.some(({ name }) => name === `slot-${number}`)) number++;
     selectedName = `slot-${number}`;
     const region = { x: 0.05, y: 0.05, width: 0.4, height: 0.4 };
-    draft.slots.push({
+    slots.push({
       name: selectedName,
       source: null,
       region,
@@ -118,50 +68,112 @@ export function createLayoutView(session) {
       chroma_key: null,
       label: null,
     });
-    renderDraft();
+    update();
   }
 
-  function buildSaveOperations() {
-    const { subscriptions } = session.state.manifest;
-    if (
-      JSON.stringify(getSavedLayout()) !== base &&
-      !confirm("Someone else has changed this layout. Replace their change?")
-    )
-      return null;
-    const isReceived = (/** @type {string} */ track) =>
-      getPublisher(track) === host.value ||
-      subscriptions.some((entry) => entry.host === host.value && entry.track === track);
-    const subscribe = draft.slots.flatMap(({ source }) =>
-      source && !isReceived(source) ? [{ op: "subscribe", host: host.value, track: source }] : [],
+  /** @param {string} [track] The new source of the selected slot. */
+  function saveDraft(track) {
+    const draft = getDraft();
+    const sourceChange = track ? draft.createSourceChange(selectedName, track) : undefined;
+    return session.enqueueWrite(() => draft.saveChanges(sourceChange)).finally(update);
+  }
+
+  function discardDraft() {
+    drafts.delete(host.value);
+    update();
+  }
+
+  const slotFields = createSlotFields(changeSlot);
+  const fields = createElement(
+    "fieldset",
+    { disabled: session.isReadOnly },
+    ...slotFields.elements,
+    createBox(
+      "toolbar",
+      createButton("Bring to front", () => reorderSlots((slot, others) => [...others, slot])),
+      createButton("Send to back", () => reorderSlots((slot, others) => [slot, ...others])),
+      createButton("Remove slot", () => reorderSlots((_, others) => others)),
+    ),
+  );
+
+  function renderCanvas() {
+    const { slots } = getDraft().layout;
+    renderChildren(canvas, [host.value, slots, selectedName], () =>
+      slots.map((slot) =>
+        createSlotBox(slot, slot.name === selectedName, {
+          handlePress: () => ([selectedName, isDragging] = [slot.name, true]),
+          handleMove: session.isReadOnly ? undefined : (region) => changeSlot(() => ({ region })),
+          handleRelease() {
+            isDragging = false;
+            update();
+          },
+        }),
+      ),
     );
-    return [...subscribe, { op: "set_layout", host: host.value, layout: draft }];
   }
 
-  async function saveDraft() {
-    if (await session.saveConditionalChange(buildSaveOperations)) discardDraft();
+  function renderBadges() {
+    const draft = getDraft();
+    const otherHosts = listUnsavedHosts().filter((name) => name !== host.value);
+    const entries = [
+      [draft.isModified() && "not saved", "pending"],
+      [host.value && draft.findError(), "bad"],
+      [
+        draft.conflicts.length > 0 && `someone else has changed ${formatList(draft.conflicts, 2)}`,
+        "bad",
+      ],
+      [otherHosts.length > 0 && `drafts for ${formatList(otherHosts, 3)}`, "pending"],
+    ].filter(([text]) => text);
+    renderChildren(badges, entries, () =>
+      entries.map(([text, className]) => createBadge(String(text), String(className))),
+    );
+  }
+
+  /** Marks the saved source, not that of the draft, and in red only if it is delivered. */
+  function renderSources() {
+    const videoTracks = session.state.manifest.tracks.filter(({ kind }) => kind === "video");
+    const tracks = getSelectedSlot() ? videoTracks.map(({ track }) => track).sort() : [];
+    const source = findSlot(getDraft().findSavedLayout(), selectedName)?.source ?? "";
+    const tally = getTallies(session.state).get(source);
+    const className = tally?.onAirAt.includes(host.value) ? "on-air" : "selected";
+    renderChildren(sources, tracks, () =>
+      tracks.map((track) => createWriteButton(session, track, () => saveDraft(track))),
+    );
+    for (const button of sources.children)
+      button.className = button.textContent === source ? className : "";
   }
 
   function update() {
-    setOptions(host, listPerformers(session.state.manifest));
-    if (!fields.hasChildNodes() || (!isModified() && JSON.stringify(getSavedLayout()) !== base))
-      discardDraft();
+    const performers = listPerformers(session.state.manifest);
+    setOptions(host, [...new Set([...performers, ...listUnsavedHosts()])]);
+    const draft = getDraft();
+    draft.mergeSavedLayout();
+    // A selected slot that someone else removes is not replaced under the user's typing.
+    if (!getSelectedSlot() && !isDragging && !document.activeElement?.matches("fieldset input"))
+      selectedName = draft.layout.slots.at(-1)?.name ?? "";
+    const slot = getSelectedSlot();
+    fields.hidden = !slot;
+    if (slot) slotFields.showSlot(slot);
+    if (!isDragging) renderCanvas();
+    renderBadges();
     renderSources();
   }
 
+  const disabled = session.isReadOnly;
   const element = createBox(
     "",
     createBox(
       "toolbar",
       createField("Host", host),
-      createButton("Add slot", addSlot),
-      createButton("Save layout", saveDraft, { className: "primary" }),
-      createButton("Discard", discardDraft),
-      unsavedBadge,
+      createButton("Add slot", addSlot, { disabled }),
+      createWriteButton(session, "Save layout", () => saveDraft(), { className: "primary" }),
+      createButton("Discard", discardDraft, { disabled }),
+      badges,
     ),
     createBox("layout-editor", canvas, fields),
     createElement("h2", {}, "Source of the selected slot"),
     createBox("hint", "One click subscribes the host if necessary, and saves the layout."),
     sources,
   );
-  return { element, update };
+  return { element, update, hasUnsavedInput: () => listUnsavedHosts().length > 0 };
 }

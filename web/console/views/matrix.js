@@ -1,8 +1,15 @@
 // The subscription matrix: one row per track and one column per host.
 
 import { createElement } from "../../common/dom.js";
-import { DEGRADATION_STATES, getPublisher, groupTracks, listPerformers } from "../analysis.js";
-import { createBadge, createBox, createField, renderChildren, runAction } from "../elements.js";
+import {
+  DEGRADATION_STATES,
+  findSubscription,
+  getPublisher,
+  groupTracks,
+  listPerformers,
+} from "../analysis.js";
+import { createWriteButton } from "../buttons.js";
+import { createBadge, createBox, createField, createFilter, renderChildren } from "../elements.js";
 import { formatIdentifier } from "../format.js";
 
 /** @type {Record<string, string>} Each state has a symbol as well as a color. */
@@ -21,9 +28,18 @@ const SYMBOLS = {
  * @returns {import("../types.js").View}
  */
 export function createMatrixView(session) {
-  const filter = createElement("input", { type: "search", oninput: update });
-  const priority = createElement("input", { type: "number", value: "0" });
-  const standby = createElement("input", { type: "checkbox" });
+  const trackFilter = createFilter("Filter tracks", update);
+  const hostFilter = createFilter("Filter hosts", update);
+  const disabled = session.isReadOnly;
+  const priority = createElement("input", {
+    type: "number",
+    value: "0",
+    min: String(-(2 ** 31)),
+    max: String(2 ** 31 - 1),
+    required: true,
+    disabled,
+  });
+  const standby = createElement("input", { type: "checkbox", disabled });
   const table = createElement("table", { className: "matrix" });
   /** @type {Map<string, HTMLButtonElement>} */
   const cells = new Map();
@@ -34,30 +50,51 @@ export function createMatrixView(session) {
    */
   function createCell(host, track) {
     if (getPublisher(track) === host) return createElement("td", { className: "own" });
-    const button = createElement("button", { ariaLabel: `${track} to ${host}` });
-    button.onclick = () => {
-      const operation =
-        button.ariaPressed === "true"
-          ? { op: "unsubscribe", host, track }
-          : {
-              op: "subscribe",
-              host,
-              track,
-              priority: Number(priority.value),
-              standby: standby.checked,
-            };
-      runAction(() => session.saveChange([operation]));
-    };
+    const toggle = () => setSubscription(host, track, button.ariaPressed !== "true");
+    /** @type {HTMLButtonElement} */
+    const button = createWriteButton(session, "", toggle, { ariaLabel: `${track} to ${host}` });
     cells.set(getCellKey({ host, track }), button);
     return createElement("td", {}, button);
   }
 
+  /**
+   * @param {string} host
+   * @param {string} track
+   * @param {boolean} isSubscribed
+   */
+  function setSubscription(host, track, isSubscribed) {
+    if (isSubscribed && !priority.validity.valid)
+      throw new Error(
+        `Not saved: "New priority" must be a whole number from ${priority.min} to ${priority.max}`,
+      );
+    const operation = isSubscribed
+      ? { op: "subscribe", host, track, priority: priority.valueAsNumber, standby: standby.checked }
+      : { op: "unsubscribe", host, track };
+    const hasChanged = session.watchValue(
+      (manifest) => findSubscription(manifest, host, track) ?? null,
+    );
+    return session.enqueueWrite(() =>
+      session.saveChange((manifest) => {
+        const current = findSubscription(manifest, host, track);
+        const state = current
+          ? `subscribed ${host} to ${track}${current.standby ? " as standby" : ""}, with priority ${current.priority}`
+          : `unsubscribed ${host} from ${track}`;
+        return {
+          operations: isSubscribed || current ? [operation] : [],
+          question:
+            hasChanged(manifest) &&
+            `Someone else has just ${state}. Apply your ${operation.op} anyway?`,
+        };
+      }),
+    );
+  }
+
   function update() {
     const { manifest } = session.state;
-    const hosts = listPerformers(manifest);
+    const hosts = listPerformers(manifest).filter(hostFilter.matches);
     const tracks = groupTracks(manifest)
       .flatMap((group) => group.tracks.map(({ track }) => track))
-      .filter((track) => track.toLowerCase().includes(filter.value.toLowerCase()));
+      .filter(trackFilter.matches);
     renderChildren(table, [hosts, tracks], () => {
       cells.clear();
       const headings = hosts.map((host) =>
@@ -95,7 +132,8 @@ export function createMatrixView(session) {
   );
   const toolbar = createBox(
     "toolbar",
-    createField("Filter tracks", filter),
+    trackFilter.element,
+    hostFilter.element,
     createField("New priority", priority),
     createField("New as standby", standby),
     ...legend,

@@ -1,14 +1,9 @@
 // Stores and takes scenes. A take is checked against the uplinks first.
 
 import { createElement } from "../../common/dom.js";
-import {
-  createBadge,
-  createBox,
-  createButton,
-  createField,
-  createForm,
-  renderChildren,
-} from "../elements.js";
+import { createButton, createForm, createWriteButton } from "../buttons.js";
+import { createBadge, createBox, createField, renderChildren } from "../elements.js";
+import { formatIdentifier, formatList, formatMbps } from "../format.js";
 import { createDegradationTable } from "./degradations.js";
 
 /**
@@ -18,32 +13,69 @@ import { createDegradationTable } from "./degradations.js";
 export function createScenesPanel(session) {
   const cards = createBox("cards");
   const warning = createBox("capacity-warning");
-  const nameInput = createElement("input", { required: true });
-  const storeScene = async () => {
-    const name = nameInput.value.trim();
-    const { manifest } = session.state;
-    if (Object.hasOwn(manifest.scenes, name) && !confirm(`Replace the scene "${name}"?`)) return;
-    await session.saveChange([{ op: "set_scene", name, scene: captureScene(manifest) }]);
-    nameInput.value = "";
-  };
+  const nameInput = createElement("input", { required: true, disabled: session.isReadOnly });
+
+  async function storeScene() {
+    const text = nameInput.value;
+    const name = text.trim();
+    const isSaved = await session.enqueueWrite(() =>
+      session.saveChange((manifest) => {
+        const oldName = Object.keys(manifest.scenes).find(
+          (other) => foldName(other) === foldName(name),
+        );
+        return {
+          operations: [{ op: "set_scene", name, scene: captureScene(manifest) }],
+          question: oldName && `The scene "${oldName}" already exists. Replace it?`,
+        };
+      }),
+    );
+    if (isSaved && nameInput.value === text) nameInput.value = "";
+  }
 
   /** @param {string} name */
-  async function takeScene(name) {
+  function takeScene(name) {
     const operations = [{ op: "take_scene", name }];
+    const isReplaced = session.watchValue(({ scenes }) => scenes[name]);
+    const isPreempted = session.watchValue((manifest) => manifest.current_scene);
     const saveTake = () => {
       warning.replaceChildren();
-      return session.saveChange(operations);
+      return session.saveChange((manifest) => ({
+        operations,
+        question: isReplaced(manifest)
+          ? `Someone else has just changed the scene "${name}". Take it anyway?`
+          : isPreempted(manifest) &&
+            ![name, null].includes(manifest.current_scene) &&
+            `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`,
+      }));
     };
-    const { fits, plan } = await session.previewChange(operations);
-    if (fits) return saveTake();
-    warning.replaceChildren(
-      createElement("strong", {}, `"${name}" does not fit the uplinks, and was not taken.`),
-      createDegradationTable(plan),
-      createBox(
-        "toolbar",
-        createButton("Take anyway", saveTake, { className: "warning" }),
-        createButton("Cancel", () => warning.replaceChildren()),
-      ),
+    return session.enqueueWrite(async () => {
+      const preview = await session.previewChange(operations).catch((error) => {
+        throw new Error(`"${name}" was not taken: ${error.cause ?? error.message}`);
+      });
+      if (preview.fits) return saveTake();
+      warning.replaceChildren(
+        createElement("strong", {}, `"${name}" does not fit the uplinks, and was not taken.`),
+        createDegradationTable(preview.plan),
+        createBox("hint", describeAssumedUplinks(preview)),
+        createBox(
+          "toolbar",
+          createWriteButton(session, "Take anyway", () => session.enqueueWrite(saveTake), {
+            className: "warning",
+          }),
+          createButton("Cancel", () => warning.replaceChildren()),
+        ),
+      );
+    });
+  }
+
+  /** @param {string} name */
+  function removeScene(name) {
+    const isReplaced = session.watchValue(({ scenes }) => scenes[name]);
+    return session.enqueueWrite(() =>
+      session.saveChange((manifest) => ({
+        operations: [{ op: "remove_scene", name }],
+        question: `${isReplaced(manifest) ? "Someone else has just changed it. " : ""}Delete the scene "${name}"?`,
+      })),
     );
   }
 
@@ -51,39 +83,58 @@ export function createScenesPanel(session) {
     const { scenes, current_scene: currentScene } = session.state.manifest;
     const names = Object.keys(scenes);
     renderChildren(cards, [names, currentScene], () =>
-      names.map((name) => {
-        const removeScene = () =>
-          confirm(`Delete the scene "${name}"?`) &&
-          session.saveChange([{ op: "remove_scene", name }]);
-        return createBox(
+      names.map((name) =>
+        createBox(
           "card",
+          createBox("row", createElement("strong", {}, name)),
           createBox(
             "row",
-            createElement("strong", {}, name),
-            name === currentScene ? createBadge("last taken", "on-air") : "",
-          ),
-          createBox(
-            "row",
-            createButton("Take", () => takeScene(name), {
+            createWriteButton(session, "Take", () => takeScene(name), {
               className: "primary",
               ariaLabel: `Take ${name}`,
             }),
-            createButton("Delete", removeScene, { ariaLabel: `Delete ${name}` }),
+            name === currentScene ? createBadge("last taken", "on-air") : "",
+            createWriteButton(session, "Delete", () => removeScene(name), {
+              ariaLabel: `Delete ${name}`,
+            }),
           ),
-        );
-      }),
+        ),
+      ),
     );
   }
 
   const form = createForm(
-    "Store current subscriptions and layouts",
-    storeScene,
+    createWriteButton(session, "Store current subscriptions and layouts", storeScene),
     createField("Scene name", nameInput),
   );
   return {
     element: createBox("", createElement("h2", {}, "Scenes"), cards, warning, form),
     update,
   };
+}
+
+/**
+ * Returns one value for all spellings that the director takes for one name.
+ *
+ * @param {string} name
+ */
+function foldName(name) {
+  return name
+    .replace(/\p{Default_Ignorable_Code_Point}/gu, "")
+    .normalize("NFKC")
+    .replace(/\s+/gu, " ")
+    .trim();
+}
+
+/** @param {import("../types.js").Preview} preview */
+function describeAssumedUplinks({ assumed_uplinks: uplinks = [] }) {
+  const items = uplinks.map(
+    ({ host, uplink_bps: uplinkBps, source }) =>
+      `${host} ${formatMbps(uplinkBps)} Mbps (${formatIdentifier(source)})`,
+  );
+  return items.length > 0
+    ? `Assumed uplinks of hosts that are not up: ${formatList(items, 10)}`
+    : "";
 }
 
 /**

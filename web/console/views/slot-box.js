@@ -7,11 +7,14 @@ const GRID_STEPS = 100;
 const MIN_SIZE = 0.03;
 
 /**
- * @param {import("../../common/protocol.js").Slot} slot Its region is changed in place.
+ * @param {import("../../common/protocol.js").Slot} slot
  * @param {boolean} isSelected
- * @param {() => void} handleRelease
+ * @param {object} handlers
+ * @param {() => void} handlers.handlePress
+ * @param {(region: import("../../common/protocol.js").Region) => void} [handlers.handleMove] Absent for a viewer.
+ * @param {() => void} handlers.handleRelease
  */
-export function createSlotBox(slot, isSelected, handleRelease) {
+export function createSlotBox(slot, isSelected, { handlePress, handleMove, handleRelease }) {
   const corner = createBox("corner");
   const box = createBox(
     isSelected ? "slot selected" : "slot",
@@ -24,10 +27,19 @@ export function createSlotBox(slot, isSelected, handleRelease) {
     const start = { ...slot.region };
     const canvas = /** @type {HTMLElement} */ (box.parentElement).getBoundingClientRect();
     box.setPointerCapture(press.pointerId);
-    box.onlostpointercapture = handleRelease;
+    box.onlostpointercapture = () => {
+      box.onpointermove = null;
+      handleRelease();
+    };
+    handlePress();
+    if (!handleMove) return;
+    let hasMoved = false;
     box.onpointermove = (move) => {
       const deltaX = (move.clientX - press.clientX) / canvas.width;
       const deltaY = (move.clientY - press.clientY) / canvas.height;
+      // A click that selects the slot must not move it to the grid.
+      if (!hasMoved && Math.hypot(deltaX, deltaY) < 0.5 / GRID_STEPS) return;
+      hasMoved = true;
       const change =
         press.target === corner
           ? {
@@ -38,7 +50,8 @@ export function createSlotBox(slot, isSelected, handleRelease) {
               x: snapToGrid(start.x + deltaX, 0, 1 - start.width),
               y: snapToGrid(start.y + deltaY, 0, 1 - start.height),
             };
-      positionElement(box, Object.assign(slot.region, change));
+      positionElement(box, { ...start, ...change });
+      handleMove({ ...start, ...change });
     };
   };
   return box;

@@ -7,9 +7,10 @@ import { createBox, createField, renderChildren, setOptions } from "../elements.
 /** @import { Route, View } from "../types.js" */
 /** @typedef {{x: number, y: number}} Point */
 
-const NODE_WIDTH = 190;
+/** A node's width beside its name, for its padding and its delay. */
+const NODE_DETAIL_WIDTH = 100;
 const NODE_HEIGHT = 24;
-const COLUMN_PITCH = 290;
+const COLUMN_GAP = 100;
 const ROW_PITCH = 30;
 
 /**
@@ -21,9 +22,9 @@ export function createTreesView(session) {
   const drawings = createBox("trees");
 
   function update() {
-    const { plan, status } = session.state;
+    const { manifest, plan, status } = session.state;
     const hasSelection = select.value !== "";
-    setOptions(select, [...new Set(plan.routes.map(({ track }) => track))].sort());
+    setOptions(select, manifest.tracks.map(({ track }) => track).sort());
     if (!hasSelection)
       select.value =
         plan.routes.toSorted((a, b) => b.nodes.length - a.nodes.length)[0]?.track ?? "";
@@ -67,8 +68,9 @@ function createSvgElement(tag, attributes, ...children) {
  * Gives each leaf its own row, and centers each relay beside its children.
  *
  * @param {Route} route
+ * @param {number} columnPitch
  */
-function computePositions({ nodes }) {
+function computePositions({ nodes }, columnPitch) {
   /** @type {Map<string | null, Point>} */
   const positions = new Map();
   let leafCount = 0;
@@ -79,11 +81,20 @@ function computePositions({ nodes }) {
       .map((child) => positionSubtree(child.host, depth + 1));
     const y =
       rows.length > 0 ? (rows[0] + rows[rows.length - 1]) / 2 : (leafCount++ + 0.5) * ROW_PITCH;
-    positions.set(host, { x: 1 + depth * COLUMN_PITCH, y });
+    positions.set(host, { x: 1 + depth * columnPitch, y });
     return y;
   };
   positionSubtree(nodes[0].host, 0);
   return { positions, height: leafCount * ROW_PITCH };
+}
+
+/** @param {Route} route */
+function measureLongestName({ nodes }) {
+  const context = /** @type {CanvasRenderingContext2D} */ (
+    createElement("canvas").getContext("2d")
+  );
+  context.font = "13px system-ui, sans-serif";
+  return Math.ceil(Math.max(...nodes.map(({ host }) => context.measureText(host).width)));
 }
 
 /**
@@ -91,13 +102,14 @@ function computePositions({ nodes }) {
  * @param {Map<string | null, number>} delays
  */
 function drawRoute(route, delays) {
-  const { positions, height } = computePositions(route);
+  const nodeWidth = measureLongestName(route) + NODE_DETAIL_WIDTH;
+  const { positions, height } = computePositions(route, nodeWidth + COLUMN_GAP);
   const groups = route.nodes.map(({ host, parent, backup, subscriber }) => {
     const { x, y } = /** @type {Point} */ (positions.get(host));
     const edges = Object.entries({ backup, parent }).flatMap(([role, source]) => {
       const start = positions.get(source);
       if (!start) return [];
-      const [startX, bend] = [start.x + NODE_WIDTH, (COLUMN_PITCH - NODE_WIDTH) / 2];
+      const [startX, bend] = [start.x + nodeWidth, COLUMN_GAP / 2];
       return createSvgElement("path", {
         class: role,
         d: `M${startX},${start.y} C${startX + bend},${start.y} ${x - bend},${y} ${x},${y}`,
@@ -106,7 +118,7 @@ function drawRoute(route, delays) {
     const detail =
       parent === null ? "publisher" : `${subscriber ? "" : "relay "}${delays.get(host)} ms`;
     const isUnprotected = parent !== null && parent !== route.nodes[0].host && backup === null;
-    const bounds = { x, y: y - NODE_HEIGHT / 2, width: NODE_WIDTH, height: NODE_HEIGHT };
+    const bounds = { x, y: y - NODE_HEIGHT / 2, width: nodeWidth, height: NODE_HEIGHT };
     const node = createSvgElement(
       "g",
       { class: isUnprotected ? "node unprotected" : "node" },
@@ -131,7 +143,7 @@ function drawRoute(route, delays) {
     };
     return { edges, node };
   });
-  const width = Math.max(...[...positions.values()].map(({ x }) => x)) + COLUMN_PITCH;
+  const width = Math.max(...[...positions.values()].map(({ x }) => x)) + nodeWidth + COLUMN_GAP;
   return createSvgElement(
     "svg",
     { width, height },

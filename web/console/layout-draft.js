@@ -1,0 +1,129 @@
+// The unsaved changes to one host's layout.
+
+import { findSubscription, getPublisher } from "./analysis.js";
+import { formatList } from "./format.js";
+import { findSlot, isEqual, mergeLayouts } from "./layout-merge.js";
+import { findRegionError } from "./views/region-fields.js";
+
+/** @import { Layout } from "../common/protocol.js" */
+/** @import { Session } from "./session.js" */
+/** @import { Manifest } from "./types.js" */
+/** @typedef {{slotName: string, track: string, hasChanged: (manifest: Manifest) => boolean}} SourceChange */
+
+export class LayoutDraft {
+  /** @type {Layout} What the editor shows and changes. */
+  layout = { slots: [], background: null };
+  /** @type {string[]} The changed values that someone else has changed too. */
+  conflicts = [];
+  /** The saved layout from which `layout` started. */
+  #base = structuredClone(this.layout);
+  #isSaving = false;
+  #session;
+  #host;
+
+  /**
+   * @param {Session} session
+   * @param {string} host
+   */
+  constructor(session, host) {
+    this.#session = session;
+    this.#host = host;
+  }
+
+  isModified() {
+    return !isEqual(this.layout, this.#base);
+  }
+
+  /** @param {Manifest} [manifest] */
+  findSavedLayout(manifest = this.#session.state.manifest) {
+    return manifest.hosts.find(({ host }) => host === this.#host)?.layout;
+  }
+
+  /** Returns why the draft cannot be saved, if it cannot. */
+  findError() {
+    if (!this.findSavedLayout()) return `${this.#host} is no longer in the session`;
+    const errors = this.layout.slots.flatMap(({ name, region, crop }) => {
+      const [regionError, cropError] = [findRegionError(region), crop && findRegionError(crop)];
+      return [
+        regionError && `"${name}": ${regionError}`,
+        cropError && `"${name}": crop ${cropError}`,
+      ];
+    });
+    return errors.find(Boolean);
+  }
+
+  /** Takes in the changes of others, unless they conflict with the draft. */
+  mergeSavedLayout() {
+    const saved = this.findSavedLayout();
+    if (!saved || this.#isSaving) return;
+    const { layout, conflicts } = mergeLayouts(this.#base, this.layout, saved);
+    this.conflicts = conflicts;
+    if (conflicts.length === 0) [this.#base, this.layout] = [saved, layout];
+  }
+
+  /**
+   * Saves the changes made so far. Those made during the save stay in the draft.
+   *
+   * @param {SourceChange} [sourceChange] Enters the draft only once it is saved.
+   */
+  async saveChanges(sourceChange) {
+    const error = this.findError();
+    if (error) throw new Error(`Not saved: ${error}`);
+    const snapshot = structuredClone(this.layout);
+    let sent = snapshot;
+    this.#isSaving = true;
+    try {
+      const isSaved = await this.#session.saveChange((manifest) => {
+        const change = this.#buildChange(manifest, snapshot, sourceChange);
+        sent = change.layout;
+        return change;
+      });
+      if (isSaved)
+        [this.#base, this.layout] = [sent, mergeLayouts(snapshot, this.layout, sent).layout];
+    } finally {
+      this.#isSaving = false;
+    }
+  }
+
+  /**
+   * Call it at the click on `track`.
+   *
+   * @param {string} slotName
+   * @param {string} track
+   * @returns {SourceChange}
+   */
+  createSourceChange(slotName, track) {
+    const hasChanged = this.#session.watchValue(
+      (manifest) => findSlot(this.findSavedLayout(manifest), slotName)?.source,
+    );
+    return { slotName, track, hasChanged };
+  }
+
+  /**
+   * @param {Manifest} manifest
+   * @param {Layout} snapshot
+   * @param {SourceChange} [sourceChange]
+   */
+  #buildChange(manifest, snapshot, sourceChange) {
+    const host = this.#host;
+    const saved = this.findSavedLayout(manifest);
+    if (!saved) throw new Error(`Not saved: ${host} is no longer in the session`);
+    const { layout, conflicts } = mergeLayouts(this.#base, snapshot, saved);
+    const operations = [];
+    if (sourceChange) {
+      const { slotName, track, hasChanged } = sourceChange;
+      const slot = findSlot(layout, slotName);
+      if (!slot) throw new Error(`Not saved: the slot "${slotName}" was removed`);
+      if (slot.source !== track && hasChanged(manifest))
+        conflicts.push(`the source of "${slotName}"`);
+      slot.source = track;
+      if (getPublisher(track) !== host && !findSubscription(manifest, host, track))
+        operations.push({ op: "subscribe", host, track });
+    }
+    if (!isEqual(layout, saved)) operations.push({ op: "set_layout", host, layout });
+    const question =
+      conflicts.length > 0 &&
+      `Someone else has changed ${formatList(conflicts, 5)} in the layout of ${host}. Replace their change?`;
+    return { layout, operations, question };
+  }
+}

@@ -1,0 +1,62 @@
+// Applies the changes of a draft to a layout that may have changed too.
+
+/** @import { Layout, Slot } from "../common/protocol.js" */
+
+const SLOT_FIELDS = /** @type {const} */ (["source", "region", "crop", "chroma_key", "label"]);
+
+/** @type {(first: unknown, second: unknown) => boolean} */
+export const isEqual = (first, second) => JSON.stringify(first) === JSON.stringify(second);
+
+/** @type {(layout: Layout | undefined, name: string) => Slot | undefined} */
+export const findSlot = (layout, name) => layout?.slots.find((slot) => slot.name === name);
+
+/**
+ * Returns `saved` with the changes from `base` to `draft`, and the names of the values that both
+ * have changed differently. Those take the value of `draft`.
+ *
+ * @param {Layout} base
+ * @param {Layout} draft
+ * @param {Layout} saved
+ */
+export function mergeLayouts(base, draft, saved) {
+  /** @type {string[]} */
+  const conflicts = [];
+  /** @type {<Value>(name: string, old: Value, own: Value, other: Value) => Value} */
+  const mergeValue = (name, old, own, other) => {
+    if (isEqual(own, old)) return other;
+    if (!isEqual(other, old) && !isEqual(other, own)) conflicts.push(name);
+    return own;
+  };
+  const versions = [base, draft, saved];
+  const [baseNames, draftNames, savedNames] = versions.map(({ slots }) =>
+    slots.map(({ name }) => name),
+  );
+  const isShared = (/** @type {string} */ name) =>
+    [baseNames, draftNames, savedNames].every((names) => names.includes(name));
+  const [baseOrder, draftOrder, savedOrder] = [baseNames, draftNames, savedNames].map((names) =>
+    names.filter(isShared),
+  );
+  const order = mergeValue("the order of the slots", baseOrder, draftOrder, savedOrder);
+  const names = [...order];
+  // Each other slot goes directly above the one that is below it in its own version.
+  for (const versionNames of [savedNames, draftNames]) {
+    versionNames.forEach((name, index) => {
+      if (!names.includes(name)) names.splice(names.indexOf(versionNames[index - 1]) + 1, 0, name);
+    });
+  }
+  const slots = names.flatMap((name) => {
+    const [old, own, other] = versions.map((layout) => findSlot(layout, name));
+    if (!old || !own || !other) return mergeValue(`the slot "${name}"`, old, own, other) ?? [];
+    const fields = SLOT_FIELDS.map((field) => [
+      field,
+      mergeValue(
+        `the ${field.replace("_", " ")} of "${name}"`,
+        old[field],
+        own[field],
+        other[field],
+      ),
+    ]);
+    return /** @type {Slot} */ ({ ...other, ...Object.fromEntries(fields) });
+  });
+  return { layout: structuredClone({ ...saved, slots }), conflicts };
+}

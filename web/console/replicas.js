@@ -1,0 +1,56 @@
+// Chooses the director replica that the console calls.
+
+import { sleep } from "./sleep.js";
+
+const PROBE_TIMEOUT_MS = 2000;
+/** The current replica stays if it is ready at most this long after another one. */
+const CHANGE_DELAY_MS = 250;
+
+/** `abandonment` aborts the requests to `origin` when another replica takes over. */
+let replica = createReplica(location.origin);
+/** @type {string[]} */
+let groupOrigins = [];
+/** @type {Promise<void> | undefined} */
+let search;
+
+/** @param {string} origin */
+function createReplica(origin) {
+  return { origin, abandonment: new AbortController() };
+}
+
+export function getReplica() {
+  return replica;
+}
+
+/**
+ * A page from an origin that the group does not name came through a tunnel or a proxy. From there
+ * `origins` may lead to other machines, which must not receive the token.
+ *
+ * @param {string[]} origins
+ */
+export function setGroupOrigins(origins) {
+  groupOrigins = origins.includes(location.origin) ? origins : [];
+}
+
+/** Changes to the first other replica that is ready, unless the current one is ready too. */
+export function searchReplica() {
+  return (search ??= Promise.any(groupOrigins.map(probeReplica))
+    .then((origin) => {
+      if (origin === replica.origin) return;
+      replica.abandonment.abort();
+      replica = createReplica(origin);
+    })
+    // The caller's request keeps failing, and reports that.
+    .catch(() => {})
+    .finally(() => (search = undefined)));
+}
+
+/** @param {string} origin */
+async function probeReplica(origin) {
+  const response = await fetch(`${origin}/readyz`, {
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
+  });
+  if (!response.ok) throw new Error(`origin=${origin} answered status=${response.status}`);
+  if (origin !== replica.origin) await sleep(CHANGE_DELAY_MS);
+  return origin;
+}

@@ -1,0 +1,123 @@
+// Where each source is really on air, and why it is missing where a broadcast uses it.
+
+import { findClear, getPublisher, isRemoval, listAppliedEdits } from "./analysis.js";
+import { describeCause } from "./format.js";
+
+/** @import { Encoder, HostStatus, SessionState } from "./types.js" */
+
+/**
+ * @typedef {object} Tally
+ * @property {string[]} onAirAt
+ * @property {string[]} unconfirmedAt Routed, but the director has no report on the encoder.
+ * @property {string[]} exposedAt The hosts at which none of `removals` certainly applies.
+ * @property {Map<string, string[]>} missingAt The hosts, by cause.
+ * @property {{id: number, endUs?: ?number}[]} removals The `blank` and `mute` edits that apply.
+ * @property {string | undefined} sourceFault Why the publisher sends no rendition.
+ */
+
+/** The target of a next-frame edit can follow the time of the status by this much. */
+const NEXT_FRAME_MARGIN_US = 1_000_000;
+
+/** @type {Record<string, string>} */
+const HOST_FAULTS = {
+  not_joined: "has not joined",
+  down: "is down",
+  left: "has left",
+  revoked: "is uninvited",
+};
+
+/** @type {WeakMap<SessionState, Map<string, Tally>>} */
+const cachedTallies = new WeakMap();
+
+/**
+ * Returns the tally of each track.
+ *
+ * @param {SessionState} state
+ */
+export function getTallies(state) {
+  const tallies = cachedTallies.get(state) ?? computeTallies(state);
+  cachedTallies.set(state, tallies);
+  return tallies;
+}
+
+/** @param {SessionState} state */
+function computeTallies({ manifest, status, plan, edits }) {
+  const hosts = new Map(status.hosts.map((entry) => [entry.host, entry]));
+  const appliedEdits = listAppliedEdits(edits, status.timestamp_us + NEXT_FRAME_MARGIN_US);
+  /** @type {<Entry extends {track: string}>(entries: Entry[]) => Map<string, Entry[]>} */
+  const groupByTrack = (entries) => Map.groupBy(entries, ({ track }) => track);
+  const subscriptions = groupByTrack(manifest.subscriptions);
+  const routes = groupByTrack(plan.routes);
+  const unserved = groupByTrack([...status.shed, ...status.inactive]);
+
+  /** @type {(track: string, kind: string) => Tally} */
+  const computeTally = (track, kind) => {
+    const publisher = hosts.get(getPublisher(track));
+    const subscribers = subscriptions.get(track) ?? [];
+    const removals = appliedEdits.filter((edit) => edit.track === track && isRemoval(edit));
+    /** @type {Tally} */
+    const tally = {
+      onAirAt: [],
+      unconfirmedAt: [],
+      missingAt: new Map(),
+      exposedAt: (removals[0]?.exposed_hosts ?? []).filter((host) =>
+        removals.every((edit) => edit.exposed_hosts?.includes(host)),
+      ),
+      removals: removals.map(({ id }) => ({
+        id,
+        endUs: findClear(edits, id)?.target_timestamp_us,
+      })),
+      sourceFault: findSourceFault(publisher, track),
+    };
+    if (tally.removals.length > 0) return tally;
+    const users =
+      kind === "audio"
+        ? subscribers.filter(({ standby }) => !standby)
+        : manifest.hosts.filter(({ layout }) =>
+            layout.slots.some(({ source }) => source === track),
+          );
+    // A host that is not up has no broadcast, and has an alarm of its own.
+    for (const { host } of users.filter((user) => hosts.get(user.host)?.state === "up")) {
+      const isOwn = host === publisher?.host;
+      const route = routes
+        .get(track)
+        ?.find(({ nodes }) => nodes.some((node) => node.host === host && node.subscriber));
+      const rendition = isOwn ? 0 : route?.rendition;
+      const shedCause = unserved.get(track)?.find((entry) => entry.host === host)?.cause;
+      const cause =
+        tally.sourceFault ||
+        (!isOwn && !subscribers.some((entry) => entry.host === host) && "it is not subscribed") ||
+        (shedCause && `it is shed, because ${describeCause(shedCause)}`) ||
+        (rendition !== undefined && findSourceFault(publisher, track, rendition));
+      if (cause) tally.missingAt.set(cause, [...(tally.missingAt.get(cause) ?? []), host]);
+      else if (rendition !== undefined)
+        tally[publisher?.measurement ? "onAirAt" : "unconfirmedAt"].push(host);
+    }
+    return tally;
+  };
+  return new Map(manifest.tracks.map(({ track, kind }) => [track, computeTally(track, kind)]));
+}
+
+/**
+ * @param {HostStatus | undefined} publisher
+ * @param {string} track
+ * @param {number} [rendition] Any one if absent.
+ */
+function findSourceFault(publisher, track, rendition) {
+  if (publisher?.state !== "up") return `its host ${HOST_FAULTS[publisher?.state ?? "not_joined"]}`;
+  const encoders = (publisher.measurement?.encoders ?? []).filter(
+    (encoder) => encoder.track === track && encoder.rendition === (rendition ?? encoder.rendition),
+  );
+  if (encoders.length === 0 || encoders.some(({ state }) => state === "sending")) return undefined;
+  const encoder = encoders.find(({ state }) => state !== "not_started") ?? encoders[0];
+  const refusal = encoder.state !== "refused" && publisher.measurement?.refused_input;
+  const suffix = refusal ? `, and its host refused input: ${refusal}` : "";
+  return `its ${describeEncoder(encoder)}${suffix}`;
+}
+
+/** @param {Encoder} encoder */
+export function describeEncoder({ rendition, state, reason }) {
+  const name = rendition ? `encoder of rendition ${rendition}` : "encoder";
+  if (state === "refused") return `${name} is refused: ${reason}`;
+  return `${name} has ${state === "stopped" ? "stopped" : "not started"}`;
+}
