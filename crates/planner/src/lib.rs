@@ -5,18 +5,20 @@
 mod budget;
 mod host_load;
 mod planning;
+mod renditions;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trackmesh_protocol::ids::{HostId, RouteId, TrackId};
+use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::{Degradation, Plan};
 
 pub use host_load::{HostLoad, compute_host_loads};
 pub use planning::plan_session;
+pub use renditions::list_usable_renditions;
 pub use validation::{PlanViolation, validate_delta};
 
 /// Upper bound on the planner runs of one preview.
@@ -35,6 +37,17 @@ pub struct PlanInput<'a> {
 }
 
 impl PlanInput<'_> {
+    /// See [`list_usable_renditions`]. The list is empty only if the manifest lacks the track.
+    fn list_renditions(&self, id: TrackId) -> Vec<(StreamId, u64)> {
+        self.manifest.tracks.get(&id).map_or_else(Vec::new, |track| {
+            list_usable_renditions(
+                id,
+                track,
+                self.measurements.get(&track.publisher).map(|host| &**host),
+            )
+        })
+    }
+
     /// Returns whether `host` is in the manifest, and up or suspect.
     fn is_joined(&self, host: HostId) -> bool {
         self.manifest.hosts.contains_key(&host)

@@ -46,6 +46,9 @@ pub struct Degradation {
     /// Present if `state` is `Downgraded` and the subscription is also unprotected.
     #[serde(default)]
     pub unprotected_cause: Option<DegradationCause>,
+    /// Whether a host's failure or return stopped the subscription, which has not been served since.
+    #[serde(default)]
+    pub awaits_resumption: bool,
 }
 
 impl Degradation {
@@ -105,6 +108,8 @@ pub enum DegradationCause {
     PublisherDown,
     SubscriberDown,
     DownlinkCapacity,
+    /// No encoder sends a better rendition.
+    RenditionNotSent,
 }
 
 /// The result of one planner run.

@@ -12,12 +12,11 @@ use crate::{Member, MemberStatus};
 
 /// A measurement is stale after this time, which spans two periodic reports.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The planner does not see a shorter outage of a link, which hosts repair by themselves.
-const MIN_LINK_OUTAGE: Duration = Duration::from_millis(500);
+/// The planner does not see a shorter outage of a link. If the cause is a failed host, that is
+/// declared down sooner.
+const MIN_LINK_OUTAGE: Duration = Duration::from_secs(1);
 /// The same for a link whose two ends have lost only each other, which rules out a host failure.
 const MIN_ISOLATED_LINK_OUTAGE: Duration = Duration::from_millis(200);
-/// The same for a peer that several hosts have lost. If it has failed, it is declared down sooner.
-const MIN_PEER_OUTAGE: Duration = Duration::from_secs(1);
 
 /// The hosts that are up or down.
 pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
@@ -83,13 +82,6 @@ impl HostTracker {
         self.measurement.as_ref().filter(|_| now < self.measured_at + REPORT_TIMEOUT)
     }
 
-    /// Returns whether `peer` is the only outage of a host that still reaches another peer.
-    fn has_lost_only(&self, now: MonotonicTime, peer: HostId) -> bool {
-        self.link_outages.keys().eq([&peer])
-            && (self.get_fresh_measurement(now))
-                .is_some_and(|measurement| measurement.links.values().any(|link| link.reachable))
-    }
-
     pub fn is_reporting(&self, now: MonotonicTime) -> bool {
         self.get_fresh_measurement(now).is_some()
     }
@@ -153,32 +145,21 @@ pub(super) fn list_hidden_outages(
     hosts: &HostTrackers,
 ) -> Vec<(HostId, HostId)> {
     let reporters = hosts.iter().filter(|(_, host)| host.is_up && host.is_reporting(now));
-    let mut outages = Vec::from_iter(reporters.flat_map(|(id, host)| {
-        host.link_outages.iter().map(move |(peer, since)| (*peer, *id, *since))
-    }));
-    outages.sort_unstable();
-    let hidden = outages.chunk_by(|left, right| left.0 == right.0).flat_map(|same_peer| {
-        same_peer.iter().filter(move |&&(peer, reporter, since)| {
-            // A later report of another host does not hide an outage that the planner has seen.
-            let is_shared_within = |duration| {
-                same_peer
-                    .iter()
-                    .any(|&(_, other, start)| other != reporter && start < since + duration)
-            };
-            let has_lost_only =
-                |id, other| hosts.get(&id).is_some_and(|host| host.has_lost_only(now, other));
-            let min_duration = if has_lost_only(reporter, peer)
-                && has_lost_only(peer, reporter)
-                && !is_shared_within(MIN_ISOLATED_LINK_OUTAGE)
-            {
-                MIN_ISOLATED_LINK_OUTAGE
-            } else if is_shared_within(MIN_LINK_OUTAGE) {
-                MIN_PEER_OUTAGE
-            } else {
-                MIN_LINK_OUTAGE
-            };
-            now - since < min_duration
-        })
+    // A later outage does not hide one that the planner has seen.
+    let has_lost_only = |id: &HostId, peer: &HostId, since: MonotonicTime| {
+        let outages = hosts.get(id).into_iter().flat_map(|host| &host.link_outages);
+        let concurrent = outages.filter(|(other, start)| {
+            **start < since + MIN_ISOLATED_LINK_OUTAGE
+                && hosts.get(other).is_some_and(|other| other.is_up)
+        });
+        concurrent.map(|(other, _)| other).eq([peer])
+    };
+    let outages = reporters.flat_map(|(id, host)| {
+        let hidden = host.link_outages.iter().filter(move |&(peer, &since)| {
+            let is_isolated = has_lost_only(id, peer, since) && has_lost_only(peer, id, since);
+            now - since < if is_isolated { MIN_ISOLATED_LINK_OUTAGE } else { MIN_LINK_OUTAGE }
+        });
+        hidden.map(|(peer, _)| (*id, *peer))
     });
-    hidden.map(|&(peer, reporter, _)| (reporter, peer)).collect()
+    outages.collect()
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trackmesh_planner::list_usable_renditions;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::manifest::{HostRole, Manifest};
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
@@ -197,6 +198,21 @@ pub(super) fn list_retirable_routes<'a>(
 pub(super) fn has_additional_link(first: &HostMeasurement, second: &HostMeasurement) -> bool {
     let is_missing = |peer| !second.links.get(peer).is_some_and(|link| link.reachable);
     first.links.iter().any(|(peer, link)| link.reachable && is_missing(peer))
+}
+
+/// Returns whether the two measurements of `publisher` let the planner use different renditions.
+pub(super) fn have_renditions_changed(
+    manifest: &Manifest,
+    publisher: HostId,
+    planned: &HostMeasurement,
+    current: &HostMeasurement,
+) -> bool {
+    planned.encoders != current.encoders
+        && manifest.tracks.iter().any(|(id, track)| {
+            let list_renditions =
+                |measurement| list_usable_renditions(*id, track, Some(measurement));
+            track.publisher == publisher && list_renditions(planned) != list_renditions(current)
+        })
 }
 
 /// Compares the capacities and link quality with the values that the planner last saw.

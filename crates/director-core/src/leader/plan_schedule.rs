@@ -27,6 +27,8 @@ pub(super) enum PlanCause {
     HostConnected,
     ManifestChanged,
     CapacityChanged,
+    /// The encoder of one rendition started or stopped.
+    RenditionsChanged,
     /// A link or retired route became available while subscriptions are degraded.
     CapacityReleased,
     RouteRetirable,
@@ -38,7 +40,9 @@ impl PlanCause {
     fn get_priority_and_delay(self) -> (PlanPriority, Duration) {
         let (priority, delay_ms) = match self {
             Self::HostStatusChanged | Self::CapacityChanged => (PlanPriority::Failure, 0),
-            Self::ManifestChanged | Self::HostConnected => (PlanPriority::Change, 0),
+            Self::ManifestChanged | Self::HostConnected | Self::RenditionsChanged => {
+                (PlanPriority::Change, 0)
+            }
             // The reports of other hosts about the same event arrive within the delay.
             Self::CapacityReleased => (PlanPriority::Change, 20),
             // The other routes of the same delta become retirable within the delay.

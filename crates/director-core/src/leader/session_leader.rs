@@ -14,7 +14,8 @@ use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
 use super::liveness::find_status_changes;
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
-    find_quality_change, has_additional_link, list_connected_hosts, list_retirable_routes,
+    find_quality_change, has_additional_link, have_renditions_changed, list_connected_hosts,
+    list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
@@ -181,6 +182,11 @@ impl SessionLeader {
                 (!host.is_planned).then_some(PlanCause::HostStatusChanged),
                 has_gained_link.then_some(link_gained_cause),
                 has_lost_link.then_some(PlanCause::LinkLost),
+                planned
+                    .filter(|planned| {
+                        have_renditions_changed(&self.session.manifest, id, planned, &measurement)
+                    })
+                    .map(|_| PlanCause::RenditionsChanged),
                 planned.and_then(|planned| find_quality_change(planned, &measurement)),
             ];
             causes.into_iter().flatten().for_each(|cause| self.schedule.request_run(now, cause));

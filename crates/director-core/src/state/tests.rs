@@ -189,6 +189,25 @@ fn a_long_edit_list_reports_exactly_its_changes() {
 }
 
 #[test]
+fn an_edit_for_a_down_publisher_is_sent_unless_the_first_rules_apply() {
+    let refused = Verdict::Refused(Refusal::PublisherUnavailable);
+    for (rules_version, expected) in
+        [(RulesVersion::V1, refused), (RulesVersion::V2, Verdict::Pending)]
+    {
+        let replica = create_replica_with_publisher();
+        let mut session = replica.get_session().clone();
+        Arc::make_mut(&mut session.members)
+            .values_mut()
+            .for_each(|member| member.status = MemberStatus::Down);
+        session.rules_version = rules_version;
+        let (id, revision) = (session.edits.get_next_id(), session.revision);
+        session.submit_edit("crew", "h0/video", None, EditOperation::Blank).unwrap();
+        assert_eq!(session.edits.get(id).unwrap().edit.verdict, expected);
+        assert_eq!(session.revision > revision, expected == Verdict::Pending);
+    }
+}
+
+#[test]
 fn token_of_ended_session_is_invalid_for_a_new_session_of_that_name() {
     let mut replica = Replica::new(0);
     let (hash, session) = (SecretHash([1; 32]), SESSION_NAME.to_owned());

@@ -1,5 +1,6 @@
 //! Several host cores on a virtual network, with the test in the director's role.
 
+mod dormant;
 mod edit_log;
 mod edits;
 mod encoders;

@@ -1,4 +1,5 @@
 mod downlink;
+mod suspect_hosts;
 
 use std::time::Duration;
 
@@ -52,7 +53,7 @@ fn edit_offsets_count_in_real_time_after_clock_steps() {
 fn a_refused_clear_is_repeated_until_its_publisher_is_back() {
     let text = r#"
         duration = "8s"
-        faults = [{ at = "1s", kind = "crash", victim.host = "host-00", duration = "4s" }]
+        faults = [{ at = "1s", kind = "leave", victim.host = "host-00", duration = "4s" }]
         [[sessions]]
         generator = { host_count = 3, edit_interval = "0s" }
         edits = [{ at = "0s", track = "host-00/video-0", operation.type = "blank", clear_after = "3s" }]
@@ -180,18 +181,4 @@ fn new_subscriptions_start_in_time_while_a_follower_is_unreachable() {
         let report = check_workload(&expand_text(&text, 1));
         assert!(report.passed && report.metrics.missed_frames == 0, "kind={kind}\n{report}");
     }
-}
-
-#[test]
-fn a_host_that_pauses_before_a_director_outage_resumes_without_the_directors() {
-    let text = r#"
-        duration = "12s"
-        sessions = [{ generator = { host_count = 8, change_interval = "0s", edit_interval = "0s" } }]
-        faults = [
-            { at = "5s", duration = "280ms", kind = "cut", victim.host = "host-07" },
-            { at = "5300ms", duration = "5s", kind = "director_crash", victim = "all_replicas" },
-        ]
-    "#;
-    let report = check_workload(&expand_text(text, 1));
-    assert!(report.passed && report.metrics.missed_frames == 0, "{report}");
 }

@@ -95,11 +95,13 @@ impl Draft<'_> {
     fn collect_requests(&self, unserved: &mut Vec<Degradation>) -> Vec<Request> {
         let mut requests = Vec::new();
         for (id, track) in &self.input.manifest.tracks {
-            let renditions = self.find_renditions(*id, track);
+            let renditions = self.find_renditions(*id);
             let primary = &self.streams[renditions.start].tree;
             for (host_id, subscription) in &track.subscriptions {
-                let first =
-                    renditions.start + self.downlink_limits.get_first_rendition(*id, *host_id);
+                let first = renditions.start
+                    + self.streams[renditions.clone()].partition_point(|stream| {
+                        !self.downlink_limits.permits_stream(stream.id, *host_id)
+                    });
                 let (state, cause) = match self.network.find_host(*host_id) {
                     _ if primary.nodes().is_empty() => {
                         (DegradationState::Inactive, DegradationCause::PublisherDown)
@@ -128,6 +130,7 @@ impl Draft<'_> {
                     cause,
                     reservation: None,
                     unprotected_cause: None,
+                    awaits_resumption: false,
                 });
             }
         }
@@ -400,6 +403,7 @@ impl Draft<'_> {
             cause,
             reservation: None,
             unprotected_cause: None,
+            awaits_resumption: false,
         }
     }
 }

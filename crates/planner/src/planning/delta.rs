@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trackmesh_protocol::ids::{RouteId, StreamId};
+use trackmesh_protocol::ids::RouteId;
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -19,6 +19,7 @@ impl Draft<'_> {
         self.streams.iter().for_each(|stream| self.collect_degradations(stream, &mut degradations));
         let has_transition = self.has_transition();
         for entry in &mut degradations {
+            entry.awaits_resumption = self.awaits_resumption(entry);
             // `prepare_insertion` succeeded. Its next step needs a retirement.
             if (entry.state, entry.cause)
                 == (DegradationState::Shed, DegradationCause::RouteTransition)
@@ -150,6 +151,7 @@ impl Draft<'_> {
                 state,
                 cause,
                 reservation,
+                awaits_resumption: false,
                 unprotected_cause: unprotected_cause
                     .filter(|_| state == DegradationState::Downgraded),
             });
@@ -157,11 +159,15 @@ impl Draft<'_> {
     }
 
     fn find_downgrade_cause(&self, stream: &Stream, host: HostIndex) -> DegradationCause {
-        let better = StreamId { rendition: stream.id.rendition - 1, ..stream.id };
-        if self.downlink_limits.permits_stream(better, self.network.hosts[host].id) {
-            DegradationCause::UplinkCapacity
-        } else {
-            DegradationCause::DownlinkCapacity
+        let renditions = &self.streams[self.find_renditions(stream.id.track)];
+        match renditions.iter().rfind(|other| other.id < stream.id) {
+            None => DegradationCause::RenditionNotSent,
+            Some(better)
+                if self.downlink_limits.permits_stream(better.id, self.network.hosts[host].id) =>
+            {
+                DegradationCause::UplinkCapacity
+            }
+            Some(_) => DegradationCause::DownlinkCapacity,
         }
     }
 

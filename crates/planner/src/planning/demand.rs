@@ -31,8 +31,8 @@ impl Draft<'_> {
         let full_demand_bps: f64 = self.iter_primary_streams().map(compute_demand_bps).sum();
         self.is_reserve_scarce = self.is_overloaded
             || full_demand_bps * joined_share > budget_bps * MAX_FULL_QUALITY_DEMAND_RATIO;
-        let tracks = self.streams.chunk_by(|left, right| left.id.track == right.id.track);
-        let lowest_renditions = tracks.filter_map(|renditions| renditions.last());
+        let lowest_renditions = (self.iter_tracks())
+            .filter_map(|streams| streams.iter().rfind(|stream| stream.track.is_some()));
         let min_demand_bps: f64 =
             lowest_renditions.map(|stream| self.compute_active_demand_bps(stream)).sum();
         self.may_fit = min_demand_bps <= budget_bps * MAX_FEASIBLE_DEMAND_RATIO;
@@ -49,8 +49,13 @@ impl Draft<'_> {
         reserves_bps.sum::<i64>() as f64 > largest_bps as f64 * MAX_RESERVE_RATIO
     }
 
+    fn iter_tracks(&self) -> impl Iterator<Item = &[Stream<'_>]> {
+        self.streams.chunk_by(|left, right| left.id.track == right.id.track)
+    }
+
+    /// Iterates over the best usable rendition of each track.
     fn iter_primary_streams(&self) -> impl Iterator<Item = &Stream<'_>> {
-        self.streams.iter().filter(|stream| stream.id.rendition == 0)
+        self.iter_tracks().map(|streams| &streams[0])
     }
 
     /// Counts only the subscriptions whose publisher and subscriber are up.

@@ -25,17 +25,11 @@ impl Draft<'_> {
             return;
         }
         let planned_count = route.nodes.len();
-        for (index, node) in (0..).zip(&old_route.nodes).skip(1) {
+        for node in &old_route.nodes[1..] {
             if !self.input.is_joined(node.host) || route.find_index(node.host).is_some() {
                 continue;
             }
-            let subscriber = node.subscriber
-                && self.awaits_service(
-                    stream,
-                    degradations,
-                    node.host,
-                    old_route.is_dormant(index),
-                );
+            let subscriber = node.subscriber && self.is_dormant(stream, degradations, node.host);
             if subscriber || self.input.manifest.hosts[&node.host].role == HostRole::Relay {
                 let old_suppliers = [node.parent, node.backup]
                     .map(|index| route.find_index(old_route.get_node(index?).host));
@@ -50,28 +44,22 @@ impl Draft<'_> {
         route.dormant_count = (route.nodes.len() - planned_count) as u8;
     }
 
-    /// Returns whether the subscription of `host` lacks a planned node for another reason than
-    /// capacity. A dormant subscription also continues while it is staged after a host's return.
-    fn awaits_service(
-        &self,
-        stream: &Stream,
-        degradations: &[Degradation],
-        host: HostId,
-        was_dormant: bool,
-    ) -> bool {
+    /// Returns whether a host's failure or return leaves the subscription of `host` without a planned
+    /// node, unless it is shed for lack of capacity.
+    fn is_dormant(&self, stream: &Stream, degradations: &[Degradation], host: HostId) -> bool {
         let key = (stream.id.track, host);
         let Ok(index) = degradations.binary_search_by_key(&key, |entry| (entry.track, entry.host))
         else {
             return false;
         };
-        match (degradations[index].state, degradations[index].cause) {
-            (DegradationState::Inactive, _) => true,
-            (DegradationState::Staged, _) => was_dormant,
+        let Degradation { state, cause, awaits_resumption, .. } = degradations[index];
+        match (state, cause) {
+            _ if !awaits_resumption => false,
+            (DegradationState::Inactive | DegradationState::Staged, _) => true,
             // The only linked supplier may be suspect.
             (DegradationState::Shed, DegradationCause::NoLink) => {
-                let host = self.network.find_host(host);
-                let mut renditions = self.streams.iter().filter(|other| other.id.track == key.0);
-                host.is_some_and(|host| {
+                let mut renditions = self.streams[self.find_renditions(key.0)].iter();
+                self.network.find_host(host).is_some_and(|host| {
                     renditions.all(|other| other.tree.find_node(host).is_none())
                 })
             }

@@ -18,9 +18,8 @@ const LINK_SIGNALING_BPS: u64 = 2000;
 const MIN_AUDIO_MARGIN_BPS: u64 = 12_000;
 const MIN_VIDEO_MARGIN_BPS: u64 = 30_000;
 
-/// The index of the best permitted rendition of each subscription at a host with a slow downlink.
-/// An index past the last rendition permits none.
-pub struct DownlinkLimits(BTreeMap<(TrackId, HostId), usize>);
+/// The best permitted rendition of each subscription at a host with a slow downlink; `None` if none is.
+pub struct DownlinkLimits(BTreeMap<(TrackId, HostId), Option<u8>>);
 
 impl DownlinkLimits {
     pub fn new(input: &PlanInput) -> Self {
@@ -35,12 +34,9 @@ impl DownlinkLimits {
         limits
     }
 
-    pub fn get_first_rendition(&self, track: TrackId, host: HostId) -> usize {
-        self.0.get(&(track, host)).copied().unwrap_or(0)
-    }
-
     pub fn permits_stream(&self, stream: StreamId, host: HostId) -> bool {
-        usize::from(stream.rendition) >= self.get_first_rendition(stream.track, host)
+        let limit = self.0.get(&(stream.track, host));
+        limit.is_none_or(|best| best.is_some_and(|best| stream.rendition >= best))
     }
 
     /// Admits subscriptions at their lowest rendition, then upgrades them in the same order.
@@ -58,20 +54,24 @@ impl DownlinkLimits {
         };
         let mut admitted = Vec::new();
         for (id, track) in list_tracks_by_rank(input, host) {
-            let bitrates_bps = list_required_bitrates_bps(track);
-            let lowest_bps = bitrates_bps[track.renditions.len()];
+            let renditions = input.list_renditions(id).into_iter();
+            let bitrates_bps = Vec::from_iter(renditions.map(|(stream, bitrate_bps)| {
+                (stream.rendition, compute_required_bps(track.kind, bitrate_bps))
+            }));
+            let (_, lowest_bps) = bitrates_bps[bitrates_bps.len() - 1];
             if lowest_bps <= remaining_bps.saturating_sub(get_reserve_bps(track)) {
                 remaining_bps -= lowest_bps;
                 admitted.push((id, track, bitrates_bps, lowest_bps));
             } else {
-                self.0.insert((id, host), bitrates_bps.len());
+                self.0.insert((id, host), None);
             }
         }
         for (id, track, bitrates_bps, lowest_bps) in admitted {
             let max_bps = lowest_bps + remaining_bps.saturating_sub(get_reserve_bps(track));
-            let rendition = bitrates_bps.iter().take_while(|bps| **bps > max_bps).count();
-            remaining_bps = remaining_bps + lowest_bps - bitrates_bps[rendition];
-            self.0.insert((id, host), rendition);
+            let (rendition, required_bps) =
+                bitrates_bps[bitrates_bps.iter().take_while(|(_, bps)| *bps > max_bps).count()];
+            remaining_bps = remaining_bps + lowest_bps - required_bps;
+            self.0.insert((id, host), Some(rendition));
         }
     }
 }
@@ -92,15 +92,12 @@ fn list_tracks_by_rank<'a>(input: &PlanInput<'a>, host: HostId) -> Vec<(TrackId,
     tracks
 }
 
-/// Lists the downlink that each rendition of `track` needs, with its margin.
-fn list_required_bitrates_bps(track: &Track) -> Vec<u64> {
-    let min_margin_bps = match track.kind {
+/// Returns the downlink that a stream of `bitrate_bps` needs, with its margin.
+fn compute_required_bps(kind: TrackKind, bitrate_bps: u64) -> u64 {
+    let min_margin_bps = match kind {
         TrackKind::Audio => MIN_AUDIO_MARGIN_BPS,
         TrackKind::Video => MIN_VIDEO_MARGIN_BPS,
     };
-    let lower_bitrates_bps = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
-    (std::iter::once(track.bitrate_bps).chain(lower_bitrates_bps))
-        .map(|bitrate_bps| estimate_wire_bitrate_bps(track.kind, bitrate_bps))
-        .map(|wire_bps| (wire_bps * 100 / BUDGET_PERCENT).max(wire_bps + min_margin_bps))
-        .collect()
+    let wire_bps = estimate_wire_bitrate_bps(kind, bitrate_bps);
+    (wire_bps * 100 / BUDGET_PERCENT).max(wire_bps + min_margin_bps)
 }

@@ -32,7 +32,7 @@ impl Rank {
 
 pub struct Stream<'a> {
     pub id: StreamId,
-    /// `None` if the manifest no longer has the track or this rendition.
+    /// `None` if the manifest no longer has the track, or this rendition is not usable.
     pub track: Option<&'a Track>,
     pub routes: Option<&'a StreamRoutes>,
     pub track_name: &'a str,
@@ -69,7 +69,7 @@ impl Stream<'_> {
 pub struct Draft<'a> {
     pub input: PlanInput<'a>,
     pub network: Network,
-    /// Sorted by ID.
+    /// Sorted by track. Within a track, the usable renditions come first, in order.
     pub streams: Vec<Stream<'a>>,
     pub ledger: Ledger,
     pub downlink_limits: DownlinkLimits,
@@ -129,10 +129,15 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Returns the streams of a track in the manifest, from full quality to the lowest rendition.
-    pub fn find_renditions(&self, id: TrackId, track: &Track) -> Range<StreamIndex> {
+    /// Returns the usable streams of a track, from the best to the lowest rendition.
+    pub fn find_renditions(&self, id: TrackId) -> Range<StreamIndex> {
         let start = self.streams.partition_point(|stream| stream.id.track < id);
-        start..start + 1 + track.renditions.len()
+        let streams = self.streams[start..].iter();
+        start
+            ..start
+                + streams
+                    .take_while(|stream| stream.id.track == id && stream.track.is_some())
+                    .count()
     }
 
     /// Returns `None` if `host` does not subscribe to the track of `stream`.

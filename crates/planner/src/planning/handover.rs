@@ -6,23 +6,27 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::draft::Stream;
 use super::network::{HostIndex, Network, clamp_bitrate};
 use super::tree::Node;
+use crate::PlanInput;
 
 /// The publisher's children whose copies are handed over, each with whether only staged nodes
 /// rely on that.
 pub type Handovers = BTreeMap<HostIndex, bool>;
 
 /// Returns, by host, whether its budget has no room for a reserve beside its own tracks.
-pub fn find_weak_publishers(manifest: &Manifest, network: &Network) -> Vec<bool> {
+pub fn find_weak_publishers(input: &PlanInput, network: &Network) -> Vec<bool> {
     let mut loads_bps = vec![(0, 0); network.hosts.len()];
-    for track in manifest.tracks.values().filter(|track| !track.subscriptions.is_empty()) {
+    for (id, track) in
+        input.manifest.tracks.iter().filter(|(_, track)| !track.subscriptions.is_empty())
+    {
         let Some(publisher) = network.find_host(track.publisher) else { continue };
-        let lowest_bps = track.renditions.last().map_or(track.bitrate_bps, |last| last.bitrate_bps);
+        let lowest_bps =
+            input.list_renditions(*id).last().map_or(0, |(_, bitrate_bps)| *bitrate_bps);
         let copy_bps = clamp_bitrate(estimate_wire_bitrate_bps(track.kind, lowest_bps));
         let (load_bps, reserve_bps) = &mut loads_bps[publisher];
         *load_bps += copy_bps;

@@ -1,7 +1,9 @@
 //! Converts the committed plan into a draft.
 
+use std::collections::BTreeMap;
+
 use trackmesh_protocol::ids::StreamId;
-use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 
 use super::draft::{Draft, Stream};
@@ -13,36 +15,34 @@ use crate::PlanInput;
 
 impl<'a> Draft<'a> {
     pub fn load_plan(input: &PlanInput<'a>) -> Self {
-        let mut ids: Vec<_> = input.plan.streams.keys().copied().collect();
-        for (id, track) in &input.manifest.tracks {
-            let renditions = 0..=track.renditions.len() as u8;
-            ids.extend(renditions.map(|rendition| StreamId { track: *id, rendition }));
-        }
-        ids.sort();
+        let renditions = input.manifest.tracks.keys().flat_map(|id| input.list_renditions(*id));
+        let bitrates_bps = BTreeMap::from_iter(renditions);
+        let mut ids = Vec::from_iter(input.plan.streams.keys().chain(bitrates_bps.keys()).copied());
+        ids.sort_by_cached_key(|id| (id.track, !bitrates_bps.contains_key(id), id.rendition));
         ids.dedup();
         let mut draft = Self::new(input);
-        let weak_publishers = find_weak_publishers(input.manifest, &draft.network);
+        let weak_publishers = find_weak_publishers(input, &draft.network);
         for id in ids {
-            let stream = draft.create_stream(id);
+            let stream = draft.create_stream(id, bitrates_bps.get(&id).copied());
             draft.add_stream(stream, &weak_publishers);
         }
         draft.assess_demand();
         draft
     }
 
-    fn create_stream(&self, id: StreamId) -> Stream<'a> {
+    /// `bitrate_bps` is `None` unless `id` is a usable rendition.
+    fn create_stream(&self, id: StreamId, bitrate_bps: Option<u64>) -> Stream<'a> {
         let PlanInput { manifest, plan, retirable, .. } = self.input;
         let network = &self.network;
-        let track = (manifest.tracks.get(&id.track))
-            .filter(|track| usize::from(id.rendition) <= track.renditions.len());
+        let track = bitrate_bps.map(|_| &manifest.tracks[&id.track]);
         let routes = plan.streams.get(&id);
         let current = routes.map(|routes| &*routes.current);
         let committed_nodes = current.map_or(Vec::new(), |route| convert_route(network, route));
         let is_in_transition = routes.is_some_and(|routes| {
             routes.previous.iter().any(|route| !retirable.contains(&route.id))
         });
-        let (track_name, kind, bitrate_bps) = match track {
-            Some(track) => (&track.name, track.kind, get_bitrate_bps(track, id.rendition)),
+        let (track_name, kind, bitrate_bps) = match track.zip(bitrate_bps) {
+            Some((track, bitrate_bps)) => (&track.name, track.kind, bitrate_bps),
             None => {
                 let route = current.expect("stream must be in the manifest or the plan");
                 (&route.track_name, route.kind, route.bitrate_bps)
@@ -90,13 +90,6 @@ impl<'a> Draft<'a> {
         }
         self.streams.push(stream);
         self.set_nodes(self.streams.len() - 1, &nodes);
-    }
-}
-
-fn get_bitrate_bps(track: &Track, rendition: u8) -> u64 {
-    match rendition.checked_sub(1) {
-        Some(index) => track.renditions[usize::from(index)].bitrate_bps,
-        None => track.bitrate_bps,
     }
 }
 

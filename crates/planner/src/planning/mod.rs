@@ -22,6 +22,7 @@ mod release;
 mod repair;
 mod reparenting;
 mod reservation;
+mod resumption;
 mod retry;
 mod tree;
 
@@ -63,7 +64,8 @@ impl Draft<'_> {
         let has_waiting_reservation = self.activate_staged_nodes();
         unprotectable_count += self.restore_protection(&postponed);
         self.relocate_staged_nodes();
-        let unserved = self.admit_subscriptions();
+        let mut unserved = self.admit_subscriptions();
+        self.resume_shed_subscriptions(&mut unserved);
         // A moved edge could make a staged subscription wait for another retirement.
         if !has_waiting_reservation && !self.has_prepared_edit {
             self.optimize_trees();

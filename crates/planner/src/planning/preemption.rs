@@ -218,7 +218,6 @@ impl Draft<'_> {
     }
 
     fn find_lower_renditions(&self, stream: StreamIndex) -> Range<StreamIndex> {
-        let state = &self.streams[stream];
-        stream + 1..state.track.map_or(0, |track| self.find_renditions(state.id.track, track).end)
+        stream + 1..self.find_renditions(self.streams[stream].id.track).end
     }
 }

@@ -218,7 +218,7 @@ impl Draft<'_> {
 
     /// Makes `host` an orphan, and clears the backups that other nodes have in its subtree. Its
     /// siblings keep theirs, which may be their only working supplier.
-    fn detach_subtree(&mut self, stream: StreamIndex, host: HostIndex) {
+    pub fn detach_subtree(&mut self, stream: StreamIndex, host: HostIndex) {
         let mut nodes = self.streams[stream].tree.nodes().to_vec();
         let parent = nodes[self.streams[stream].tree.get_index(host)].parent;
         let mut subtree = vec![host];

@@ -84,9 +84,7 @@ impl Draft<'_> {
     /// Returns the host of `entry` if it is up and in no tree of the track, which must exist.
     fn find_unplaced_host(&self, entry: &Degradation) -> Option<HostIndex> {
         let host = self.network.find_host(entry.host)?;
-        let renditions =
-            self.find_renditions(entry.track, &self.input.manifest.tracks[&entry.track]);
-        self.streams[renditions]
+        self.streams[self.find_renditions(entry.track)]
             .iter()
             .all(|state| state.tree.find_index(host).is_none())
             .then_some(host)
@@ -98,9 +96,9 @@ impl Draft<'_> {
         entry: &Degradation,
     ) -> Option<(StreamIndex, impl Iterator<Item = ReservedNode> + use<>)> {
         let Reservation { rendition, parent, backup, relays, .. } = entry.reservation?;
-        let track = (self.input.manifest.tracks.get(&entry.track))
-            .filter(|track| track.subscriptions.contains_key(&entry.host))?;
-        let stream = self.find_renditions(entry.track, track).nth(rendition.into())?;
+        (self.input.manifest.tracks.get(&entry.track))?.subscriptions.get(&entry.host)?;
+        let stream = (self.find_renditions(entry.track))
+            .find(|stream| self.streams[*stream].id.rendition == rendition)?;
         if !self.downlink_limits.permits_stream(self.streams[stream].id, entry.host) {
             return None;
         }

@@ -67,8 +67,9 @@ fn sum_adopted_bps(input: &PlanInput, delta: &PlanDelta, host: HostId) -> u64 {
     let adopted_bps = delta.routes.iter().filter_map(|route| {
         let old_route = &input.plan.streams.get(&route.stream)?.current;
         let adopted = route.nodes.iter().filter(|node| {
+            let was_receiver = !node.subscriber || old_route.find_index(node.host).is_some();
             find_parent(route, node.host) == Some(host)
-                && find_parent(old_route, node.host).map_or(!node.subscriber, |old| old != host)
+                && find_parent(old_route, node.host).map_or(was_receiver, |old| old != host)
         });
         Some(adopted.count() as u64 * route.wire_bitrate_bps())
     });
@@ -84,10 +85,10 @@ fn retire_routes(plan: &Plan) -> Plan {
 /// Returns the hosts whose budget is less than the lowest rendition of each of their subscribed
 /// tracks, a second copy of their audio and a second copy of one video track.
 fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
-    let tracks = (input.manifest.tracks.values())
-        .filter(|track| !track.subscriptions.is_empty() && is_host_up(input, track.publisher));
-    let copies = tracks.map(|track| {
-        let bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
+    let tracks = (input.manifest.tracks.iter())
+        .filter(|(_, track)| !track.subscriptions.is_empty() && is_host_up(input, track.publisher));
+    let copies = tracks.map(|(id, track)| {
+        let bitrates = input.list_renditions(*id).into_iter().map(|(_, bitrate_bps)| bitrate_bps);
         (track, estimate_wire_bitrate_bps(track.kind, bitrates.fold(track.bitrate_bps, u64::min)))
     });
     let mut own_loads_bps = BTreeMap::<HostId, u128>::new();

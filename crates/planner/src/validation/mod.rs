@@ -1,4 +1,5 @@
-//! Checks a delta before it is committed. Shares only the budget formula with `planning`.
+//! Checks a delta before it is committed. Shares only the budget formula and the list of usable
+//! renditions with `planning`.
 
 mod capacity;
 mod routes;
@@ -89,6 +90,7 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
     for (&track, definition) in &input.manifest.tracks {
         let renditions = StreamId::primary(track)..=StreamId { track, rendition: u8::MAX };
         let current_routes = plan.streams.range(renditions).map(|(_, routes)| &routes.current);
+        let usable_streams = input.list_renditions(track);
         for &host in definition.subscriptions.keys() {
             let mut deliveries = current_routes.clone().filter_map(|route| {
                 let index = route.find_index(host)?;
@@ -117,7 +119,10 @@ fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
                 Some((DegradationState::Staged, _)) => delivery.is_none(),
                 Some((DegradationState::Shed, _)) => first.is_none(),
             };
-            if !is_consistent || deliveries.next().is_some() {
+            let is_sent = first.is_none_or(|(route, _)| {
+                usable_streams.iter().any(|(stream, _)| *stream == route.stream)
+            });
+            if !is_consistent || !is_sent || deliveries.next().is_some() {
                 let state = report.map(|report| report.state);
                 return Err(PlanViolation::MisreportedSubscription { track, host, state });
             }

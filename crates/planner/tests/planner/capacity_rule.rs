@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use trackmesh_planner::list_usable_renditions;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
@@ -68,12 +69,12 @@ pub fn assert_capacity_rule(session: &Session) {
 /// subscribed tracks, a second copy of its audio and a second copy of any one video track.
 fn has_room_for_reserve(session: &Session, host: HostId) -> bool {
     let [audio_bps, video_bps] = [TrackKind::Audio, TrackKind::Video].map(|kind| {
-        let tracks = session.manifest.tracks.values().filter(move |track| {
+        let tracks = session.manifest.tracks.iter().filter(move |(_, track)| {
             (track.publisher, track.kind) == (host, kind) && !track.subscriptions.is_empty()
         });
-        tracks.map(move |track| {
-            let lowest = track.renditions.last().map(|rendition| rendition.bitrate_bps);
-            estimate_wire_bitrate_bps(kind, lowest.unwrap_or(track.bitrate_bps))
+        tracks.map(move |(id, track)| {
+            let renditions = list_usable_renditions(*id, track, Some(&session.measurements[&host]));
+            estimate_wire_bitrate_bps(kind, renditions.last().unwrap().1)
         })
     });
     let required_bps =

@@ -7,9 +7,9 @@ use proptest::prelude::{Just, Strategy, any, prop, prop_oneof, proptest};
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
 use trackmesh_planner::plan_session;
-use trackmesh_protocol::ids::{HostId, TrackId};
+use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
 use trackmesh_protocol::manifest::HostRole;
-use trackmesh_protocol::measurement::HostMeasurement;
+use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
 use trackmesh_protocol::plan::DegradationState;
 
 use crate::capacity_rule::assert_capacity_rule;
@@ -39,7 +39,7 @@ fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<Host
     let track_id = TrackId(random.random_range(0..4 * session.parameters.performer_count));
     session.manifest.version += 1;
     let measurement = session.measurements.get_mut(&host).map(Arc::make_mut);
-    match (random.random_range(0..20), measurement, session.manifest.tracks.get_mut(&track_id)) {
+    match (random.random_range(0..21), measurement, session.manifest.tracks.get_mut(&track_id)) {
         (0, ..) => session.change_scene(random.random_range(1..4)),
         (1, ..) => {
             session.measurements.remove(&host);
@@ -79,6 +79,13 @@ fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<Host
             }
         }
         (17, Some(measurement), _) => measurement.is_tunneled ^= true,
+        (20, Some(measurement), _) => {
+            for track in [4 * host.0, 4 * host.0 + 1].map(TrackId) {
+                let state = [EncoderState::Sending, EncoderState::Stopped].choose(&mut random);
+                let stream = StreamId { track, rendition: random.random_range(0..2) };
+                measurement.encoders.insert(stream, state.unwrap().clone());
+            }
+        }
         _ => session.replace_subscriptions(performer, 1),
     }
 }

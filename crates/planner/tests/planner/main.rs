@@ -2,10 +2,12 @@
 
 mod admission;
 mod capacity_rule;
+mod dormant;
 mod histories;
 mod links;
 mod model;
 mod relay_nodes;
+mod renditions;
 mod transitions;
 mod validation;
 

@@ -1,5 +1,7 @@
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::ids::StreamId;
+use trackmesh_protocol::measurement::EncoderState;
 
 use super::*;
 
@@ -112,21 +114,6 @@ fn session_with_a_failure_is_planned_before_one_with_an_earlier_change() {
 }
 
 #[test]
-fn planner_sees_a_link_outage_only_after_500_ms() {
-    let mut cluster = Cluster::new(4);
-    let get_measurement = |cluster: &Cluster| {
-        (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(1)]).clone()
-    };
-    let mut measurement = get_measurement(&cluster);
-    measurement.links.get_mut(&HostId(0)).unwrap().reachable = false;
-    for (step_ms, is_reachable) in [(300, true), (199, true), (1, false)] {
-        cluster.send_report(1, HostReport::Measurement(measurement.clone()));
-        cluster.now += Duration::from_millis(step_ms);
-        assert_eq!(get_measurement(&cluster).links[&HostId(0)].reachable, is_reachable);
-    }
-}
-
-#[test]
 fn outage_between_two_otherwise_connected_hosts_is_visible_from_200_ms_on() {
     let mut cluster = Cluster::new(6);
     let get_measurement = |cluster: &Cluster, index| {
@@ -163,6 +150,23 @@ fn planner_sees_outages_of_several_links_to_one_host_only_after_one_second() {
         cluster.now += Duration::from_millis(step_ms);
         assert_eq!(get_measurement(&cluster, 1).links[&HostId(0)].reachable, is_reachable);
     }
+}
+
+#[test]
+fn a_rendition_is_planned_as_soon_as_only_its_encoder_sends() {
+    let mut cluster = Cluster::new(3);
+    cluster.replica.change_manifest(json!([{"op": "update_track", "track": "h0/video",
+        "bitrate_bps": 1_000_000, "renditions": [{"name": "low", "bitrate_bps": 200_000}]}]));
+    cluster.advance_ms(1000);
+    let track = cluster.replica.get_session().manifest.find_track("h0/video").unwrap();
+    let stream = StreamId { track, rendition: 1 };
+    let mut measurement =
+        (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(0)]).clone();
+    measurement.encoders.insert(stream, EncoderState::Sending);
+    cluster.get_host(0).has_director_link = false;
+    cluster.send_report(0, HostReport::Measurement(measurement));
+    cluster.advance_ms(2 * STEP_MS);
+    assert_eq!(cluster.replica.get_session().plan.streams[&stream].current.nodes.len(), 3);
 }
 
 #[test]
