@@ -1,4 +1,4 @@
-/** @import { HostMessage } from "./messages.js" */
+/** @import { HostListener } from "./messages.js" */
 import { HostSocket } from "./host-socket.js";
 
 const RETRY_INTERVAL_MS = 100;
@@ -7,33 +7,49 @@ const REQUEST_TIMEOUT_MS = 1000;
 const OUTAGE_REPORT_DELAY_MS = 2000;
 
 /**
- * Receives the messages of `/v1/composition` for the life of the page, across restarts of the host.
+ * Receives the host's messages for the life of the page, across restarts of the host.
  *
  * @param {string} token
- * @param {object} listener
- * @param {(message: HostMessage) => void} listener.onMessage
- * @param {() => void} listener.onDisconnected
- * @param {(error: string) => void} listener.onError Called for each failed attempt to connect.
+ * @param {HostListener} listener
  */
-export async function watchHost(token, { onMessage, onDisconnected, onError }) {
+export async function watchHost(token, listener) {
   let disconnectedAtMs = performance.now();
   for (;;) {
     const failure = await probeHost(token);
     if (failure === null) {
-      await new Promise((resolve) => {
-        const parseMessage = (/** @type {unknown} */ text) => onMessage(JSON.parse(String(text)));
-        new HostSocket({ path: "/v1/composition", token }, parseMessage, () => resolve(null));
-      });
+      await receiveMessages(token, listener);
       disconnectedAtMs = performance.now();
-      onDisconnected();
+      listener.onDisconnected();
     } else if (
       !failure.isTransient ||
       performance.now() - disconnectedAtMs > OUTAGE_REPORT_DELAY_MS
     ) {
-      onError(failure.detail);
+      listener.onError(failure.detail);
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
   }
+}
+
+/**
+ * Returns once either socket has closed, so that the page never plays without knowing the edits.
+ *
+ * @param {string} token
+ * @param {HostListener} listener
+ */
+async function receiveMessages(token, { onMessage, onEdits }) {
+  /** @type {HostSocket[]} */
+  let sockets = [];
+  await new Promise((resolve) => {
+    sockets = Object.entries({ "/v1/edits": onEdits, "/v1/composition": onMessage }).map(
+      ([path, handleMessage]) =>
+        new HostSocket(
+          { path, token },
+          (text) => handleMessage(JSON.parse(String(text))),
+          () => resolve(null),
+        ),
+    );
+  });
+  for (const socket of sockets) socket.close();
 }
 
 /**

@@ -41,7 +41,7 @@ async function startCompositor() {
     clock,
     getAddress: (/** @type {string} */ track) => {
       const path = selection?.isOwnTrack(track) ? "/v1/published-frames" : "/v1/frames";
-      return { track, token, path: `${path}?${new URLSearchParams({ track })}` };
+      return { track, token, path: `${path}?${new URLSearchParams({ track, edits: "merged" })}` };
     },
     onStatus: (/** @type {TrackStatus} */ status) => panel?.recordStatus(status),
   };
@@ -52,6 +52,7 @@ async function startCompositor() {
   await audio?.startMixer();
   await watchHost(token, {
     onMessage: handleMessage,
+    onEdits: ({ track, edits }) => stage?.setEdits(track, edits),
     onDisconnected: stopPlayback,
     onError: showError,
   });

@@ -22,6 +22,15 @@ export interface Composition {
 export type HostMessage =
   { type: "clock"; timestamp_us: number } | ({ type: "composition" } & Composition);
 
+export interface HostListener {
+  onMessage(message: HostMessage): void;
+  /** Receives a message of `/v1/edits`. */
+  onEdits(message: { track: string; edits: AppliedEdit[] }): void;
+  onDisconnected(): void;
+  /** Called for each failed attempt to connect. */
+  onError(error: string): void;
+}
+
 export interface EncodedFrame extends FrameMetadata {
   payload: Uint8Array;
 }

@@ -5,6 +5,7 @@ import { buildFrame, encodeAccessUnits } from "./h264-streams.js";
 import { Show, listColorChanges } from "./show.js";
 
 const TRACK = "host-00/camera";
+const MASK = { type: "mask", x: 0.2, y: 0.4, width: 0.2, height: 0.3 };
 /** A picture that goes sooner than this after it appeared has not simply expired. */
 const HOLD_LIMIT_MS = 2800;
 
@@ -31,7 +32,31 @@ async function waitForEmptySlot(compositor) {
   return { colors: listColorChanges(pictures), heldMs };
 }
 
+for (const [description, viewer, interruptPictures] of [
+  ["the encoder has stopped", "host-02", ({ publisher }) => publisher.terminate()],
+  ["the host's own encoder has stopped", "host-00", ({ publisher }) => publisher.terminate()],
+  ["the page waits for a valid keyframe", "host-02", ({ frame }) => (frame.payload = [1, 2, 3])],
+]) {
+  test(`a mask covers the held picture, also after clear, while ${description}`, async (context) => {
+    const source = await startRedSource(context, viewer);
+    const { show, compositor } = source;
+    const mask = await show.submitEdit(TRACK, MASK, { offset_us: 1_000_000 });
+    interruptPictures(source);
+    await compositor.waitForPicture(({ color }) => color === "black");
+    await show.clearEdit(mask);
+    const { colors } = await waitForEmptySlot(compositor);
+    assert.deepEqual(colors, ["red", "black", "transparent"]);
+  });
+}
+
 for (const [description, hideSource] of [
+  [
+    "a blank after the encoder has stopped",
+    ({ show, publisher }) => {
+      publisher.terminate();
+      return show.submitEdit(TRACK, { type: "blank" });
+    },
+  ],
   ["an uninvited publisher", ({ show }) => show.cluster.revokeInvitation("host-00")],
   [
     "an unsubscribed track",
