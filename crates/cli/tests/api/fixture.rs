@@ -68,7 +68,13 @@ impl Cluster {
     /// Returns everything that a crew request can change.
     pub async fn read_saved_state(&self) -> Vec<Value> {
         let paths = ["manifest", "history", "edits", "/v1/sessions", "/v1/tokens"];
-        futures_util::future::join_all(paths.map(|path| self.get_json(path))).await
+        let mut replies =
+            futures_util::future::join_all(paths.map(|path| self.get_json(path))).await;
+        // Plans and joins also advance the revision.
+        for session in replies[3]["sessions"].as_array_mut().unwrap() {
+            session["revision"].take();
+        }
+        replies
     }
 
     pub fn get_pinned_url(&self) -> String {

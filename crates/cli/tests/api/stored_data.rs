@@ -71,14 +71,35 @@ async fn check_archive(name: &str) {
         serde_json::from_str(&read_file("expected.json")).unwrap();
     assert_eq!(expected.len(), 5);
     for (path, body) in expected {
-        assert_eq!(
-            send_request(client.get(format_url(&path)).bearer_auth(&token)).await,
-            (200, body),
-            "path={path}"
-        );
+        let (status, mut reply) =
+            send_request(client.get(format_url(&path)).bearer_auth(&token)).await;
+        remove_later_fields(&mut reply, &body);
+        assert_eq!((status, reply), (200, body), "path={path}");
     }
     let change = json!({"operations": [{"op": "add_host", "host": "new"}]});
     let request =
         client.post(format_url("/v1/sessions/show/changes")).bearer_auth(&token).json(&change);
     assert_eq!(send_request(request).await.0, 200);
+}
+
+/// Removes the fields that the release of `expected` did not have. Scenes are keyed by name, so
+/// an additional one is a difference.
+fn remove_later_fields(reply: &mut Value, expected: &Value) {
+    match (reply, expected) {
+        (Value::Object(fields), Value::Object(expected)) => fields.retain(|name, value| {
+            if name != "scenes"
+                && let Some(expected) = expected.get(name)
+            {
+                remove_later_fields(value, expected);
+            }
+            expected.contains_key(name)
+        }),
+        (Value::Array(elements), Value::Array(expected)) => {
+            elements
+                .iter_mut()
+                .zip(expected)
+                .for_each(|(value, expected)| remove_later_fields(value, expected));
+        }
+        _ => {}
+    }
 }
