@@ -29,7 +29,19 @@ export function getReplica() {
  * @param {string[]} origins
  */
 export function setGroupOrigins(origins) {
-  groupOrigins = origins.includes(location.origin) ? origins : [];
+  groupOrigins = origins.includes(location.origin) ? origins.filter(isUsable) : [];
+}
+
+/**
+ * A plain HTTP origin is on loopback. Only a page from there may use it, and by the same name,
+ * because `localhost` can also lead to an IPv6 socket of another program.
+ *
+ * @param {string} origin
+ */
+function isUsable(origin) {
+  const [own, other] = [location, new URL(origin)];
+  const isSameName = (own.hostname === "localhost") === (other.hostname === "localhost");
+  return other.protocol === "https:" || (own.protocol === "http:" && isSameName);
 }
 
 /** Changes to the first other replica that is ready, unless the current one is ready too. */

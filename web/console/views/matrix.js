@@ -11,11 +11,13 @@ import {
 import { createWriteButton } from "../buttons.js";
 import { createBadge, createBox, createField, createFilter, renderChildren } from "../elements.js";
 import { formatIdentifier } from "../format.js";
+import { getTallies } from "../tally.js";
 
 /** @type {Record<string, string>} Each state has a symbol as well as a color. */
 const SYMBOLS = {
   served: "●",
   standby: "○",
+  no_frames: "∅",
   shed: "✕",
   downgraded: "▼",
   unprotected: "!",
@@ -116,7 +118,7 @@ export function createMatrixView(session) {
     const descriptions = describeSubscriptions(session.state);
     for (const [key, button] of cells) {
       const { state, detail } = descriptions.get(key) ?? { state: "", detail: "not subscribed" };
-      const title = `${button.ariaLabel}: ${state} ${detail}`;
+      const title = `${button.ariaLabel}: ${formatIdentifier(state)} ${detail}`;
       if (button.title === title) continue;
       Object.assign(button, {
         title,
@@ -128,7 +130,7 @@ export function createMatrixView(session) {
   }
 
   const legend = Object.entries(SYMBOLS).map(([state, symbol]) =>
-    createBadge(`${symbol} ${state}`, state),
+    createBadge(`${symbol} ${formatIdentifier(state)}`, state),
   );
   const toolbar = createBox(
     "toolbar",
@@ -146,8 +148,9 @@ function getCellKey({ host, track }) {
   return `${host}/${track}`;
 }
 
-/** @param {import("../types.js").SessionState} state */
-function describeSubscriptions({ manifest, status }) {
+/** @param {import("../types.js").SessionState} sessionState */
+function describeSubscriptions(sessionState) {
+  const { manifest, status } = sessionState;
   const descriptions = new Map(
     manifest.subscriptions.map((entry) => [
       getCellKey(entry),
@@ -159,6 +162,13 @@ function describeSubscriptions({ manifest, status }) {
     for (const entry of status[state].filter((other) => descriptions.has(getCellKey(other)))) {
       descriptions.set(getCellKey(entry), { state, detail: `(${formatIdentifier(entry.cause)})` });
     }
+  }
+  const tallies = getTallies(sessionState);
+  for (const entry of manifest.subscriptions) {
+    const { state = "" } = descriptions.get(getCellKey(entry)) ?? {};
+    const fault = tallies.get(entry.track)?.sourceFault;
+    if (fault && !["shed", "inactive"].includes(state))
+      descriptions.set(getCellKey(entry), { state: "no_frames", detail: `(${fault})` });
   }
   return descriptions;
 }

@@ -141,12 +141,16 @@ test("a proxy's error is not shown as a saved change, and a form waits for its r
 
 test("a scene that does not fit needs a second click, and the shedding is explained", async () => {
   const scene = { hosts: { "host-02": { subscriptions: [{ track: "host-01/oversized" }] } } };
-  await cluster.submitChange([{ op: "set_scene", name: "finale", scene }]);
+  await cluster.submitChange([
+    { op: "set_scene", name: "finale", scene },
+    { op: "add_host", host: "late" },
+  ]);
   await tab.openView("Show");
   await page.getByLabel("Scene name").fill("opening");
   const opening = await tab.saveWithButton("Store current subscriptions and layouts");
   await tab.getButton("Take finale").click();
   await page.getByText("does not fit").waitFor();
+  assert(await page.getByText(/^Assumed uplinks.*: late .* \(default\)$/).isVisible());
   assert.equal((await cluster.callSessionApi("manifest")).version, opening.version);
   assert.equal((await tab.saveWithButton("Take anyway")).current_scene, "finale");
   await tab.openView("Hosts");

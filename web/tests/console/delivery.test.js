@@ -100,6 +100,9 @@ test("an encoder that is absent, refused or dead has an alarm and no tally", asy
   await waitForAlarm(/its encoder is refused: timestamp_us=1/);
   publisher.stop();
   await waitForAlarm(/its encoder has stopped$/);
+  await tab.openView("Subscriptions");
+  await page.getByTitle(`${CAMERA} to host-01: no frames`).waitFor();
+  await tab.openView("Show");
 });
 
 test("a source that is unsubscribed, shed or down has an alarm and no tally", async () => {
