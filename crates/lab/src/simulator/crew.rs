@@ -71,7 +71,10 @@ fn create_request(world: &World, session: SessionIndex, idempotency_key: String)
 fn begin_change(world: &mut World, change: &ManifestChange) -> Action {
     let effect = &change.effect;
     world.record_event(Event::ChangeSubmitted(Box::new(effect.clone())));
-    world.removed_hosts.extend(&change.removed_hosts);
+    for &host in &change.removed_hosts {
+        world.removed_hosts.insert(host);
+        world.record_event(Event::HostRemoved { change: effect.change, host });
+    }
     Action::ChangeManifest {
         request: create_request(world, effect.session, format!("change-{}", effect.change)),
         operations: change.operations.as_slice().into(),

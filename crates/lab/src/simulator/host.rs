@@ -29,7 +29,7 @@ const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// A paused host keeps datagrams and frames until it has this many inputs.
 const MAX_BACKLOG_LENGTH: usize = 2048;
 /// A stalled reader loses the oldest frames beyond this count.
-const MAX_UNREAD_FRAMES: usize = 1024;
+const MAX_UNREAD_FRAMES: usize = 2048;
 const MAX_CONSECUTIVE_TIMEOUTS: usize = 16;
 const RECENT_SAMPLE_COUNT: usize = (2_000_000 / SAMPLE_INTERVAL_US) as usize;
 
