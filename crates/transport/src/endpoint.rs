@@ -233,6 +233,7 @@ impl Endpoint {
     /// Returns when to call `handle_timeout` and `poll_transmit` next.
     pub fn poll_timeout(&self) -> MonotonicTime {
         let timeout = self.scheduler.get_next_timer().min(self.context.estimator.poll_timeout());
+        let timeout = timeout.min(self.pacer.message_due_at);
         if self.context.handshakes.is_empty() && self.select_link().is_none() {
             let schedules = self.context.padding_schedules.iter();
             return schedules.map(|schedule| schedule.next_packet_at).fold(timeout, Ord::min);

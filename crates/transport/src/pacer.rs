@@ -13,6 +13,8 @@ const BURST_MICROSECONDS: f64 = 4000.0;
 pub const MAX_LATENESS: Duration = Duration::from_millis(26);
 /// A blocked sender resumes with this much sending time, which batches datagrams per system call.
 const BATCH_MICROSECONDS: f64 = 1000.0;
+/// Messages of another socket may take the bucket this much sending time below empty.
+const MAX_DEFICIT_MICROSECONDS: f64 = 30_000.0;
 /// Leaves a margin for the variable delay between `poll_transmit` and the socket.
 const RATE_FACTOR: f64 = 0.995;
 const PACKET_BYTES: f64 = MAX_IP_PACKET_BYTES as f64;
@@ -27,6 +29,8 @@ pub struct Pacer {
     pub lateness: Duration,
     /// Restrains the sender only in a saturated second that has a late wake-up.
     pub window: RateWindow,
+    /// When the bucket admits the message that waits in `reserve_bytes`.
+    pub message_due_at: MonotonicTime,
 }
 
 impl Pacer {
@@ -38,6 +42,7 @@ impl Pacer {
             updated_at: now,
             lateness: Duration::ZERO,
             window: RateWindow::new(now, limit_bps),
+            message_due_at: MonotonicTime::MAX,
         };
         pacer.refill_tokens(now, limit_bps);
         pacer
@@ -67,6 +72,19 @@ impl Pacer {
     /// Returns whether a datagram of any size may be sent.
     pub fn can_send(&self) -> bool {
         self.available_bytes >= PACKET_BYTES && self.window.get_next_send_time() <= self.updated_at
+    }
+
+    /// Returns whether another socket may send a message of `ip_bytes`. It precedes all datagrams.
+    pub fn reserve_bytes(&mut self, ip_bytes: usize) -> bool {
+        let delay_us =
+            -self.available_bytes / self.bytes_per_microsecond - MAX_DEFICIT_MICROSECONDS;
+        let must_wait = ip_bytes > 0 && delay_us > 0.0;
+        self.message_due_at = if must_wait {
+            MonotonicTime(self.updated_at.0 + delay_us as i64 + 1)
+        } else {
+            MonotonicTime::MAX
+        };
+        self.window.reserve_bytes(self.updated_at, ip_bytes) && !must_wait
     }
 
     pub fn consume_tokens(&mut self, ip_bytes: usize) {

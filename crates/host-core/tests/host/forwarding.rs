@@ -307,6 +307,26 @@ fn media_yields_to_the_director_connection_within_the_uplink_limit() {
     assert!((LIMIT_BPS * 3 / 4..=LIMIT_BPS).contains(&sent_bits), "sent_bits={sent_bits}");
 }
 
+#[test]
+fn a_burst_of_messages_to_the_director_is_paced() {
+    const LIMIT_BPS: usize = 1_000_000;
+    const REPORT_COUNT: usize = 200;
+    let mut network = Network::with_uplink(2, LIMIT_BPS as u64);
+    network.advance_time(1000);
+    network.hosts[0].reports.clear();
+    let now = network.now;
+    for _ in 0..REPORT_COUNT {
+        network.hosts[0].core.request_report(now);
+        network.hosts[0].core.handle_timeout(now);
+    }
+    network.advance_time(1);
+    let report_sizes = network.hosts[0].reports.iter().map(|report| encode_wire(report).len() + 80);
+    let sent_bits = 8 * report_sizes.sum::<usize>();
+    assert!(sent_bits <= LIMIT_BPS / 20, "sent_bits={sent_bits}");
+    network.advance_time(400);
+    assert!(network.hosts[0].reports.len() >= REPORT_COUNT);
+}
+
 type RenditionSubscribers = (u8, &'static [usize]);
 
 /// Each delta has its frame, and the subscribers of the renditions that it changes.

@@ -45,7 +45,8 @@ impl Endpoint {
     /// Returns whether another socket of the host may send `ip_bytes` within the uplink limit.
     /// If not, datagrams leave room for them until the next call.
     pub fn reserve_external_bytes(&mut self, ip_bytes: usize) -> bool {
-        self.pacer.window.reserve_bytes(self.now, ip_bytes)
+        self.pacer.refill_tokens(self.now, self.context.estimator.get_pacing_rate_bps(self.now));
+        self.pacer.reserve_bytes(ip_bytes)
     }
 
     /// Counts bytes that another socket of the host sends toward the uplink limit, at the time of
