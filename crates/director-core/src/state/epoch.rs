@@ -33,7 +33,9 @@ impl Session {
             self.updates.get(revision).map(|update| update.logged_at),
             self.history.get(manifest_version).map(|change| change.timestamp),
         ];
-        !self.is_of_earlier_epoch(checkpoint)
+        // A lagging replica also admits a host that this state has removed.
+        self.manifest.hosts.contains_key(&host)
+            && !self.is_of_earlier_epoch(checkpoint)
             && (revision > self.revision
                 || manifest_version > self.manifest.version
                 || self

@@ -71,3 +71,13 @@ fn the_proposal_of_a_lagging_replica_starts_no_epoch() {
     assert_eq!(replica.get_session().manifest.version, lost.0);
     assert!(replica.connect_host(&resume).is_ok());
 }
+
+#[test]
+fn a_removed_host_starts_no_epoch_through_a_lagging_replica() {
+    let (mut replica, lagging_state, lost) = create_replica_with_backup();
+    let resume = replica.create_resume(0);
+    replica.change_manifest(serde_json::json!([{ "op": "remove_host", "host": "h0" }]));
+    let action = crate::prepare_hello(&lagging_state, &resume, replica.timestamp).unwrap();
+    replica.apply_action(action.unwrap()).unwrap();
+    assert_eq!(replica.get_session().manifest.version, lost.0 + 1);
+}
