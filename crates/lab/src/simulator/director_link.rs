@@ -114,6 +114,9 @@ pub(super) struct DirectorLink {
     delay_us: i64,
     /// Stream data that waits for `delay_us`, with its arrival time.
     delayed_inputs: VecDeque<(i64, Box<LinkInput>)>,
+    /// Messages that arrive together, as after a cut, share segments and acknowledgements.
+    last_arrival_us: i64,
+    last_arrival_bytes: usize,
     random: Random,
     /// IP bytes of messages and acknowledgements since the last sample.
     pub unrecorded_ip_bytes: u64,
@@ -132,6 +135,8 @@ impl DirectorLink {
             attempt_count: 0,
             delay_us: world.workload.hosts[host as usize].director_delay_us,
             delayed_inputs: VecDeque::new(),
+            last_arrival_us: i64::MIN,
+            last_arrival_bytes: 0,
             random,
             unrecorded_ip_bytes: 0,
         }
@@ -187,8 +192,13 @@ impl DirectorLink {
             LinkInput::RetryTimeout => Some(input),
         }?;
         if let LinkInput::Connection(_, ConnectionInput::Message(message)) = &*received {
+            if std::mem::replace(&mut self.last_arrival_us, world.now_us) != world.now_us {
+                self.last_arrival_bytes = 0;
+            }
+            let acknowledged = tcp::compute_acknowledgement_bytes(self.last_arrival_bytes);
+            self.last_arrival_bytes += encode_wire(message).len();
             self.unrecorded_ip_bytes +=
-                tcp::compute_acknowledgement_bytes(encode_wire(message).len());
+                tcp::compute_acknowledgement_bytes(self.last_arrival_bytes) - acknowledged;
         }
         Some(received)
     }
