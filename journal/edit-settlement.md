@@ -24,8 +24,14 @@ and a crashed one within 3 s.
 
 **A subscriber without a director connection** could not be asked, so the edit stayed pending and the
 restarted publisher withheld the track for as long as that lasted. A timeout would risk a wrong verdict. Such
-a subscriber is up because peers reach it, so the restarted publisher now asks its peers over their links and
-forwards the answers. A peer that answers stops delivering the ended incarnation, which keeps "nothing seen" true.
+a subscriber is up because peers reach it, so in 0.1.3 the restarted publisher asked its peers and forwarded the answers.
+The subscriber now answers [through a peer](control-proxy.md), which made that exchange unnecessary.
+
+**Ending the whole incarnation cost too much.** Its peers closed their links, so a host that returned without its own
+director link, or during a director outage, also lost its subscriptions until it could join again: 9.5 s in one simulated schedule.
+Only the incarnation under which it publishes now ends. It keeps its links, learns of the renewal through any of them, and
+restarts its publisher from a snapshot. Joining through a peer was the alternative, but the commit of a join closes the link that
+would carry its reply.
 
 **The only witness can fail too.** Campaign seed 1529 delivered an unedited frame to a subscriber that then
 crashed during a director outage, and the verdict was `indeterminate`. Hosts keep nothing on disk, so no

@@ -71,11 +71,6 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         Signal::KeyframeRequest,
         Signal::EditRequest { incarnation, base_version: 0 },
         Signal::OffloadRequest { route: route.id },
-        Signal::EditQuery(EditQuery { id: EditId(1), incarnation, target: Some(base_timestamp) }),
-        Signal::EditObserved {
-            edit: EditId(1),
-            verdict: Verdict::Accepted { target: base_timestamp },
-        },
     ];
     let requests = [RepairCause::Hole, RepairCause::Silence, RepairCause::Offload].map(|cause| {
         let holdings = vec![Holding::Partial(vec![1])];

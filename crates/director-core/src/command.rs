@@ -184,6 +184,10 @@ pub enum MemberChange {
     Status(crate::state::MemberStatus),
     Addresses(Vec<SocketAddr>),
     FencesApplied(FenceConfirmation),
+    /// Ends the incarnation under which the host publishes, if that is `ended`, and starts the next.
+    RenewPublisher {
+        ended: Incarnation,
+    },
 }
 
 /// Keeps hosts' addresses out of logs.
@@ -193,6 +197,7 @@ impl std::fmt::Debug for MemberChange {
             Self::Status(status) => write!(formatter, "Status({status:?})"),
             Self::Addresses(_) => formatter.write_str("Addresses(redacted)"),
             Self::FencesApplied(confirmation) => confirmation.fmt(formatter),
+            Self::RenewPublisher { ended } => write!(formatter, "RenewPublisher({ended})"),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_protocol::edit::Verdict;
+use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
@@ -16,7 +16,7 @@ use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
 use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::{EditQuery, assemble_frame};
+use crate::message::assemble_frame;
 use crate::relay::CachedFrame;
 use crate::segment::Segment;
 
@@ -280,12 +280,12 @@ impl Delivery {
         fences.filter_map(|(host, ended)| self.find_newest_timestamp(*host, *ended)).max()
     }
 
-    pub fn infer_verdict(&self, track: TrackId, edit: &EditQuery) -> Verdict {
-        if let Some(target) = self.edit_logs.find_target(track, edit.incarnation, edit.id) {
+    pub fn infer_verdict(&self, edit: &Edit) -> Verdict {
+        if let Some(target) = self.edit_logs.find_target(edit.track, edit.incarnation, edit.id) {
             return Verdict::Accepted { target };
         }
         self.tracks
-            .get(&track)
+            .get(&edit.track)
             .and_then(|track| track.witness.infer_verdict(edit))
             .unwrap_or(Verdict::Pending)
     }

@@ -2,12 +2,10 @@
 //!
 //! The director uses it to settle a command whose publisher does not answer.
 
-use trackmesh_protocol::edit::{Refusal, Verdict};
+use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::SessionTimestamp;
-
-use crate::message::EditQuery;
 
 pub(crate) const RETAINED_INCARNATIONS: usize = 4;
 
@@ -33,7 +31,7 @@ impl EditWitness {
 
     /// Returns the publisher's decision on an edit that its log lacks, if a frame shows it. For a
     /// next-frame edit, returns `Indeterminate` with the first target that contradicts no frame.
-    pub fn infer_verdict(&self, edit: &EditQuery) -> Option<Verdict> {
+    pub fn infer_verdict(&self, edit: &Edit) -> Option<Verdict> {
         let newest_timestamp = self.find_newest_timestamp(edit.incarnation);
         let Some(target) = edit.target else {
             let target = SessionTimestamp(newest_timestamp?.0.saturating_add(1));

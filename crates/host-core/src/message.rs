@@ -10,8 +10,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_protocol::codec;
-use trackmesh_protocol::edit::{Edit, Verdict};
-use trackmesh_protocol::ids::{EditId, Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::ids::{Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
 use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -102,14 +101,6 @@ pub enum Signal {
         route: RouteId,
     },
     KeyframeRequest,
-    /// From a restarted publisher. The receiver delivers no more frames of the edit's incarnation.
-    EditQuery(EditQuery),
-    /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
-    /// `Verdict::Indeterminate` gives the earliest target of a next-frame edit that no frame listed.
-    EditObserved {
-        edit: EditId,
-        verdict: Verdict,
-    },
     /// The sender needs its uplink for a starved host, and asks the receiver to find another
     /// supplier. It sends its copy until `RepairRelease`, and repeats the request while that is suspended.
     OffloadRequest {
@@ -143,20 +134,6 @@ pub enum ProxyMessage {
     Request { hop_count: u8, envelope: Envelope },
     /// On its way to `envelope.host`.
     Chunk { hop_count: u8, envelope: Envelope },
-}
-
-/// The fields of a pending [`Edit`] from which a subscriber infers its verdict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EditQuery {
-    pub id: EditId,
-    pub incarnation: Incarnation,
-    pub target: Option<SessionTimestamp>,
-}
-
-impl From<Edit> for EditQuery {
-    fn from(Edit { id, incarnation, target, .. }: Edit) -> Self {
-        Self { id, incarnation, target }
-    }
 }
 
 /// Asks for the missing fragments from `first_frame` on and, unless the cause is `Hole`, for a

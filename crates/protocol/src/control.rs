@@ -99,8 +99,6 @@ pub enum HostReport {
     AddressesChanged(Vec<SocketAddr>),
     /// The host has handed over its children and exits.
     Left,
-    /// An answer that a restarted publisher got from `peer`, repeated until a verdict is committed.
-    PeerEditObserved { peer: HostId, edit: EditId, verdict: Verdict },
     /// Repeated with each periodic measurement once any incarnation has ended.
     FencesApplied(FenceConfirmation),
 }
@@ -151,9 +149,8 @@ pub enum Rejection {
     Fenced(Incarnation),
     #[error("the host was removed from the session, or the session ended")]
     Removed,
-    /// The host was down with an edit in flight, or the directors were restored to an older state.
-    /// It may join again, as a new incarnation.
-    #[error("the incarnation expired while the host was unreachable, or with a restore")]
+    /// The directors were restored to an older state. The host may join again, as a new incarnation.
+    #[error("the incarnation ended when the directors were restored")]
     Expired,
 }
 
@@ -167,7 +164,8 @@ pub struct HostSnapshot {
     pub manifest: Arc<Manifest>,
     /// This host, and each joined host to which it may link.
     pub peers: BTreeMap<HostId, Peer>,
-    /// The latest incarnation of each host that has ended.
+    /// The latest incarnation of each host that has ended. The receiver publishes under the one
+    /// after its own entry, which is later than that of its `Welcome` after a renewal.
     pub ended_incarnations: BTreeMap<HostId, Incarnation>,
     /// The current routes of the streams that this host publishes.
     pub routes: Vec<Arc<Route>>,
@@ -193,7 +191,7 @@ pub enum SessionUpdate {
     /// A host joined, changed its addresses or ended an incarnation. Sent to all hosts.
     PeerChanged {
         host: HostId,
-        /// `None` if `host` left, expired or was revoked, or if the receiver may not link to it.
+        /// `None` if `host` has not joined since its incarnation ended, or if the receiver may not link to it.
         peer: Option<Peer>,
         /// No frame of this incarnation or an earlier one may be delivered; 0 if none has ended.
         ended_incarnation: Incarnation,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use trackmesh_protocol::control::{
-    DirectorMessage, HelloIntent, HostMessage, HostReport, Rejection,
+    DirectorMessage, HelloIntent, HostMessage, HostReport, Rejection, SessionUpdate,
 };
 use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
@@ -135,6 +135,11 @@ impl HostChannel {
         while self.revision < Some(session.revision) {
             let next_revision = self.revision.map(|revision| revision + 1);
             let logged = next_revision.and_then(|revision| session.updates.get(revision));
+            // A renewed publisher starts from a snapshot, as after a join.
+            let logged = logged.filter(|logged| {
+                !matches!(logged.update, SessionUpdate::PeerChanged { host, ended_incarnation, .. }
+                    if host == self.host && ended_incarnation >= self.incarnation)
+            });
             let Some((revision, logged)) = next_revision.zip(logged) else {
                 self.revision = Some(session.revision);
                 return Some(DirectorMessage::Snapshot(Box::new(build_snapshot(

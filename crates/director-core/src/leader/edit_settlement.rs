@@ -5,7 +5,6 @@
 //! that the subscribers answered after they learned so; or that a host which cannot be reached may
 //! still receive an earlier incarnation.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,14 +19,15 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::host_tracker::{HostTracker, HostTrackers};
 use super::{LeaderOutput, Outputs};
 use crate::{
-    Action, EditRecord, EditStore, ForwardedReport, Member, MemberChange, MemberStatus,
-    MemberUpdate, Notice, Session,
+    Action, EditRecord, EditStore, ForwardedReport, Member, MemberChange, MemberUpdate, Notice,
+    Session,
 };
 
 /// The time that the publisher has to answer, and the first interval between queries.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
-/// A publisher that stays down for this long with a pending edit loses its incarnation.
+/// A publisher that stays down for this long with a pending edit loses the incarnation under which
+/// it publishes. It keeps its links and subscriptions.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reports of a verdict that was proposed within this time are duplicates.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -97,8 +97,8 @@ impl EditSettlement {
             responders: BTreeSet::new(),
             min_target: SessionTimestamp::default(),
         });
-        let is_orphaned =
-            session.get_joined_member(record.publisher, record.edit.incarnation).is_none();
+        let is_orphaned = (session.members.get(&record.publisher))
+            .is_none_or(|member| record.edit.incarnation <= member.get_ended_incarnation());
         if is_orphaned && pending.orphaned_revision.is_none() {
             pending.orphaned_revision = Some(session.revision);
             pending.waiting_since = now;
@@ -124,25 +124,17 @@ impl EditSettlement {
         hosts: &HostTrackers,
         report: &ForwardedReport,
     ) -> Option<LeaderOutput> {
-        let (HostReport::EditDecided { edit: id, verdict }
-        | HostReport::EditObserved { edit: id, verdict, .. }
-        | HostReport::PeerEditObserved { edit: id, verdict, .. }) = report.report
-        else {
-            return None;
-        };
-        let (pending, record) = (self.pending.get_mut(&id)?, session.edits.get(id)?);
-        let publisher_order = (report.host == record.publisher)
-            .then(|| report.incarnation.cmp(&record.edit.incarnation));
-        // The host that answered, if it had fenced the edit's incarnation by then.
-        let responder = match (&report.report, publisher_order) {
-            (HostReport::EditDecided { .. }, Some(Ordering::Equal)) => None,
-            (HostReport::PeerEditObserved { peer, .. }, Some(Ordering::Greater)) => {
-                session.members.contains_key(peer).then_some(*peer)
+        let (id, verdict, query_revision) = match report.report {
+            HostReport::EditDecided { edit, verdict } => (edit, verdict, None),
+            HostReport::EditObserved { edit, query_revision, verdict } => {
+                (edit, verdict, Some(query_revision))
             }
-            (HostReport::EditObserved { query_revision, .. }, _) => (pending.orphaned_revision)
-                .and_then(|revision| (*query_revision >= revision).then_some(report.host)),
             _ => return None,
         };
+        let (pending, record) = (self.pending.get_mut(&id)?, session.edits.get(id)?);
+        if query_revision.is_none() && report.host != record.publisher {
+            return None;
+        }
         if is_possible_decision(&record.edit, verdict) {
             let verdict = qualify_decision(now, session, hosts, record, verdict)?;
             return pending.propose_verdict(now, session, id, verdict);
@@ -154,7 +146,8 @@ impl EditSettlement {
             Verdict::Pending => {}
             _ => return None,
         }
-        if pending.responders.insert(responder?) {
+        // An answer counts if the host had fenced the edit's incarnation by then.
+        if query_revision? >= pending.orphaned_revision? && pending.responders.insert(report.host) {
             self.set_timer(id, now);
         }
         None
@@ -182,14 +175,15 @@ impl EditSettlement {
                 && !publisher.is_up
                 && publisher.status_since + EXPIRY_TIMEOUT <= now
             {
-                expired_publishers.insert(record.publisher, record.edit.incarnation);
+                expired_publishers
+                    .insert(record.publisher, (publisher.incarnation, record.edit.incarnation));
             }
             outputs.extend(pending.advance_settlement(now, session, hosts, record));
             let query_at = pending.query_at;
             self.set_timer(id, query_at);
         }
-        for (host, incarnation) in expired_publishers {
-            let change = MemberChange::Status(MemberStatus::Expired);
+        for (host, (incarnation, ended)) in expired_publishers {
+            let change = MemberChange::RenewPublisher { ended };
             let updates = vec![MemberUpdate { host, incarnation, change }];
             outputs.push_back(LeaderOutput::Propose(Action::UpdateMembers {
                 session: session.id,

@@ -8,7 +8,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
 use super::idempotency::Receipt;
-use super::{Audience, EditRecord, MemberStatus, Session};
+use super::{Audience, EditRecord, Member, MemberStatus, Session};
 use crate::RulesVersion;
 use crate::command::{CommandError, EditTarget};
 
@@ -60,14 +60,16 @@ impl Session {
         // A publisher that is down keeps its routes, and may be sending.
         let is_available = member.is_some_and(|member| {
             member.status == MemberStatus::Up
-                || member.status.is_joined() && self.rules_version >= RulesVersion::V2
+                || member.status.is_joined()
+                    && !member.is_publisher_unavailable
+                    && self.rules_version >= RulesVersion::V2
         });
         let verdict = if is_available {
             Verdict::Pending
         } else {
             Verdict::Refused(Refusal::PublisherUnavailable)
         };
-        let incarnation = member.map(|member| member.peer.incarnation).unwrap_or_default();
+        let incarnation = member.map(Member::get_publisher_incarnation).unwrap_or_default();
         let id = self.edits.get_next_id();
         let edit = Edit { id, track, incarnation, target, operation, verdict };
         let record = EditRecord {

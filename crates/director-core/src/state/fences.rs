@@ -29,6 +29,7 @@ pub(crate) struct Fence {
     instance: Option<InstanceId>,
     /// The revision that announced its end.
     revision: u64,
+    /// Includes the publisher, whose own confirmation shows that it has stopped.
     bounds: DeliveryBounds,
     /// The same for all incarnations before `incarnation`.
     earlier_bounds: DeliveryBounds,
@@ -39,13 +40,6 @@ impl Fence {
     pub fn awaits_confirmation(&self, host: HostId, revision: u64) -> bool {
         let bounds = [&self.bounds, &self.earlier_bounds].map(|bounds| bounds.get(&host));
         revision >= self.revision && bounds.contains(&Some(&UNBOUNDED))
-    }
-
-    /// Records a join of `instance`, whose earlier incarnation has therefore stopped publishing.
-    pub fn handle_join(&mut self, instance: Option<InstanceId>) {
-        if instance == self.instance {
-            self.bounds.clear();
-        }
     }
 }
 
@@ -75,7 +69,12 @@ impl Session {
             let bound = *latest_bound.max(earlier_bounds.get(host))?;
             (bound >= target).then_some(Exposure { host: *host, is_confirmed: bound < UNBOUNDED })
         };
-        self.manifest.hosts.keys().filter_map(find_exposure).collect()
+        self.manifest
+            .hosts
+            .keys()
+            .filter(|host| **host != publisher)
+            .filter_map(find_exposure)
+            .collect()
     }
 
     /// Call it when the current incarnation of `publisher` ends without its cooperation, before
@@ -83,26 +82,33 @@ impl Session {
     pub(super) fn raise_fence(&mut self, publisher: HostId) {
         let Self { manifest, members, revision, .. } = self;
         let receivers = members.iter().filter(|(host, member)| {
-            **host != publisher
-                && member.status != MemberStatus::Left
-                && manifest.hosts[*host].role == HostRole::Performer
+            member.status != MemberStatus::Left && manifest.hosts[*host].role == HostRole::Performer
         });
         let bounds = receivers.map(|(host, _)| (*host, UNBOUNDED)).collect();
         // The joins of release 0.1.3 have no instance.
         let member = Arc::make_mut(members).get_mut(&publisher);
         let Some(member) = member.filter(|member| member.instance.is_some()) else { return };
+        let incarnation = member.get_publisher_incarnation();
         let fence = Arc::make_mut(&mut member.fence);
         for (host, bound) in std::mem::replace(&mut fence.bounds, bounds) {
             let earlier_bound = fence.earlier_bounds.entry(host).or_default();
             *earlier_bound = bound.max(*earlier_bound);
         }
         fence.earlier_bounds.retain(|host, _| manifest.hosts.contains_key(host));
-        (fence.incarnation, fence.instance) = (member.peer.incarnation, member.instance);
+        (fence.incarnation, fence.instance) = (incarnation, member.instance);
         fence.revision = *revision + 1;
     }
 
     pub(super) fn confirm_fences(&mut self, host: HostId, confirmation: FenceConfirmation) {
-        for member in Arc::make_mut(&mut self.members).values_mut() {
+        let members = Arc::make_mut(&mut self.members);
+        // The instance that published the latest ended incarnation has itself stopped it.
+        if let Some(member) = members.get_mut(&host)
+            && member.instance == member.fence.instance
+            && confirmation.revision >= member.fence.revision
+        {
+            Arc::make_mut(&mut member.fence).bounds.clear();
+        }
+        for member in members.values_mut() {
             if member.fence.awaits_confirmation(host, confirmation.revision) {
                 let Fence { bounds, earlier_bounds, .. } = Arc::make_mut(&mut member.fence);
                 for bound in [bounds, earlier_bounds].into_iter().flat_map(|map| map.get_mut(&host))
@@ -113,7 +119,7 @@ impl Session {
         }
     }
 
-    /// Call it when `host` has left or has joined again. Its earlier incarnation may have
+    /// Call it once `host` has left or has joined again. Its earlier incarnation may have
     /// delivered frames until now.
     pub(super) fn release_fences(&mut self, host: HostId) {
         let delivered_through = Some(self.updated_at);

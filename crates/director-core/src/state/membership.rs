@@ -35,12 +35,24 @@ pub struct Member {
     pub(super) instance: Option<InstanceId>,
     #[serde(default)]
     pub(crate) fence: Arc<Fence>,
+    /// How often the publisher was renewed since the join.
+    #[serde(default)]
+    renewal_count: u32,
+    /// Whether that has happened since the host was last up. Its edits are then refused.
+    #[serde(default)]
+    pub(super) is_publisher_unavailable: bool,
 }
 
 impl Member {
+    /// Returns the incarnation of the host's frames and edits. Its links and its connections to the
+    /// directors keep that of `peer`.
+    pub fn get_publisher_incarnation(&self) -> Incarnation {
+        Incarnation(self.peer.incarnation.0 + self.renewal_count)
+    }
+
     /// Returns the latest incarnation that has ended, or 0.
     pub(crate) fn get_ended_incarnation(&self) -> Incarnation {
-        Incarnation(self.peer.incarnation.0 - u32::from(self.status.is_joined()))
+        Incarnation(self.get_publisher_incarnation().0 - u32::from(self.status.is_joined()))
     }
 }
 
@@ -52,7 +64,7 @@ pub enum MemberStatus {
     Down,
     /// The host exited on purpose.
     Left,
-    /// The host stayed down with an edit in flight, or a new epoch began.
+    /// A new epoch began.
     Expired,
     /// The host's invitation was revoked or replaced.
     Revoked,
@@ -166,7 +178,7 @@ impl Session {
         }
         join_nonces.push(nonce);
         join_nonces.drain(..join_nonces.len().saturating_sub(MAX_JOIN_NONCES));
-        let last = previous.map_or(self.removed_incarnation, |member| member.peer.incarnation);
+        let last = previous.map_or(self.removed_incarnation, Member::get_publisher_incarnation);
         let peer = Peer {
             incarnation: Incarnation(last.max(self.epoch_incarnation).0 + 1),
             public_key: credentials.public_key,
@@ -176,12 +188,19 @@ impl Session {
         if previous.is_some_and(|member| member.status.is_joined()) {
             self.raise_fence(host);
         }
-        self.release_fences(host);
-        let mut fence = self.members.get(&host).map(|old| old.fence.clone()).unwrap_or_default();
-        Arc::make_mut(&mut fence).handle_join(instance);
-        let member =
-            Member { peer, status: MemberStatus::Up, uplink, join_nonces, instance, fence };
+        let fence = self.members.get(&host).map(|old| old.fence.clone()).unwrap_or_default();
+        let member = Member {
+            peer,
+            status: MemberStatus::Up,
+            uplink,
+            join_nonces,
+            instance,
+            fence,
+            renewal_count: 0,
+            is_publisher_unavailable: false,
+        };
         Arc::make_mut(&mut self.members).insert(host, member);
+        self.release_fences(host);
         Arc::make_mut(&mut self.invitations)
             .entry(host)
             .and_modify(|invitation| invitation.bound_to = Some(*credentials));
@@ -199,11 +218,25 @@ impl Session {
                     .and_modify(|member| member.peer.addresses.clone_from(addresses));
                 self.announce_peer(update.host);
             }
-            MemberChange::Addresses(_) => {}
+            MemberChange::RenewPublisher { ended }
+                if *ended == member.get_publisher_incarnation() =>
+            {
+                self.renew_publisher(update.host)
+            }
+            MemberChange::Addresses(_) | MemberChange::RenewPublisher { .. } => {}
             MemberChange::FencesApplied(confirmation) => {
                 self.confirm_fences(update.host, *confirmation)
             }
         }
+    }
+
+    fn renew_publisher(&mut self, host: HostId) {
+        self.raise_fence(host);
+        Arc::make_mut(&mut self.members).entry(host).and_modify(|member| {
+            member.renewal_count += 1;
+            member.is_publisher_unavailable = member.status != MemberStatus::Up;
+        });
+        self.announce_peer(host);
     }
 
     fn resolve_host(&self, name: &str) -> Result<HostId, CommandError> {
@@ -215,6 +248,7 @@ impl Session {
             && member.status.is_joined()
         {
             member.status = status;
+            member.is_publisher_unavailable &= status != MemberStatus::Up;
             match status {
                 MemberStatus::Up | MemberStatus::Down => return,
                 MemberStatus::Left => self.release_fences(host),

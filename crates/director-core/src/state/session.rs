@@ -174,7 +174,8 @@ impl Session {
         if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
             let members = Arc::make_mut(&mut self.members);
             for (_, member) in members.extract_if(.., |id, _| !manifest.hosts.contains_key(id)) {
-                self.removed_incarnation = self.removed_incarnation.max(member.peer.incarnation);
+                self.removed_incarnation =
+                    self.removed_incarnation.max(member.get_publisher_incarnation());
             }
             Arc::make_mut(&mut self.invitations).retain(|id, _| manifest.hosts.contains_key(id));
         }

@@ -60,7 +60,7 @@ pub(super) fn get_host_state(session: &Session, id: HostId) -> (HostState, Optio
         MemberStatus::Left => HostState::Left,
         MemberStatus::Revoked => HostState::Revoked,
     };
-    (state, Some(member.peer.incarnation))
+    (state, Some(member.get_publisher_incarnation()))
 }
 
 fn describe_packet_losses(session: &Session, measurements: &Measurements) -> Vec<PacketLossView> {

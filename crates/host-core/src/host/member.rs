@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::{Checkpoint, HostReport, Peer};
-use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -193,12 +193,6 @@ impl Member {
             {
                 links.events.queue.extend(publisher.handle_keyframe_request(now, stream));
             }
-            Some(PeerMessage::Signal(_, Signal::EditObserved { edit, verdict }))
-                if publisher.iter_inherited_edits().any(|inherited| inherited.id == edit) =>
-            {
-                let peer = message.peer;
-                outputs.director.send_report(HostReport::PeerEditObserved { peer, edit, verdict });
-            }
             Some(PeerMessage::Observation(Observation::Address(address))) => {
                 self.addresses.by_peer.insert(message.peer, address);
             }
@@ -258,7 +252,6 @@ impl Member {
         self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());
         if now >= self.reporter.poll_timeout() {
             self.send_reports(outputs, now);
-            self.query_inherited_edits(outputs, now);
             self.report_addresses(outputs, now);
         }
         if now >= self.leave_at {
@@ -283,18 +276,6 @@ impl Member {
         self.report_adopted_routes(outputs);
         for (edit, verdict) in self.publisher.iter_decisions() {
             outputs.director.send_report(HostReport::EditDecided { edit, verdict });
-        }
-    }
-
-    /// The director cannot ask a subscriber that has no director connection.
-    fn query_inherited_edits(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
-        for edit in Vec::from_iter(self.publisher.iter_inherited_edits().copied()) {
-            let stream = StreamId { track: edit.track, rendition: 0 };
-            let peers = Vec::from_iter(self.peers.keys().copied());
-            let (mut links, ..) = self.split_media_path(outputs, now);
-            for peer in peers {
-                links.send_signal(peer, stream, &Signal::EditQuery(edit.into()));
-            }
         }
     }
 
@@ -382,7 +363,7 @@ impl Member {
             .filter_map(|track| self.manifest.tracks.get(track));
         HostStatus {
             name: get_host_name(&self.host),
-            incarnation: Some(self.incarnation),
+            incarnation: Some(self.publisher.incarnation),
             manifest_version: self.manifest.version,
             clock_error_us: self.clock.get_error_bound_us(now),
             uplink_estimate_bps: self.endpoint.uplink_estimate_bps(),

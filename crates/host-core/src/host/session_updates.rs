@@ -50,7 +50,7 @@ impl Member {
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQuery { revision, edit } => {
-                let verdict = self.relay.delivery.infer_verdict(edit.track, &edit.into());
+                let verdict = self.relay.delivery.infer_verdict(&edit);
                 outputs.director.send_report(HostReport::EditObserved {
                     edit: edit.id,
                     query_revision: revision,
@@ -139,6 +139,13 @@ impl Member {
         }
         for (host, incarnation) in &snapshot.ended_incarnations {
             self.fence_incarnation(*host, *incarnation);
+        }
+        if let Some(ended) = snapshot.ended_incarnations.get(&self.host)
+            && *ended >= self.publisher.incarnation
+        {
+            let incarnation = Incarnation(ended.0.saturating_add(1));
+            self.publisher.renew(incarnation, self.clock.get_timestamp(now), &self.manifest);
+            self.restart_survey = None;
         }
         self.publisher.retain_edits(&snapshot.edits);
         for edit in &snapshot.edits {

@@ -33,7 +33,7 @@ pub(super) struct EditLedger {
     /// Decisions whose verdict is not committed yet.
     decisions: BTreeMap<EditId, Verdict>,
     /// Pending commands that an earlier incarnation may have accepted.
-    pub inherited: BTreeMap<EditId, Edit>,
+    inherited: BTreeMap<EditId, Edit>,
 }
 
 impl EditLedger {

@@ -74,7 +74,7 @@ pub(crate) struct SubmittedFrame<'a> {
 
 pub(crate) struct Publisher {
     host: HostId,
-    incarnation: Incarnation,
+    pub incarnation: Incarnation,
     /// Bounds the timestamps that earlier incarnations and removed tracks sent.
     inherited_timestamp: Option<SessionTimestamp>,
     joined_at: SessionTimestamp,
@@ -103,6 +103,14 @@ impl Publisher {
             newest_route_id: None,
             next_edit_update_at: MonotonicTime::MIN,
         }
+    }
+
+    /// Continues under a later `incarnation`, without routes and edits, as after a restart.
+    pub fn renew(&mut self, incarnation: Incarnation, now: SessionTimestamp, manifest: &Manifest) {
+        let sent_timestamps = self.tracks.values().map(|track| track.edits.newest_timestamp);
+        let inherited_timestamp = sent_timestamps.fold(self.inherited_timestamp, Option::max);
+        *self = Self { inherited_timestamp, ..Self::new(self.host, incarnation, now) };
+        self.apply_manifest(manifest);
     }
 
     pub fn publish_frame(
@@ -277,11 +285,6 @@ impl Publisher {
     /// Returns the decisions whose verdict is not committed yet.
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
         self.tracks.values().flat_map(|track| track.edits.iter_decisions())
-    }
-
-    /// Returns the pending edits of earlier incarnations.
-    pub fn iter_inherited_edits(&self) -> impl Iterator<Item = &Edit> {
-        self.tracks.values().flat_map(|track| track.edits.inherited.values())
     }
 
     /// Records that a peer received `timestamp` from an earlier incarnation. Frames of one more

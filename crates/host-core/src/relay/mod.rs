@@ -182,17 +182,6 @@ impl Relay {
             Signal::EditRequest { incarnation, base_version } => {
                 self.handle_edit_request(links, peer, stream_id.track, incarnation, base_version)
             }
-            Signal::EditQuery(query) => {
-                self.delivery.fence_incarnation(peer, query.incarnation);
-                let verdict = self.delivery.infer_verdict(stream_id.track, &query);
-                links.send_signal(
-                    peer,
-                    stream_id,
-                    &Signal::EditObserved { edit: query.id, verdict },
-                );
-            }
-            // `Member` handles it.
-            Signal::EditObserved { .. } => {}
         }
     }
 

@@ -1,5 +1,5 @@
 use trackmesh_host_core::PublishError;
-use trackmesh_protocol::control::{DirectorMessage, HostReport, SessionUpdate};
+use trackmesh_protocol::control::{DirectorMessage, HostReport, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, Incarnation};
@@ -154,18 +154,31 @@ fn a_subscriber_keeps_its_evidence_across_a_restart_and_a_track_removal() {
 }
 
 #[test]
-fn a_restarted_publisher_gets_the_evidence_of_a_subscriber_over_their_link() {
+fn a_renewed_publisher_keeps_its_links_and_withholds_frames_until_its_edit_is_settled() {
     let mut network = start_chain();
+    let routes = vec![network.build_route(0, &[(1, 0, None)])];
     let edit = build_edit(&network, 1, None, EditOperation::Blank);
-    let verdict = decide_edit(&mut network, edit);
+    let host = network.get_host_id(0);
+    let snapshot = HostSnapshot {
+        revision: network.revision,
+        manifest: network.manifest.clone(),
+        peers: network.list_peers(),
+        ended_incarnations: [(host, Incarnation(1))].into(),
+        routes,
+        edits: vec![edit],
+        ..HostSnapshot::default()
+    };
+    let core = &mut network.hosts[0].core;
+    core.handle_director_message(network.now, DirectorMessage::Snapshot(Box::new(snapshot)));
+    assert!(network.publish_frame(None, true, &[1]).is_err());
+    network.advance_time(100);
+    let verdict = Verdict::Indeterminate { target: network.get_timestamp() };
+    network.send_update(0, SessionUpdate::EditChanged(Edit { verdict, ..edit }));
+    network.hosts[1].frames.clear();
     network.publish_frames(3);
-    network.hosts[0] = network.start_host(0, 2, vec![edit]);
-    network.advance_time(600);
-    for (index, verdict) in [(1, verdict), (2, Verdict::Pending)] {
-        let peer = network.get_host_id(index);
-        let report = HostReport::PeerEditObserved { peer, edit: edit.id, verdict };
-        assert!(network.hosts[0].reports.contains(&report), "report={report:?} is missing");
-    }
+    let frames = network.hosts[1].frames.iter();
+    let actual = frames.map(|frame| (frame.metadata.incarnation.0, frame.payload.is_empty()));
+    assert_eq!(Vec::from_iter(actual), [(2, true); 3]);
 }
 
 #[test]

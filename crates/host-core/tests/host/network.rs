@@ -1,6 +1,6 @@
 //! Hosts joined by links with a fixed delay. Host 0 publishes `h0/camera`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,22 +108,10 @@ impl Network {
             seed: [index as u8 + 32 * incarnation as u8; 32],
             trace: false,
         };
-        let build_peer = |other| {
-            let public_key = get_key(other).derive_public_key();
-            (
-                self.get_host_id(other),
-                Peer {
-                    incarnation: Incarnation(1),
-                    public_key,
-                    addresses: vec![get_address(other)],
-                },
-            )
-        };
-        let peers = (0..self.manifest.hosts.len()).map(build_peer).collect();
         let snapshot = HostSnapshot {
             revision: self.revision,
             manifest: self.manifest.clone(),
-            peers,
+            peers: self.list_peers(),
             edits,
             ..HostSnapshot::default()
         };
@@ -145,6 +133,21 @@ impl Network {
             answers_pings: true,
             envelopes: Vec::new(),
         }
+    }
+
+    pub fn list_peers(&self) -> BTreeMap<HostId, Peer> {
+        let build_peer = |other| {
+            let public_key = get_key(other).derive_public_key();
+            (
+                self.get_host_id(other),
+                Peer {
+                    incarnation: Incarnation(1),
+                    public_key,
+                    addresses: vec![get_address(other)],
+                },
+            )
+        };
+        (0..self.manifest.hosts.len()).map(build_peer).collect()
     }
 
     pub fn get_timestamp(&self) -> SessionTimestamp {

@@ -1,6 +1,5 @@
-use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::edit::{EditOperation, Refusal};
-use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::*;
@@ -51,11 +50,21 @@ fn edit_of_a_crashed_publisher_is_indeterminate_and_its_incarnation_cannot_retur
     let (mut cluster, target) = create_cluster_with_edit();
     cluster.crash_host(0);
     assert_eq!(read_verdict_after(&mut cluster, 3000), Verdict::Indeterminate { target });
+    let later = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    assert_eq!(later.verdict, Verdict::Refused(Refusal::PublisherUnavailable));
     let connection = &mut cluster.hosts.get_mut(&HostId(0)).unwrap().connection;
-    assert_eq!(
-        cluster.replica.drain_messages(connection),
-        [DirectorMessage::Rejected(Rejection::Expired)]
-    );
+    let messages = cluster.replica.drain_messages(connection);
+    let Some(DirectorMessage::Snapshot(snapshot)) = messages.last() else {
+        panic!("expected a snapshot, got messages={messages:?}")
+    };
+    assert_eq!(snapshot.ended_incarnations[&HostId(0)], Incarnation(1));
+
+    (cluster.get_host(0).has_director_link, cluster.get_host(0).partition) = (true, Some(0));
+    cluster.advance_ms(1000);
+    let later = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    assert_eq!((later.verdict, later.incarnation), (Verdict::Pending, Incarnation(2)));
+    cluster.start_host(0);
+    assert_eq!(cluster.get_host(0).connection.incarnation, Incarnation(3));
 }
 
 #[test]
@@ -88,18 +97,6 @@ fn edit_of_a_removed_track_is_pending_while_its_publisher_may_still_send() {
     assert_eq!(read_verdict_after(&mut cluster, 2000), Verdict::Pending);
     cluster.get_host(1).observed_verdict = TOO_LATE;
     assert_eq!(read_verdict_after(&mut cluster, 500), TOO_LATE);
-}
-
-#[test]
-fn only_the_restarted_publisher_answers_for_a_subscriber_without_director_link() {
-    let (mut cluster, target) = create_cluster_with_edit();
-    cluster.get_host(3).has_director_link = false;
-    cluster.start_host(0);
-    for (index, expected) in [(1, Verdict::Pending), (0, Verdict::Indeterminate { target })] {
-        let (peer, verdict) = (HostId(3), Verdict::Pending);
-        cluster.send_report(index, HostReport::PeerEditObserved { peer, edit: EDIT_ID, verdict });
-        assert_eq!(read_verdict_after(&mut cluster, 1000), expected);
-    }
 }
 
 #[test]
