@@ -3,7 +3,6 @@
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::sleep_until;
@@ -17,6 +16,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_support::WarningThrottle;
 use trackmesh_support::stun::is_stun_datagram;
 
+use crate::backlog::StallDetector;
 use crate::batching::{BATCH_INTERVAL, BatchSchedule};
 use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
@@ -29,8 +29,6 @@ use crate::trace::TraceWriter;
 const CALL_QUEUE_LENGTH: usize = 64;
 /// More than the socket buffer holds, and finite so that a flood cannot starve the timers.
 const MAX_DATAGRAMS_PER_ITERATION: usize = 8192;
-/// A timer this late indicates a pause, during which encoders' frames aged in their sockets.
-const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
 /// A function that a [`HostHandle`] runs on the driver's task.
 pub type Call = Box<dyn FnOnce(&mut HostState, MonotonicTime) + Send>;
@@ -46,6 +44,7 @@ pub struct HostState {
     /// The full-quality frames that this host publishes.
     pub published_frames: Feed<Arc<DeliveredFrame>, 256>,
     pub publishers: PublisherRegistry,
+    pub stalls: StallDetector,
 }
 
 /// A broadcast channel that is allocated for its first receiver. A receiver that falls
@@ -106,6 +105,7 @@ impl Driver {
             frames: Feed(None),
             published_frames: Feed(None),
             publishers: PublisherRegistry::default(),
+            stalls: StallDetector::new(clock.now()),
         };
         let (sender, calls) = mpsc::channel(CALL_QUEUE_LENGTH);
         let (edits, edit_receiver) = watch::channel(EditsInForce::new());
@@ -131,7 +131,8 @@ impl Driver {
         let mut timer = pin!(sleep_until(self.clock.to_instant(MonotonicTime::MAX)));
         loop {
             let timeout = self.state.core.poll_timeout().min(self.traversal.poll_timeout());
-            let deadline = self.clock.to_instant(self.schedule.get_wake_time(timeout));
+            let wake_time = self.schedule.get_wake_time(timeout);
+            let deadline = self.clock.to_instant(wake_time);
             if timer.deadline() != deadline {
                 timer.as_mut().reset(deadline);
             }
@@ -144,7 +145,7 @@ impl Driver {
                 () = &mut timer => Input::DatagramOrTimeout,
             };
             self.receive_datagrams();
-            self.handle_input(input, timeout);
+            self.handle_input(input, wake_time);
             if let ControlFlow::Break(exit) = self.flush_outputs() {
                 self.director.close().await;
                 return exit;
@@ -176,12 +177,9 @@ impl Driver {
         }
     }
 
-    fn handle_input(&mut self, input: Input, timeout: MonotonicTime) {
+    fn handle_input(&mut self, input: Input, wake_time: MonotonicTime) {
         let now = self.clock.now();
-        if now - timeout > PAUSE_THRESHOLD {
-            tracing::warn!(duration = ?(now - timeout), "the host process was paused");
-            self.state.publishers.handle_resume(now);
-        }
+        self.state.stalls.record_run(now, wake_time);
         let core = &mut self.state.core;
         match input {
             Input::Director(LinkEvent::Connected(duration)) => {

@@ -25,8 +25,6 @@ pub enum HostError {
     NotJoined,
     #[error("a newer connection publishes track={track:?}")]
     PublisherReplaced { track: String },
-    #[error("frame without timestamp_us withheld, because it may predate a pause of the host")]
-    UnknownFrameAge,
     #[error(transparent)]
     Publish(#[from] PublishError),
 }

@@ -4,6 +4,7 @@
 //! included, reaches it through a [`HostHandle`]. Many hosts can share a runtime.
 
 pub mod api;
+mod backlog;
 mod batching;
 mod clock;
 pub mod director_link;

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,12 +9,9 @@ use tokio::sync::watch;
 use trackmesh_host_core::{FrameAnnotations, LocalFrame, PublishReceipt};
 use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
-use trackmesh_protocol::time::MonotonicTime;
 
+use crate::backlog::SocketBacklog;
 use crate::handle::{HostError, HostHandle};
-
-/// The time within which the host reads the frames that encoders sent while it was paused.
-const BACKLOG_DRAIN_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(PartialEq, Eq, Hash)]
 struct StreamName {
@@ -27,8 +23,6 @@ struct StreamName {
 #[derive(Default)]
 pub struct PublisherRegistry {
     keyframe_requests: HashMap<Arc<StreamName>, watch::Sender<()>>,
-    /// Frames that arrive before this time may have been sent during a pause.
-    backlog_ends_at: Option<MonotonicTime>,
 }
 
 impl PublisherRegistry {
@@ -38,10 +32,6 @@ impl PublisherRegistry {
         self.keyframe_requests.retain(|_, sender| !sender.is_closed());
         self.keyframe_requests.insert(stream, sender);
         receiver
-    }
-
-    pub fn handle_resume(&mut self, now: MonotonicTime) {
-        self.backlog_ends_at = Some(now + BACKLOG_DRAIN_DURATION);
     }
 
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
@@ -57,6 +47,7 @@ pub struct Publisher {
     keyframe_requests: watch::Receiver<()>,
     /// Those of the next frame.
     annotations: Mutex<FrameAnnotations>,
+    backlog: Option<SocketBacklog>,
 }
 
 impl Publisher {
@@ -71,7 +62,19 @@ impl Publisher {
         let key = stream.clone();
         let keyframe_requests =
             host.call(|state, _| state.publishers.register_publisher(key)).await?;
-        Ok(Self { host: host.clone(), stream, keyframe_requests, annotations: Mutex::default() })
+        Ok(Self {
+            host: host.clone(),
+            stream,
+            keyframe_requests,
+            annotations: Mutex::default(),
+            backlog: None,
+        })
+    }
+
+    /// Declares that the frames come from a socket, in which they wait while the host is stalled.
+    pub(crate) async fn register_socket(&mut self) -> Result<SocketBacklog, HostError> {
+        let backlog = self.host.call(|state, _| state.stalls.register_socket()).await?;
+        Ok(self.backlog.insert(backlog).clone())
     }
 
     /// Makes the next frame carry `gap`.
@@ -85,7 +88,7 @@ impl Publisher {
             next.format = format;
         }
         let follows_loss = std::mem::take(&mut next.follows_loss);
-        FrameAnnotations { follows_loss, format: next.format.clone() }
+        FrameAnnotations { follows_loss, ..next.clone() }
     }
 
     /// An error loses only this frame, unless the publisher was replaced or the host has stopped.
@@ -96,11 +99,11 @@ impl Publisher {
     ) -> Result<PublishReceipt, HostError> {
         self.keyframe_requests.has_changed().map_err(|_| self.get_close_reason())?;
         let stream = self.stream.clone();
-        let annotations = self.annotate_frame(&payload, metadata.keyframe);
+        let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
+        let backlog = self.backlog.clone();
         let result = self.host.call(move |state, now| {
-            if metadata.timestamp_us.is_none() && Some(now) < state.publishers.backlog_ends_at {
-                return Err(HostError::UnknownFrameAge);
-            }
+            annotations.max_wait =
+                backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
             let StreamName { track, rendition } = &*stream;
             let receipt = state.core.publish_annotated_frame(
                 now,

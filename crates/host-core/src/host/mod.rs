@@ -271,7 +271,7 @@ impl HostCore {
         frame: LocalFrame,
     ) -> Option<DeliveredFrame> {
         let member = self.member.as_ref()?;
-        member.publisher.describe_local_frame(now, member.clock.get_timestamp(now), frame)
+        member.publisher.describe_local_frame(now, frame)
     }
 
     /// Asks the publisher of the subscribed `track`, named `HOST/TRACK`, for a keyframe.

@@ -26,6 +26,8 @@ pub enum PublishError {
         oldest: SessionTimestamp,
         newest: SessionTimestamp,
     },
+    #[error("frame withheld, because it may have waited over 400 ms while the host was paused")]
+    UnknownFrameAge,
     #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
     EditUnsettled { edit: EditId },
 }

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use trackmesh_protocol::frame::FrameMetadata;
-use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+use trackmesh_protocol::time::MonotonicTime;
 
-use super::{PublishReceipt, Publisher, compute_capture_time};
+use super::{PublishReceipt, Publisher};
 use crate::event::DeliveredFrame;
 use crate::links::{FRAME_LIFETIME, to_microseconds_u32};
 
@@ -22,13 +22,12 @@ impl Publisher {
     pub fn describe_local_frame(
         &self,
         now: MonotonicTime,
-        session_time: SessionTimestamp,
         LocalFrame { track, receipt, keyframe, payload, format }: LocalFrame,
     ) -> Option<DeliveredFrame> {
         let track = self.tracks.values().find(|other| other.descriptor.local_name() == track)?;
         let edits = track.latest_frame_edits.clone();
         let removes_payload = edits.removes_payload();
-        let captured_at = compute_capture_time(now, session_time, receipt.timestamp);
+        let captured_at = track.latest_frame_captured_at;
         Some(DeliveredFrame {
             metadata: FrameMetadata {
                 track: track.descriptor.name.as_str().into(),

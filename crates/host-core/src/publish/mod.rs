@@ -26,7 +26,7 @@ pub use self::local_frame::LocalFrame;
 use self::stream::OutgoingFrame;
 use self::track::PublishedTrack;
 use crate::event::HostEvent;
-use crate::links::Links;
+use crate::links::{FRAME_LIFETIME, Links};
 use crate::relay::Relay;
 
 /// How far a frame's timestamp may be ahead of the session clock.
@@ -57,6 +57,9 @@ pub struct FrameAnnotations {
     pub follows_loss: bool,
     /// Is sent in place of a payload that an edit removes, and must reveal only its format.
     pub format: Bytes,
+    /// The frame may have waited this long to be read. That counts as its age, unless it has a
+    /// timestamp in the past.
+    pub max_wait: Duration,
 }
 
 /// A frame as a local client submitted it.
@@ -137,6 +140,7 @@ impl Publisher {
         // A refused frame also takes a sequence number, so that subscribers see the gap.
         let sequence = track.assign_sequence(rendition, timestamp);
         validate_frame(frame, timestamp, &track.edits)?;
+        let captured_at = links.now - estimate_age(frame, timestamp)?;
         let transfer_time =
             track.streams[rendition].validate_size(frame.payload.len(), uplink_limit_bps)?;
 
@@ -153,13 +157,14 @@ impl Publisher {
         } else {
             frame.payload
         };
+        track.latest_frame_captured_at = captured_at;
         let stream = &mut track.streams[rendition];
         let is_excess = stream.meter.record_frame(links.now, payload.len(), bitrate_bps);
         let outgoing = OutgoingFrame {
             incarnation: self.incarnation,
             sequence,
             timestamp,
-            captured_at: compute_capture_time(links.now, frame.session_time, timestamp),
+            captured_at,
             keyframe: frame.metadata.keyframe,
             excess: is_excess,
             edit_version,
@@ -332,13 +337,15 @@ impl Publisher {
     }
 }
 
-/// A `timestamp` ahead of `session_time` counts as captured `now`.
-fn compute_capture_time(
-    now: MonotonicTime,
-    session_time: SessionTimestamp,
+fn estimate_age(
+    frame: &SubmittedFrame,
     timestamp: SessionTimestamp,
-) -> MonotonicTime {
-    now - Duration::from_micros(session_time.0.saturating_sub(timestamp.0))
+) -> Result<Duration, PublishError> {
+    if timestamp < frame.session_time {
+        return Ok(Duration::from_micros(frame.session_time.0 - timestamp.0));
+    }
+    let max_wait = frame.annotations.max_wait;
+    (max_wait < FRAME_LIFETIME).then_some(max_wait).ok_or(PublishError::UnknownFrameAge)
 }
 
 /// Returns the earliest timestamp that a frame submitted at `session_time` may have.

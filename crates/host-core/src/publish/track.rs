@@ -25,6 +25,7 @@ pub(super) struct PublishedTrack {
     pub descriptor: Track,
     pub edits: EditLedger,
     pub latest_frame_edits: EditSet,
+    pub latest_frame_captured_at: MonotonicTime,
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
@@ -37,6 +38,7 @@ impl PublishedTrack {
             descriptor,
             edits,
             latest_frame_edits: EditSet::default(),
+            latest_frame_captured_at: MonotonicTime::MIN,
             streams: Default::default(),
             next_sequence: first_sequence,
             recent_frames: VecDeque::new(),

@@ -96,9 +96,9 @@ impl From<HostError> for Problem {
             HostError::Publish(PublishError::TimestampOutOfRange { .. }) => {
                 (422, INVALID_TIMESTAMP_CODE)
             }
-            HostError::Publish(PublishError::EditUnsettled { .. }) | HostError::UnknownFrameAge => {
-                (503, "frame_withheld")
-            }
+            HostError::Publish(
+                PublishError::EditUnsettled { .. } | PublishError::UnknownFrameAge,
+            ) => (503, "frame_withheld"),
         };
         Self::new(status, code, error)
     }

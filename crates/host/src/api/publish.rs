@@ -1,5 +1,7 @@
 //! The WebSocket through which an encoder publishes one track.
 
+use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -68,19 +70,28 @@ pub async fn publish_track(
     validate_name("track", &track)
         .and_then(|()| rendition.iter().try_for_each(|name| validate_name("rendition", name)))
         .map_err(|error| Problem::new(400, "invalid_name", error))?;
-    let publisher = Publisher::open(&host, track, rendition).await?;
+    let mut publisher = Publisher::open(&host, track, rendition).await?;
+    let backlog = publisher.register_socket().await?;
+    let on_empty_socket = async move { backlog.record_empty_socket(host.clock).await };
     Ok(upgrade
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(move |socket| serve_publisher(socket, publisher, feedback)))
+        .on_upgrade(move |socket| serve_publisher(socket, publisher, on_empty_socket, feedback)))
 }
 
-async fn serve_publisher(socket: WebSocket, publisher: Publisher, feedback: bool) {
+async fn serve_publisher(
+    socket: WebSocket,
+    publisher: Publisher,
+    on_empty_socket: impl Future<Output = Infallible>,
+    feedback: bool,
+) {
     let (sink, stream) = socket.split();
     let (replies, reply_queue) = mpsc::channel(REPLY_QUEUE_LENGTH);
     let receive_and_close = async {
-        if let Err(problem) = receive_frames(stream, publisher, feedback, &replies).await {
+        if let Err(problem) =
+            receive_frames(stream, publisher, on_empty_socket, feedback, &replies).await
+        {
             let close =
                 CloseFrame { code: close_code::POLICY, reason: problem.code.as_str().into() };
             queue_message(&replies, encode_reply(&problem.into()));
@@ -98,9 +109,11 @@ async fn serve_publisher(socket: WebSocket, publisher: Publisher, feedback: bool
 async fn receive_frames(
     mut stream: SplitStream<WebSocket>,
     mut publisher: Publisher,
+    on_empty_socket: impl Future<Output = Infallible>,
     feedback: bool,
     replies: &mpsc::Sender<Message>,
 ) -> Result<(), Problem> {
+    let mut on_empty_socket = pin!(on_empty_socket);
     let mut throttle = WarningThrottle::default();
     let mut previous_problem = None;
     let mut error_count = 0;
@@ -115,6 +128,7 @@ async fn receive_frames(
                 continue;
             }
             message = stream.next() => message,
+            never = &mut on_empty_socket => match never {},
         };
         let result = match message {
             Some(Ok(Message::Binary(bytes))) => publish_message(&publisher, &bytes).await,

@@ -4,7 +4,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio_tungstenite::tungstenite::Message;
-use trackmesh_host::{FrameReader, HostError, Publisher};
+use trackmesh_host::{FrameReader, Publisher};
 use trackmesh_protocol::api::PublisherMessage;
 use trackmesh_protocol::frame::{
     FrameMetadata, PublishMetadata, decode_frame_message, encode_frame_message,
@@ -195,18 +195,43 @@ async fn a_repeated_invalid_frame_gets_one_error_and_keeps_the_connection() {
     }
 }
 
+/// Writes a frame to the socket of `encoder`, then blocks the runtime, and with it both hosts.
+fn send_frame_and_pause(encoder: &mut ApiSocket, pause: Duration) {
+    encoder.send(build_frame(true, &build_payload())).now_or_never().unwrap().unwrap();
+    std::thread::sleep(pause);
+}
+
+#[tokio::test]
+async fn a_frame_without_timestamp_that_waited_through_a_short_pause_keeps_its_age() {
+    let session = TestSession::start(|_| {}).await;
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;
+    let mut wait_for_delay = async |pause_ms: u32, expected_ms: std::ops::Range<u32>| loop {
+        send_frame_and_pause(&mut encoder, Duration::from_millis(pause_ms.into()));
+        // A loaded machine can delay the frame further, or beyond its deadline.
+        if let Ok(frame) =
+            tokio::time::timeout(Duration::from_secs(1), read_frame(&mut reader)).await
+        {
+            assert!(frame.delay_us >= expected_ms.start * 1000, "delay_us={}", frame.delay_us);
+            if frame.delay_us < expected_ms.end * 1000 {
+                break;
+            }
+        }
+    };
+    run_with_timeout(wait_for_delay(0, 0..400)).await;
+    run_with_timeout(wait_for_delay(150, 140..400)).await;
+    run_with_timeout(wait_for_delay(0, 0..100)).await;
+}
+
 #[tokio::test]
 async fn a_frame_without_timestamp_that_waited_through_a_pause_is_withheld() {
     let session = TestSession::start(|_| {}).await;
-    let publisher =
-        Publisher::open(session.alice.host.handle(), "camera".into(), None).await.unwrap();
-    tokio::time::pause();
-    // After a pause of over 2 s, the host also withholds the later frames.
-    tokio::time::advance(Duration::from_millis(1500)).await;
-    let publish_frame = || publisher.publish_frame(PublishMetadata::default(), "picture".into());
-    assert_eq!(publish_frame().await.err(), Some(HostError::UnknownFrameAge));
-    tokio::time::advance(Duration::from_millis(100)).await;
-    assert_eq!(publish_frame().await.unwrap().sequence, 0);
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;
+    send_frame_and_pause(&mut encoder, Duration::from_millis(410));
+    assert_eq!(read_error_code(&mut encoder).await, "frame_withheld");
+    let _replies = start_encoder(encoder, true);
+    assert!(read_frame(&mut reader).await.sequence > 0);
 }
 
 #[tokio::test]
