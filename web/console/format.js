@@ -31,7 +31,6 @@ const CAUSES = {
   no_link: "the hosts cannot reach each other",
   rendition_not_sent: "No encoder sends a better rendition",
   route_transition: "an earlier route is still in use",
-  rendition_not_sent: "no encoder sends a better rendition",
   publisher_down: "the publisher is not connected",
   subscriber_down: "the subscriber is not connected",
 };
