@@ -29,7 +29,7 @@ const CAUSES = {
   backup_capacity: "no uplink has room for a backup",
   delay_budget: "every path is too slow",
   no_link: "the hosts cannot reach each other",
-  rendition_not_sent: "No encoder sends a better rendition",
+  rendition_not_sent: "no encoder sends a better rendition",
   route_transition: "an earlier route is still in use",
   publisher_down: "the publisher is not connected",
   subscriber_down: "the subscriber is not connected",
