@@ -43,8 +43,61 @@ that it is incomplete.
 
 The rule of 0.1.2 inferred a muxer's behavior from its past, which proves nothing about its next picture. FFmpeg's
 `mpegts_write_pes` writes one PES packet for each video packet, and ffmpeg and OBS are the documented encoders, so they keep
-their delay and no longer wait at the first keyframe. A timer releases a held picture after 50 to 100 ms, because a slide may
-have no successor. It stops at the first split. Without it no stall could truncate a picture, but a slide would miss its deadline.
+their delay and no longer wait at the first keyframe.
+
+0.1.3 also released a held picture after 50 to 100 ms, for slides, and so truncated a muxer's first split picture whenever the
+input stalled between its parts. A longer timer only moves the fault, because a stall and a still picture look the same to a
+timer. The PCR tells them apart: it stops with a stalled input, and passes the DTS only after the whole picture. The cost is that a
+still picture waits for its successor if the muxer sends no PCR meanwhile.
+
+The rules for where a picture starts used to look at PES packets: whether one had a new time, a delimiter or a later slice.
+They are now those of H.264 itself, applied to the stream's bytes, and PES packets only supply times. Audio is split the same way.
+
+## Buffering, jitter and jumps
+
+0.1.3 took any decrease of any stream's time for a restart, and discarded the held pictures of all streams. Each stream now
+chooses its own timeline: the one that it continues, else a live one that it fits, else a new one.
+
+The delay for a buffering encoder was the least range of transit in two windows of 500 ms, so it vanished whenever a window
+had no audio packet, and it came too late for the first packets.
+
+| Evidence of buffering | Outcome |
+|---|---|
+| Any late frame | Not built. It would replay the backlog of a paused host |
+| A frame's lag behind the other streams | Immediate, and a stall has none. It misses `ffmpeg -re -c copy` from MPEG-TS, which sends all streams in bursts |
+| A fall of transit in two adjacent windows | Finds bursts, and an overloaded encoder has none. Alone, it loses the first bursts |
+| The greater of the two | Lost 17 audio frames at the start when 700 ms packets were batched again by 700 ms |
+| **The same, and their sum in the first 4 s** | No loss in the runs below |
+
+The first late frames have times that the mapping has already assigned for another stream. They get the new offset alone, so they
+arrive, without lip sync. Audio frames delivered of 518, from 12 s of AAC sent with `ffmpeg -re -c copy` over HTTP, one run each:
+
+| Input | 0.1.3 | Now |
+|---|---|---|
+| MPEG-TS at ffmpeg's default bitrate | 489 | 518 |
+| MPEG-TS at 24 kbps | 468 | 518 |
+| MP4 at 24 kbps, sent in packets of 700 ms | 412 | 518 |
+| The same without video | 482 | 518 |
+| MPEG-TS with packets of 700 ms, sent with the low-delay options | 498 | 518 |
+| The same, sent in packets of 700 ms | 413 | 518 |
+
+Up to 22 of the missing frames were no timing fault: ffmpeg closes its connection after the last chunk, which cancelled the
+HTTP handler before it had published that chunk.
+
+## Black and silence
+
+A recording takes each track's format from its first frames, and under `blank` or `mute` those are empty.
+
+| Source of the format | Outcome |
+|---|---|
+| Frames that this host saw earlier | Not built. A host that subscribes under the edit has seen none |
+| The interval of the muted frames | Not built. It gives the codec, but not the channels or the picture size |
+| **The publisher sends it in place of the payload** | It is a silent frame, or the parameter sets of a black picture, built anew so that no byte of the content leaves |
+
+A black IDR picture is one PCM macroblock and one byte for each other one. It replaces the decoder's references, so a source that
+pauses for over 3 s resumes only at a keyframe. A non-reference picture under the source's SPS would avoid that, but must fit
+the source's frame numbers and picture order, and was not built. Filler for a silent source runs 400 ms behind the clock,
+where no frame can follow it, and still meets its PTS.
 
 ## Crates
 

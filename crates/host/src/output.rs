@@ -76,7 +76,8 @@ impl SourceOutput {
             if let Some(frame) = &frame {
                 self.write_frame(now, frame);
             }
-            self.report_track_states().await;
+            self.report_edits();
+            self.report_removals().await;
             let packets = self.output.take_output(now);
             if !packets.is_empty() {
                 return Some(packets.into());
@@ -84,7 +85,20 @@ impl SourceOutput {
         }
     }
 
-    async fn report_track_states(&mut self) {
+    /// A stopped encoder's last picture is also subject to the edits that follow it.
+    fn report_edits(&mut self) {
+        let receiver = self.host.watch_edits();
+        let edits_by_track = receiver.borrow();
+        for (index, name) in self.track_names.iter().enumerate() {
+            let edits =
+                edits_by_track.get(name.as_str()).into_iter().flat_map(|edits| edits.iter());
+            if let Some(target) = edits.map(|edit| edit.target_timestamp_us).min() {
+                self.output.handle_edit(index, target);
+            }
+        }
+    }
+
+    async fn report_removals(&mut self) {
         let Ok(manifest) = self.host.get_manifest().await else { return };
         for (index, name) in self.track_names.iter().enumerate() {
             if !manifest

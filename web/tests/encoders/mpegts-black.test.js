@@ -76,7 +76,7 @@ function measureHoldS(bytes) {
   return (pictures[index + 1].pts - pictures[index].pts) / TICKS_PER_SECOND;
 }
 
-test("the output turns black when its source stops or is removed", async (context) => {
+test("the output turns black when its source stops, is blanked without frames, or is removed", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
   const encoder = await startEncoder(session);
@@ -84,12 +84,20 @@ test("the output turns black when its source stops or is removed", async (contex
   await waitForLuma(recording, 255);
   await encoder.stop("SIGKILL");
   await waitForLuma(recording, 0);
-  assert.equal(measureHoldS(getBytes(recording)), 2);
+  assert.equal(measureHoldS(getBytes(recording)), 3);
+
+  const secondEncoder = await startEncoder(session);
+  await waitForLuma(recording, 255);
+  await secondEncoder.stop("SIGKILL");
+  const blankId = await session.submitEdit("camera", { type: "blank" });
+  await waitForLuma(recording, 0);
+  assert(measureHoldS(getBytes(recording)) < 3);
+  await session.submitEdit("camera", { type: "clear", edit_id: blankId });
 
   await startEncoder(session);
   await waitForLuma(recording, 255);
   const track = `${session.publisher.name}/camera`;
   await session.cluster.submitChange([{ op: "unsubscribe", host: session.subscriber.name, track }]);
   await waitForLuma(recording, 0);
-  assert(measureHoldS(recording.stop()) < 2);
+  assert(measureHoldS(recording.stop()) < 3);
 });

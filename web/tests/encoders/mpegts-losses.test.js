@@ -4,8 +4,8 @@ import http from "node:http";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { retryAssertion } from "../support/wait.js";
-import { H264_OPTIONS, LOW_DELAY_OPTIONS, runTool } from "./ffmpeg.js";
+import { retryAssertion, waitUntil } from "../support/wait.js";
+import { H264_OPTIONS, LOW_DELAY_OPTIONS, probeRecording, runTool } from "./ffmpeg.js";
 import { EncoderSession, buildApiUrl } from "./session.js";
 
 const PACKET_BYTES = 188;
@@ -67,4 +67,17 @@ test("a keyframe that nearly fills the uplink until its deadline is reported", a
     const [{ streams }] = await session.listConnections();
     assert.match(streams[0].warning, /payload_bytes=\d+ occupies the uplink for transfer_ms=\d+/);
   });
+});
+
+test("audio in packets of 700 ms is published from its first frame to its last", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const options = `-f lavfi -i testsrc2=size=160x90:rate=25 -f lavfi -i sine -t 3.5 ${H264_OPTIONS}
+    -tune zerolatency -vf realtime -c:a aac -b:a 24k -muxdelay 1.4 -f mpegts`;
+  const { stdout } = runTool(`ffmpeg -v error ${options.replace("realtime", "null")} -`);
+  const expected = probeRecording(stdout).packets.filter((packet) => packet.stream_index === 1);
+  await session.startFfmpeg(`${options} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  const { streams } = await waitUntil("the connection has closed", async () =>
+    (await session.listConnections()).find(({ open }) => !open),
+  );
+  assert.equal(streams[1].passed_frames, expected.length, JSON.stringify(streams));
 });

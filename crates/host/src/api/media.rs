@@ -16,7 +16,7 @@ use utoipa::openapi::path::{Parameter, ParameterIn};
 use utoipa::{IntoParams, PartialSchema};
 
 use super::access::QueryPairs;
-use crate::handle::HostHandle;
+use crate::handle::{HostError, HostHandle};
 use crate::ingest::receive_byte_stream;
 use crate::media_status::ConnectionStatus;
 use crate::output::SourceOutput;
@@ -58,11 +58,17 @@ pub async fn ingest_mpegts(
     MappingQuery(mapping): MappingQuery,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    receive_byte_stream(&host, "http".into(), mapping, body.into_data_stream()).await?;
+    // FFmpeg closes its connection after the last chunk, which cancels this handler but not a task.
+    let chunks = body.into_data_stream();
+    let task =
+        tokio::spawn(
+            async move { receive_byte_stream(&host, "http".into(), mapping, chunks).await },
+        );
+    task.await.map_err(|_| HostError::Stopped)??;
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Streams the tracks of one host as live MPEG-TS, without the frames to which an edit applies.
+/// Streams the tracks of one host as live MPEG-TS, with black or silence while an edit applies.
 #[utoipa::path(
     get,
     path = "/v1/output/{host}",

@@ -17,7 +17,7 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::ingest::{IngestPipeline, IngestWarning, SourceEvent, SourceFrame, TrackFrame};
-use crate::mpegts::{Demuxer, Framing};
+use crate::mpegts::{Demuxer, Framing, Muxer};
 use crate::output::{MpegTsOutput, describe_format};
 use crate::test_frames::*;
 
@@ -163,17 +163,29 @@ fn write_output(
     bytes
 }
 
+/// Silence fills a pause of the input, and changes how the frame after it decodes.
+fn remove_silence(stream: &[u8]) -> Vec<u8> {
+    let (mut muxer, mut output) = (Muxer::default(), Vec::new());
+    for event in demux_frames(stream) {
+        if let SourceEvent::Streams(streams) = event {
+            for (index, stream) in streams.into_iter().enumerate() {
+                muxer.set_codec(index, stream.codec.unwrap());
+            }
+            muxer.write_tables(&mut output);
+        } else if let SourceEvent::Frame(frame) = event
+            && describe_format(&frame.payload, false).as_ref() != Some(&frame.payload)
+        {
+            muxer.write_frame(&frame, false, &mut output);
+        }
+    }
+    output
+}
+
 /// Checks that a reader from the start decodes `expected`, and that one who joins after the first
 /// keyframe decodes the same pictures from a later one on, and all of its audio frames.
 #[track_caller]
 fn assert_intact(frames: &[Published], expected: &[Vec<String>; 2]) {
-    let [pictures, sounds] = decode_frames(&write_output(frames, |_| None));
-    assert_eq!(pictures, expected[0]);
-    // Silence fills a pause of the input.
-    let mut sounds = sounds.iter();
-    let missing = expected[1].iter().position(|sound| !sounds.any(|other| other == sound));
-    assert_eq!(missing, None, "index of the first missing audio frame");
-
+    assert_eq!(&decode_frames(&remove_silence(&write_output(frames, |_| None))), expected);
     let later_frames = &frames[frames.len() / 3..];
     let [pictures, sounds] = decode_frames(&write_output(later_frames, |_| None));
     assert!(pictures.len() >= 25 && expected[0].ends_with(&pictures), "pictures={pictures:?}");

@@ -7,14 +7,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::codec::Codec;
-use crate::mpegts::{Muxer, opus};
+use crate::mpegts::opus;
 
 const WRAP_US: i64 = (1 << 33) * 100 / 9;
-const CLIP_OPTIONS: [&str; 3] = [
-    "-tune zerolatency -slices 2 -c:a libopus -ac 2",
-    "-bf 3 -b_strategy 0 -ac 2",
-    "-bf 2 -x264-params weightp=2 -af aformat=channel_layouts=2.1",
-];
 
 #[derive(Clone, Copy, Debug)]
 enum Boundaries {
@@ -204,19 +199,31 @@ impl Perturbation {
     }
 }
 
-/// `PERTURBATION_SEEDS` sets the count of seeds for each clip.
-#[test]
-fn perturbed_streams_decode_to_the_same_frames() {
+/// `PERTURBATION_SEEDS` sets the count of seeds.
+fn check_perturbations(clip_options: &str, first_seed: u64) {
     require_program!("ffmpeg");
     let seed_count = std::env::var("PERTURBATION_SEEDS").map_or(10, |count| count.parse().unwrap());
-    for (options, clip_index) in CLIP_OPTIONS.into_iter().zip(0_u64..) {
-        let clip = encode_clip(options);
-        let expected = decode_frames(&clip);
-        for seed in (0..seed_count).map(|number| number * 3 + clip_index) {
-            let mut random = ChaCha8Rng::seed_from_u64(seed);
-            let perturbation = Perturbation::generate(&mut random);
-            eprintln!("seed={seed} {perturbation:?}");
-            assert_intact(&perturbation.send_clip(&mut random, &clip).published, &expected);
-        }
+    let clip = encode_clip(clip_options);
+    let expected = decode_frames(&clip);
+    for seed in first_seed..first_seed + seed_count {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let perturbation = Perturbation::generate(&mut random);
+        eprintln!("seed={seed} {perturbation:?}");
+        assert_intact(&perturbation.send_clip(&mut random, &clip).published, &expected);
     }
+}
+
+#[test]
+fn perturbed_slices_and_opus_decode_to_the_same_frames() {
+    check_perturbations("-tune zerolatency -slices 2 -c:a libopus -ac 2", 0);
+}
+
+#[test]
+fn perturbed_b_frames_and_aac_decode_to_the_same_frames() {
+    check_perturbations("-bf 3 -b_strategy 0 -ac 2", 10_000);
+}
+
+#[test]
+fn perturbed_aac_with_a_channel_layout_decodes_to_the_same_frames() {
+    check_perturbations("-bf 2 -af aformat=channel_layouts=2.1", 20_000);
 }

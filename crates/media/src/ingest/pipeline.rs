@@ -1,5 +1,6 @@
 //! Gives an encoder's frames session timestamps and self-describing payloads.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +49,8 @@ pub struct IngestPipeline {
     /// By stream index.
     streams: Vec<Stream>,
     warning: Option<IngestWarning>,
+    /// By stream index. A steady delay is reported once, so that it hides no later warning.
+    reported_delays_ms: BTreeMap<usize, i64>,
 }
 
 impl IngestPipeline {
@@ -134,16 +137,19 @@ impl IngestPipeline {
     }
 
     fn check_timing(
-        &self,
+        &mut self,
         now: SessionTimestamp,
         stream_index: usize,
         timestamp: SessionTimestamp,
     ) -> Option<IngestWarning> {
         let delay_ms = self.clock.get_delay_us(stream_index) / 1000;
+        let reported_ms = self.reported_delays_ms.entry(stream_index).or_default();
+        *reported_ms = delay_ms.min(*reported_ms);
         let age = Duration::from_micros(now.0.saturating_sub(timestamp.0));
         if age > DELIVERY_DEADLINE {
             Some(IngestWarning::LateFrame { age_ms: age.as_millis() })
-        } else if delay_ms > SKEW_DELAY_WARNING_MS {
+        } else if delay_ms > *reported_ms + SKEW_DELAY_WARNING_MS {
+            *reported_ms = delay_ms;
             Some(IngestWarning::StreamSkew { delay_ms })
         } else {
             self.clock.has_unrelated_streams(now).then_some(IngestWarning::UnrelatedTimes)

@@ -14,6 +14,8 @@ const WINDOW_US: i64 = 500_000;
 const CLOSED_WINDOW_COUNT: usize = 2;
 /// The delay for an encoder's buffering outlasts its cause by this many windows.
 const MAX_WINDOW_COUNT: usize = 20;
+/// Until this many windows have passed, a burst may not yet include the lag of the slowest stream.
+const STARTUP_WINDOW_COUNT: usize = 8;
 /// The part of the delivery deadline that the slowest stream may lose inside the encoder.
 const MAX_STREAM_SKEW_US: i64 = 80_000;
 /// An older frame has too little of the delivery deadline left to cross a network.
@@ -125,7 +127,11 @@ impl Timeline {
         }
         self.frontier =
             Point { encoder_us: self.frontier.encoder_us.max(arrival.encoder_us), ..arrival };
-        let explained_us = (self.frontier.encoder_us - arrival.encoder_us).max(self.ended_burst_us);
+        let lag_us = self.frontier.encoder_us - arrival.encoder_us;
+        let mut explained_us = lag_us.max(self.ended_burst_us);
+        if explained_us > MAX_STREAM_SKEW_US && self.windows.len() <= STARTUP_WINDOW_COUNT {
+            explained_us = lag_us + self.ended_burst_us;
+        }
         let lateness_us = transit_us - self.find_min_transit_us();
         let is_buffered = explained_us > MAX_STREAM_SKEW_US
             && lateness_us <= explained_us.min(MAX_JUMP_US) + MAX_ARRIVAL_AGE_US;

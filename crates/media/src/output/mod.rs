@@ -77,15 +77,12 @@ impl MpegTsOutput {
     }
 
     /// Reports an edit that is in force from `target` on, whether or not the track has frames.
-    /// Call it before each `take_output` while that lasts.
-    pub fn handle_edit(
-        &mut self,
-        now: SessionTimestamp,
-        stream_index: usize,
-        target: SessionTimestamp,
-    ) {
-        let started_at = *self.started_at.get_or_insert(now);
-        self.streams[stream_index].hide_content(target.max(started_at).0.cast_signed());
+    /// Call it before each `take_output` while that lasts. It does not start the output, which
+    /// would fix the formats of a recording before the encoder has connected.
+    pub fn handle_edit(&mut self, stream_index: usize, target: SessionTimestamp) {
+        if let Some(started_at) = self.started_at {
+            self.streams[stream_index].hide_content(target.max(started_at).0.cast_signed());
+        }
     }
 
     /// Reports that the host no longer receives the track. Call it like `handle_edit`.

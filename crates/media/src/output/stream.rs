@@ -14,9 +14,9 @@ use crate::codec::audio::{detect_audio_codec, parse_audio_duration_us};
 use crate::codec::h264::AccessUnit;
 use crate::ingest::SourceFrame;
 
-/// A picture without a successor turns black after this. It covers the repair of a failed relay,
-/// because video resumes from black only at a keyframe.
-pub(super) const MAX_HOLD_US: i64 = 2_000_000;
+/// A picture without a successor turns black after this. It covers the repair of a failed relay and
+/// the wait for the next keyframe, and equals the compositor's limit.
+const MAX_HOLD_US: i64 = 3_000_000;
 /// No frame is delivered later than this after its timestamp.
 const DEADLINE_US: i64 = DELIVERY_DEADLINE.as_micros() as i64;
 /// The length of an audio PES packet must fit 16 bits, with its headers.

@@ -92,7 +92,7 @@ fn measure_hold_ms(
     output
         .handle_frame(metadata.timestamp_us, 0, &metadata, &build_payload(Codec::H264, 10))
         .unwrap();
-    for now in (1_000_000..5_000_000).step_by(50_000).map(SessionTimestamp) {
+    for now in (1_000_000..6_000_000).step_by(50_000).map(SessionTimestamp) {
         report_state(&mut output, now);
         bytes.extend(output.take_output(now));
     }
@@ -107,28 +107,34 @@ fn a_held_picture_turns_black_at_an_edit_at_its_removal_or_after_a_timeout() {
     let target = SessionTimestamp(1_200_000);
     let report_short_edit = |output: &mut MpegTsOutput, now| {
         if now == target {
-            output.handle_edit(now, 0, target);
+            output.handle_edit(0, target);
         }
     };
     assert_eq!(measure_hold_ms(report_short_edit).1, 200);
     assert_eq!(measure_hold_ms(|output, _| output.handle_removal(0)).1, 1);
     let (mut output, hold_ms) = measure_hold_ms(|_, _| {});
-    assert_eq!(hold_ms, 2_000);
-    let (metadata, payload) = (build_frame_metadata(125), join_units(&[PREDICTED_SLICE]));
+    assert_eq!(hold_ms, 3_000);
+    let (metadata, payload) = (build_frame_metadata(150), join_units(&[PREDICTED_SLICE]));
     let result = output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload);
     assert_eq!(result, Err(WithholdReason::AfterBlack));
 }
 
 #[test]
-fn edited_tracks_without_any_frame_get_black_and_silence() {
-    let mut output = MpegTsOutput::new(&[TrackKind::Video, TrackKind::Audio]).unwrap();
-    let mut bytes = Vec::new();
-    for now in (1_000_000..4_000_000).step_by(50_000).map(SessionTimestamp) {
-        (0..2).for_each(|index| output.handle_edit(now, index, SessionTimestamp(0)));
+fn edited_tracks_without_frames_get_black_and_silence_once_another_track_has_one() {
+    let kinds = [TrackKind::Video, TrackKind::Audio, TrackKind::Audio];
+    let (mut output, mut bytes) = (MpegTsOutput::new(&kinds).unwrap(), Vec::new());
+    let (metadata, payload) = (build_frame_metadata(100), build_payload(Codec::Opus, 10));
+    for now in (0..8_000_000).step_by(50_000).map(SessionTimestamp) {
+        if now == metadata.timestamp_us {
+            assert_eq!(bytes, [0_u8; 0]);
+            output.handle_frame(now, 2, &metadata, &payload).unwrap();
+        }
+        (0..2).for_each(|index| output.handle_edit(index, SessionTimestamp(0)));
         bytes.extend(output.take_output(now));
     }
     let events = Demuxer::new(Framing::ByteStream).handle_input(&bytes).unwrap();
-    assert_eq!(events[0], SourceEvent::Streams(vec![Codec::H264.into(), Codec::Aac.into()]));
+    let codecs = [Codec::H264, Codec::Aac, Codec::Opus];
+    assert_eq!(events[0], SourceEvent::Streams(codecs.map(Into::into).into()));
     let frames = select_frames(events);
     assert!((0..2).all(|index| frames.iter().any(|frame| frame.stream_index == index)));
 }
