@@ -47,7 +47,7 @@ fn build_templates(sender: u32) -> Vec<HostMessage> {
         HostReport::RoutesAdopted { through: RouteId(0) },
         HostReport::EditObserved { edit: EditId(1), query_revision: 1, verdict: Verdict::Pending },
         HostReport::FencesApplied(FenceConfirmation { revision: 1, delivered_through: None }),
-        HostReport::EditDecided { edit: EditId(1), verdict },
+        HostReport::EditsDecided(vec![(EditId(1), verdict)]),
         HostReport::AddressesChanged(vec![([127, 0, 0, 1], 1000).into()]),
         HostReport::Left,
     ];

@@ -43,7 +43,7 @@ impl<const RATE: u32, const BURST: u32> RateLimit<RATE, BURST> {
     }
 
     /// Returns false, and consumes nothing, if no unit is available.
-    fn try_consume_units(&mut self, now: MonotonicTime, unit_count: usize) -> bool {
+    pub(crate) fn try_consume_units(&mut self, now: MonotonicTime, unit_count: usize) -> bool {
         let is_available = self.get_available_time() <= now;
         if is_available {
             self.consume_units(now, unit_count);

@@ -90,8 +90,8 @@ pub enum HostReport {
     /// The host has applied every route of its own streams up to this ID, and stamps none of
     /// their predecessors on another frame. Repeated with each periodic measurement.
     RoutesAdopted { through: RouteId },
-    /// The publisher's decision, repeated until a verdict is committed.
-    EditDecided { edit: EditId, verdict: Verdict },
+    /// The publisher's decisions, each repeated until a verdict is committed.
+    EditsDecided(Vec<(EditId, Verdict)>),
     /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
     /// `Verdict::Indeterminate` gives the earliest target of a next-frame edit that no frame listed.
     EditObserved { edit: EditId, query_revision: u64, verdict: Verdict },
@@ -200,4 +200,6 @@ pub enum SessionUpdate {
     RoutesChanged { routes: Vec<Arc<Route>>, removed: Vec<StreamId> },
     /// An edit became pending or received its verdict. Sent to the publisher.
     EditChanged(Edit),
+    /// Consecutive `EditChanged` updates in one message, which has the revision of the last.
+    EditsChanged(Vec<Edit>),
 }

@@ -1,7 +1,7 @@
 //! The control messages of one host, on a direct or a proxied connection.
 //!
-//! A channel queues no updates. It holds a cursor into the session's shared update log, so a
-//! slow host costs no memory and delays nobody; if it falls behind the log, it gets a snapshot.
+//! A channel queues only one batch of edits. It holds a cursor into the session's shared update log,
+//! so a slow host costs no memory and delays nobody; if it falls behind the log, it gets a snapshot.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::edit_batch::EditBatch;
 use super::handshake::resolve_incarnation;
 use super::visibility::{build_snapshot, select_update};
 use super::{ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
@@ -25,11 +26,12 @@ pub(super) struct HostChannel {
     session: SessionId,
     host: HostId,
     pub incarnation: Incarnation,
-    /// The latest revision sent or skipped; `None` before the snapshot that follows a join.
+    /// The latest revision sent, batched or skipped; `None` before the snapshot that follows a join.
     revision: Option<u64>,
     /// The `Welcome`, and later a `Pong`.
     reply: Option<DirectorMessage>,
     is_report_requested: bool,
+    edit_batch: EditBatch,
     /// Each query with the revision that must precede it.
     unsent_queries: BTreeMap<EditId, (u64, Edit)>,
     is_closed: bool,
@@ -55,6 +57,7 @@ impl HostChannel {
             revision,
             reply: Some(DirectorMessage::Welcome { host, incarnation, timestamp }),
             is_report_requested: revision.is_some(),
+            edit_batch: EditBatch::default(),
             unsent_queries: BTreeMap::new(),
             is_closed: false,
         };
@@ -69,6 +72,7 @@ impl HostChannel {
         timestamp: SessionTimestamp,
     ) -> Option<ForwardedReport> {
         let Self { session, host, incarnation, .. } = *self;
+        self.edit_batch.awaits_host = false;
         match message {
             HostMessage::Report(HostReport::AddressesChanged(addresses))
                 if addresses.len() > MAX_ADDRESSES_PER_HOST => {}
@@ -142,17 +146,33 @@ impl HostChannel {
             });
             let Some((revision, logged)) = next_revision.zip(logged) else {
                 self.revision = Some(session.revision);
+                self.edit_batch = EditBatch::default();
                 return Some(DirectorMessage::Snapshot(Box::new(build_snapshot(
                     session, self.host,
                 ))));
             };
+            let (timestamp, update) = (logged.logged_at, select_update(session, self.host, logged));
+            let joins_batch =
+                matches!(update, Some(SessionUpdate::EditChanged(_))) && !self.edit_batch.is_full();
+            if update.is_some()
+                && !joins_batch
+                && let Some(batch) = self.edit_batch.take_message()
+            {
+                return Some(batch);
+            }
             self.revision = Some(revision);
-            if let Some(update) = select_update(session, self.host, logged) {
-                let timestamp = logged.logged_at;
-                return Some(DirectorMessage::Update { revision, timestamp, update });
+            match update {
+                Some(SessionUpdate::EditChanged(edit)) => {
+                    self.edit_batch.push_edit(revision, timestamp, self.incarnation, edit)
+                }
+                Some(update) => {
+                    return Some(DirectorMessage::Update { revision, timestamp, update });
+                }
+                None => {}
             }
         }
-        None
+        let is_due = self.edit_batch.is_due() || self.has_unsent_query();
+        is_due.then(|| self.edit_batch.take_message()).flatten()
     }
 
     fn poll_notice(&mut self, sent_revision: u64) -> Option<DirectorMessage> {

@@ -2,6 +2,7 @@
 
 mod channel;
 mod connection;
+mod edit_batch;
 mod handshake;
 mod proxied_connection;
 #[cfg(test)]

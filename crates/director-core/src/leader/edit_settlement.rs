@@ -20,12 +20,14 @@ use super::host_tracker::{HostTracker, HostTrackers};
 use super::{LeaderOutput, Outputs};
 use crate::{
     Action, EditRecord, EditStore, ForwardedReport, Member, MemberChange, MemberUpdate, Notice,
-    Session,
+    RateLimit, Session,
 };
 
 /// The time that the publisher has to answer, and the first interval between queries.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits the queries about edits whose publisher may still answer. Each costs every host's uplink.
+const EARLY_QUERIES_PER_SECOND: u32 = 20;
 /// A publisher that stays down for this long with a pending edit loses the incarnation under which
 /// it publishes. It keeps its links and subscriptions.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,6 +41,7 @@ pub(super) struct EditSettlement {
     pending: BTreeMap<EditId, PendingEdit>,
     /// One entry for each of `pending`, by its `due_at`.
     timers: BTreeSet<(MonotonicTime, EditId)>,
+    early_query_limit: RateLimit<EARLY_QUERIES_PER_SECOND, EARLY_QUERIES_PER_SECOND>,
     /// The state that `pending` reflects.
     edits: EditStore,
     members: Arc<BTreeMap<HostId, Member>>,
@@ -123,16 +126,32 @@ impl EditSettlement {
         session: &Session,
         hosts: &HostTrackers,
         report: &ForwardedReport,
-    ) -> Option<LeaderOutput> {
-        let (id, verdict, query_revision) = match report.report {
-            HostReport::EditDecided { edit, verdict } => (edit, verdict, None),
+    ) -> Vec<LeaderOutput> {
+        let (verdicts, query_revision) = match &report.report {
+            HostReport::EditsDecided(decisions) => (&decisions[..], None),
             HostReport::EditObserved { edit, query_revision, verdict } => {
-                (edit, verdict, Some(query_revision))
+                (&[(*edit, *verdict)][..], Some(*query_revision))
             }
-            _ => return None,
+            _ => return Vec::new(),
         };
+        let handle_verdict = |verdict: &_| {
+            self.handle_verdict(now, session, hosts, report.host, query_revision, *verdict)
+        };
+        verdicts.iter().filter_map(handle_verdict).collect()
+    }
+
+    /// `query_revision` is `None` for a publisher's decision.
+    fn handle_verdict(
+        &mut self,
+        now: MonotonicTime,
+        session: &Session,
+        hosts: &HostTrackers,
+        host: HostId,
+        query_revision: Option<u64>,
+        (id, verdict): (EditId, Verdict),
+    ) -> Option<LeaderOutput> {
         let (pending, record) = (self.pending.get_mut(&id)?, session.edits.get(id)?);
-        if query_revision.is_none() && report.host != record.publisher {
+        if query_revision.is_none() && host != record.publisher {
             return None;
         }
         if is_possible_decision(&record.edit, verdict) {
@@ -147,7 +166,7 @@ impl EditSettlement {
             _ => return None,
         }
         // An answer counts if the host had fenced the edit's incarnation by then.
-        if query_revision? >= pending.orphaned_revision? && pending.responders.insert(report.host) {
+        if query_revision? >= pending.orphaned_revision? && pending.responders.insert(host) {
             self.set_timer(id, now);
         }
         None
@@ -178,7 +197,11 @@ impl EditSettlement {
                 expired_publishers
                     .insert(record.publisher, (publisher.incarnation, record.edit.incarnation));
             }
-            outputs.extend(pending.advance_settlement(now, session, hosts, record));
+            let output = pending.advance_settlement(now, session, hosts, record);
+            outputs.extend(output.filter(|_| {
+                pending.orphaned_revision.is_some()
+                    || self.early_query_limit.try_consume_units(now, 1)
+            }));
             let query_at = pending.query_at;
             self.set_timer(id, query_at);
         }

@@ -149,6 +149,7 @@ impl Session {
         let element_count = match &update {
             SessionUpdate::ManifestChanged { operations, .. } => operations.len(),
             SessionUpdate::RoutesChanged { routes, .. } => routes.len(),
+            SessionUpdate::EditsChanged(edits) => edits.len(),
             SessionUpdate::PeerChanged { .. } | SessionUpdate::EditChanged(_) => 0,
         };
         self.revision += 1;

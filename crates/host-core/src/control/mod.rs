@@ -1,6 +1,7 @@
 //! The host's side of the director protocol.
 
 mod connection;
+mod decision_queue;
 mod encoder_monitor;
 mod observed_addresses;
 mod paths;
@@ -10,6 +11,7 @@ mod reporter;
 mod session_clock;
 
 pub(crate) use connection::{DirectorConnection, compute_acknowledgement_bytes};
+pub(crate) use decision_queue::DecisionQueue;
 pub(crate) use encoder_monitor::EncoderMonitor;
 pub(crate) use observed_addresses::ObservedAddresses;
 pub(crate) use paths::DirectorPaths;

@@ -15,7 +15,9 @@ use super::HostConfig;
 use super::proxy_client::ProxyClient;
 use super::proxy_server::ReturnPaths;
 use super::restart_survey::RestartSurvey;
-use crate::control::{DirectorPaths, EncoderMonitor, ObservedAddresses, Reporter, SessionClock};
+use crate::control::{
+    DecisionQueue, DirectorPaths, EncoderMonitor, ObservedAddresses, Reporter, SessionClock,
+};
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{Observation, PeerMessage, Signal, decode_message};
@@ -56,6 +58,7 @@ pub(super) struct Member {
     pub restart_survey: Option<RestartSurvey>,
     pub clock: SessionClock,
     pub reporter: Reporter,
+    pub decisions: DecisionQueue,
     pub encoder_monitor: EncoderMonitor,
     pub proxy_client: ProxyClient,
     pub return_paths: ReturnPaths,
@@ -97,6 +100,7 @@ impl Member {
             publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
+            decisions: DecisionQueue::new(now, config.uplink_limit_bps),
             encoder_monitor: EncoderMonitor::default(),
             proxy_client: ProxyClient::new(now, config.create_join_hello(), host, incarnation),
             return_paths: ReturnPaths::new(),
@@ -236,6 +240,7 @@ impl Member {
             .poll_timeout()
             .min(self.relay.poll_timeout())
             .min(self.reporter.poll_timeout())
+            .min(self.decisions.poll_timeout())
             .min(self.proxy_client.poll_timeout())
             .min(self.leave_at)
     }
@@ -254,6 +259,7 @@ impl Member {
             self.send_reports(outputs, now);
             self.report_addresses(outputs, now);
         }
+        self.report_decisions(outputs, now);
         if now >= self.leave_at {
             self.leave_at = MonotonicTime::MAX;
             outputs.director.send_report(HostReport::Left);
@@ -275,7 +281,13 @@ impl Member {
         self.publisher.adopt_expired_deferrals(now);
         self.report_adopted_routes(outputs);
         for (edit, verdict) in self.publisher.iter_decisions() {
-            outputs.director.send_report(HostReport::EditDecided { edit, verdict });
+            self.decisions.push_decision(edit, verdict);
+        }
+    }
+
+    pub fn report_decisions(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        while let Some(report) = self.decisions.poll_report(now) {
+            outputs.director.send_report(report);
         }
     }
 

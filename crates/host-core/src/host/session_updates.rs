@@ -148,9 +148,7 @@ impl Member {
             self.restart_survey = None;
         }
         self.publisher.retain_edits(&snapshot.edits);
-        for edit in &snapshot.edits {
-            self.apply_edit(outputs, now, edit);
-        }
+        self.apply_edits(outputs, now, &snapshot.edits);
         self.publisher.apply_routes(now, &snapshot.routes, |stream| {
             snapshot.routes.iter().all(|route| route.stream != stream)
         });
@@ -193,7 +191,8 @@ impl Member {
                 self.publisher.apply_routes(now, &routes, |stream| removed.contains(&stream));
                 self.report_adopted_routes(outputs);
             }
-            SessionUpdate::EditChanged(edit) => self.apply_edit(outputs, now, &edit),
+            SessionUpdate::EditChanged(edit) => self.apply_edits(outputs, now, [&edit]),
+            SessionUpdate::EditsChanged(edits) => self.apply_edits(outputs, now, &edits),
         }
         Ok(())
     }
@@ -226,18 +225,28 @@ impl Member {
         let survey = self.restart_survey.take_if(|survey| {
             self.checkpoint.is_some() && survey.is_complete(now, self.peers.keys())
         });
-        for edit in survey.iter().flat_map(|survey| survey.deferred_edits.values()) {
-            self.apply_edit(outputs, now, edit);
-        }
+        self.apply_edits(
+            outputs,
+            now,
+            survey.iter().flat_map(|survey| survey.deferred_edits.values()),
+        );
     }
 
-    fn apply_edit(&mut self, outputs: &mut Outputs, now: MonotonicTime, edit: &Edit) {
-        if self.restart_survey.as_mut().is_some_and(|survey| survey.defer_edit(edit)) {
-            return;
+    fn apply_edits<'a>(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        edits: impl IntoIterator<Item = &'a Edit>,
+    ) {
+        let session_time = self.clock.get_timestamp(now);
+        for edit in edits {
+            if !self.restart_survey.as_mut().is_some_and(|survey| survey.defer_edit(edit))
+                && let Some(verdict) = self.publisher.apply_edit(edit, session_time)
+            {
+                self.decisions.push_decision(edit.id, verdict);
+            }
         }
-        if let Some(verdict) = self.publisher.apply_edit(edit, self.clock.get_timestamp(now)) {
-            outputs.director.send_report(HostReport::EditDecided { edit: edit.id, verdict });
-        }
+        self.report_decisions(outputs, now);
     }
 
     fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {

@@ -49,12 +49,10 @@ pub fn query_edit(network: &mut Network, edit: Edit) -> Verdict {
 fn find_verdict(network: &mut Network, host_index: usize, id: EditId) -> Verdict {
     network.advance_time(1);
     let verdict = network.hosts[host_index].reports.iter().find_map(|report| match *report {
-        HostReport::EditDecided { edit, verdict }
-        | HostReport::EditObserved { edit, verdict, .. }
-            if edit == id =>
-        {
-            Some(verdict)
+        HostReport::EditsDecided(ref decisions) => {
+            decisions.iter().find(|(edit, _)| *edit == id).map(|(_, verdict)| *verdict)
         }
+        HostReport::EditObserved { edit, verdict, .. } if edit == id => Some(verdict),
         _ => None,
     });
     verdict.unwrap()

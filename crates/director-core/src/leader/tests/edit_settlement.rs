@@ -30,7 +30,7 @@ fn only_the_publisher_decides_and_only_for_the_requested_target() {
     ];
     for (index, verdict) in decisions {
         assert_eq!(read_verdict_after(&mut cluster, STEP_MS), Verdict::Pending);
-        cluster.send_report(index, HostReport::EditDecided { edit: EDIT_ID, verdict });
+        cluster.send_report(index, HostReport::EditsDecided(vec![(EDIT_ID, verdict)]));
     }
     assert_eq!(read_verdict_after(&mut cluster, STEP_MS), Verdict::Accepted { target });
 }

@@ -26,7 +26,7 @@ fn confirm_fences(cluster: &mut Cluster, index: u32, delivered_through: Option<S
 fn settle_blank(cluster: &mut Cluster) -> (&'static str, Vec<String>) {
     let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
     let verdict = Verdict::Accepted { target: edit.target.unwrap() };
-    cluster.send_report(0, HostReport::EditDecided { edit: edit.id, verdict });
+    cluster.send_report(0, HostReport::EditsDecided(vec![(edit.id, verdict)]));
     cluster.advance_ms(STEP_MS);
     let record = cluster.replica.get_session().edits.get(edit.id).unwrap();
     let kind = match record.edit.verdict {

@@ -1,0 +1,62 @@
+//! Combines the edit updates of a publisher, whose uplink pays for an acknowledgement of each message.
+//!
+//! As in Nagle's algorithm, updates wait only while the publisher has not answered the previous
+//! ones, and only if no frame depends on them soon.
+
+use trackmesh_protocol::control::{DirectorMessage, SessionUpdate};
+use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::time::SessionTimestamp;
+
+const MAX_BATCH_EDITS: usize = 256;
+/// Exceeds the longest wait, which is the host's ping interval, plus the lead of a frame's timestamp.
+const MIN_DEFERRED_LEAD_US: u64 = 15_000_000;
+
+#[derive(Debug, Default)]
+pub(super) struct EditBatch {
+    edits: Vec<Edit>,
+    /// The revision and the commit time of the last of `edits`.
+    position: (u64, SessionTimestamp),
+    is_urgent: bool,
+    /// A pending edit has been sent, and the host has sent nothing since.
+    pub awaits_host: bool,
+}
+
+impl EditBatch {
+    /// `incarnation` is the publisher's. It withholds frames until it has the verdicts of earlier ones.
+    pub fn push_edit(
+        &mut self,
+        revision: u64,
+        timestamp: SessionTimestamp,
+        incarnation: Incarnation,
+        edit: Edit,
+    ) {
+        let min_deferred_target =
+            SessionTimestamp(timestamp.0.saturating_add(MIN_DEFERRED_LEAD_US));
+        self.is_urgent |= edit.incarnation != incarnation
+            || edit.verdict == Verdict::Pending && edit.target < Some(min_deferred_target);
+        self.position = (revision, timestamp);
+        self.edits.push(edit);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.edits.len() >= MAX_BATCH_EDITS
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_urgent || !self.awaits_host
+    }
+
+    pub fn take_message(&mut self) -> Option<DirectorMessage> {
+        let edits = std::mem::take(&mut self.edits);
+        self.is_urgent = false;
+        self.awaits_host |= edits.iter().any(|edit| edit.verdict == Verdict::Pending);
+        let update = match edits[..] {
+            [] => return None,
+            [edit] => SessionUpdate::EditChanged(edit),
+            _ => SessionUpdate::EditsChanged(edits),
+        };
+        let (revision, timestamp) = self.position;
+        Some(DirectorMessage::Update { revision, timestamp, update })
+    }
+}
