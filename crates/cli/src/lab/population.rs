@@ -5,6 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use clap::Args;
 use comfy_table::Table;
 use comfy_table::presets::NOTHING;
@@ -57,35 +58,38 @@ pub(super) async fn run_populations(arguments: PopulationArguments) -> anyhow::R
     let job_count = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     let runner = Runner { first_seed: arguments.first_seed, job_count };
     let stored_path = arguments.baseline.unwrap_or(arguments.index.with_file_name("results.toml"));
-    let run_count: u64 = populations.iter().map(|entry| u64::from(entry.seed_count)).sum();
+    let executable = arguments.binary.map_or_else(std::env::current_exe, Ok)?;
 
-    let mut failure_count = 0;
-    let mut measure_executable = async |executable: PathBuf, role| {
-        eprintln!("Simulating {run_count} runs with {}", executable.display());
-        let on_failure = |message| {
-            failure_count += 1;
-            eprintln!("FAILED {message}");
-        };
-        runner.run_populations(&executable, role, &populations, on_failure).await
-    };
     let baseline = match arguments.baseline_binary {
-        Some(executable) => Some(measure_executable(executable, Role::Baseline).await?),
+        Some(executable) => {
+            let print_error = |message| eprintln!("SKIPPED {message}");
+            let results = runner
+                .run_populations(&executable, Role::Baseline, &populations, print_error)
+                .await?;
+            populations.retain(|population| results.0.contains_key(&population.name));
+            ensure!(!populations.is_empty(), "baseline_binary={executable:?} ran no population");
+            Some(results)
+        }
         None if arguments.update => None,
         None => Some(Results::read(&stored_path)?),
     };
-    let executable = arguments.binary.map_or_else(std::env::current_exe, Ok)?;
-    let candidate = measure_executable(executable, Role::Candidate).await?;
+    let run_count: u64 = populations.iter().map(|entry| u64::from(entry.seed_count)).sum();
+    eprintln!("Simulating {run_count} runs");
+    let mut failure_count = 0;
+    let print_failure = |message| {
+        failure_count += 1;
+        eprintln!("FAILED {message}");
+    };
+    let candidate =
+        runner.run_populations(&executable, Role::Candidate, &populations, print_failure).await?;
 
     let mut comparisons = Vec::new();
-    match baseline {
-        Some(baseline) => {
-            comparisons = compare_results(&baseline, &candidate)?;
-            ignore_broken_pipe(writeln!(io::stdout(), "{}\n", build_table(&comparisons)))?;
-        }
-        None => {
-            candidate.merge_into_file(&stored_path)?;
-            eprintln!("Updated {}", stored_path.display());
-        }
+    if let Some(baseline) = baseline {
+        comparisons = compare_results(&baseline, &candidate)?;
+        ignore_broken_pipe(writeln!(io::stdout(), "{}\n", build_table(&comparisons)))?;
+    } else {
+        candidate.merge_into_file(&stored_path)?;
+        eprintln!("Updated {}", stored_path.display());
     }
     let worse_count = comparisons.iter().filter(|entry| entry.verdict == Verdict::Worse).count();
     let has_passed = failure_count == 0 && worse_count == 0;
