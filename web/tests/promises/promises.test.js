@@ -27,12 +27,17 @@ const record = env.PROMISES_RECORD_FILE
       outputDirectory: env.PROMISES_OUTPUT_DIRECTORY,
     });
 
-function getMaxUplinkUtilization({ traffic: { samples }, uplinkLimitBps }) {
-  const rates = samples.slice(50).map(({ timeMs, sentBytes }, index) => {
-    const byteCounts = sentBytes.map((count, host) => count - samples[index].sentBytes[host]);
-    return (Math.max(...byteCounts) * 8000) / (timeMs - samples[index].timeMs);
+const MAX_STALLED_SHARE = 0.1;
+
+/** Omits the intervals around a stall, in which the proxy counts datagrams later than they were sent. */
+function getMaxUplinkUtilization({ traffic: { samples }, uplinkLimitBps, stalls }) {
+  const rates = samples.slice(50).flatMap(({ timeMs, sentBytes }, index) => {
+    const first = samples[index];
+    if (delivery.overlapsStall({ stalls }, first.timeMs, timeMs)) return [];
+    const byteCounts = sentBytes.map((count, host) => count - first.sentBytes[host]);
+    return (Math.max(...byteCounts) * 8000) / (timeMs - first.timeMs);
   });
-  return rates.reduce((a, b) => Math.max(a, b)) / uplinkLimitBps;
+  return rates.reduce((a, b) => Math.max(a, b), 0) / uplinkLimitBps;
 }
 
 /** Returns a lower bound of a counter's total, because a restart resets a host's counters. */
@@ -56,38 +61,54 @@ test("every node recovers and every request gets a definite response", () => {
   assert.deepEqual(record.errors, []);
 });
 
+const expectedFrames = delivery.listExpectedFrames(record).flatMap((period) => period.frames);
+const checkedFrames = delivery.omitStalledFrames(record, expectedFrames);
+
+test("stalls of the clients exclude few frames", (context) => {
+  const stalledShare = 1 - checkedFrames.length / expectedFrames.length;
+  const summary = `clientStalls=${record.stalls.length} stalledShare=${stalledShare}`;
+  context.diagnostic(summary);
+  assert(
+    stalledShare <= MAX_STALLED_SHARE,
+    `inconclusive: ${summary}, expected at most ${MAX_STALLED_SHARE}; run on a machine with less load`,
+  );
+});
+
 test("the record exercises every promise", (context) => {
-  const frames = delivery.listExpectedFrames(record).flatMap((period) => period.frames);
   const verdicts = edits.listVerdicts(record).map(({ verdict, reason }) => reason ?? verdict);
   const countVerdicts = (name) => verdicts.filter((verdict) => verdict === name).length;
   const freezesMs = delivery.listFreezes(record).map(({ startMs, endMs }) => endMs - startMs);
   const missingEntryCounts = record.faults.flatMap((fault) => fault.missingEntryCount ?? []);
   const subscriptionStarts = recovery.listSubscriptionStarts(record);
   const getMaxElapsedMs = (items) => Math.round(Math.max(...items.map((item) => item.elapsedMs)));
+  // Only printed: these are results, or depend on the machine's speed.
+  for (const [name, value] of Object.entries({
+    missedFrames: checkedFrames.filter(({ isMissed }) => isMissed).length,
+    maxFreezeMs: Math.round(Math.max(0, ...freezesMs)),
+    maxSubscriptionStartMs: getMaxElapsedMs(subscriptionStarts),
+    maxChangeResumptionMs: getMaxElapsedMs(recovery.listChangeResumptions(record)),
+    hostsOnPausedFollower: subscriptionStarts[0]?.pause.connectedHosts.length,
+    rateLimitedChanges: record.floodResponses.filter(({ status }) => status === 429).length,
+  })) {
+    context.diagnostic(`${name}=${value}`);
+  }
   for (const [name, value, minimum] of [
     ["faults", record.faults.length, 20],
     ["deliveredFrames", record.deliveries.length, 30_000],
-    ["expectedFrames", frames.length, 30_000],
-    ["missedFrames", frames.filter(({ isMissed }) => isMissed).length, 0],
-    ["maxFreezeMs", Math.round(Math.max(0, ...freezesMs)), 0],
-    ["hostsOnPausedFollower", subscriptionStarts[0]?.pause.connectedHosts.length, 0],
+    ["checkedFrames", checkedFrames.length, 30_000],
     ["subscriptionsInFollowerPause", subscriptionStarts.length, record.hosts.length],
-    ["maxSubscriptionStartMs", getMaxElapsedMs(subscriptionStarts), 0],
-    ["maxChangeResumptionMs", getMaxElapsedMs(recovery.listChangeResumptions(record)), 0],
-    ["undecodableGaps", [...recovery.listUndecodableGaps(record)].length, 0],
+    ["undecodableGaps", [...recovery.listUndecodableGaps(record)].length, 1],
     ["minProxiedShare", getMinProxiedShare(record), 0.98],
     ["lostDatagrams", record.traffic.lostCount, 100],
     ["retransmittedMessages", getCounterTotal(record, "retransmitted_messages"), 50],
-    ["reconstructedFragments", getCounterTotal(record, "reconstructed_fragments"), 0],
+    ["reconstructedFragments", getCounterTotal(record, "reconstructed_fragments"), 1],
     ["entriesMissingAfterDiskLoss", Math.max(...missingEntryCounts), 1],
-    ["rateLimitedChanges", record.floodResponses.filter(({ status }) => status === 429).length, 0],
     ["savedChanges", listSavedChanges(record).length, 200],
     ["directorReads", record.directorReads.length, 200],
     ["acceptedEdits", countVerdicts("accepted"), 100],
     ["tooLateEdits", countVerdicts("too_late"), 10],
-    ["indeterminateEdits", countVerdicts("indeterminate"), 0],
-    ["maxUplinkUtilization", getMaxUplinkUtilization(record), record.stalls.length > 0 ? 0 : 0.8],
-    ["clientStalls", record.stalls.length, 0],
+    ["indeterminateEdits", countVerdicts("indeterminate"), 1],
+    ["maxUplinkUtilization", getMaxUplinkUtilization(record), 0.8],
   ]) {
     context.diagnostic(`${name}=${value}`);
     assert(value >= minimum, `${name}=${value}, expected at least ${minimum}`);

@@ -195,7 +195,7 @@ export function* checkLosslessSteps(record) {
 export function* requireOnTimeShare(record, subject, frames) {
   const expected = omitStalledFrames(record, frames);
   const missedCount = expected.filter(({ isMissed }) => isMissed).length;
-  if (missedCount > MAX_MISSED_SHARE * expected.length) {
+  if (expected.length === 0 || missedCount > MAX_MISSED_SHARE * expected.length) {
     yield `${subject}: missedCount=${missedCount} of ${expected.length} frames`;
   }
 }
