@@ -12,12 +12,14 @@ pub struct Metric {
 
 const ON_TIME_FRAMES: &str = "on_time_frames";
 
-pub const METRICS: [Metric; 9] = [
+pub const METRICS: [Metric; 10] = [
     Metric::minimize("missed_frames", 0.1),
     // Unlike `missed_frames`, this shows the frames that `exclude_shed` excludes.
     Metric { name: ON_TIME_FRAMES, cost_sign: -1.0, relative_tolerance: 0.01 },
     Metric::minimize("max_freeze_ms", 0.1),
     Metric::minimize("max_decodable_freeze_ms", 0.1),
+    // Shows a slower repair before it costs a frame.
+    Metric::minimize("max_delivery_gap_ms", 0.05),
     Metric::minimize("shed_subscriptions", 0.1),
     Metric::minimize("delay_p50_ms.video", 0.05),
     Metric::minimize("delay_p99_ms.video", 0.05),
