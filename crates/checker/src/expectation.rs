@@ -128,7 +128,7 @@ pub fn compute_expectations(
 }
 
 /// Returns the periods in which the link between the publisher and the subscriber has failed, and
-/// no relay node or other subscriber reaches both.
+/// no relay node or other subscriber reaches both. Only a director can add such a host to the route.
 fn list_unreachable_periods(
     run: &Run,
     propagation: &Propagation,
@@ -137,13 +137,20 @@ fn list_unreachable_periods(
 ) -> Vec<Interval> {
     let publisher = run.get_track_declaration(track).publisher;
     let subtract_relays = |fault: Interval| {
+        let routes = run.find_routes(run.hosts[&host].session, fault.start_us).iter();
+        let edges = routes.filter(|route| route.track == track).flat_map(|route| &route.edges);
+        let members: BTreeSet<_> = edges.map(|edge| edge.child).collect();
         let relayed_periods = run.hosts.values().flat_map(|relay| {
-            let outages =
-                [host, publisher].map(|end| propagation.list_peer_outages(end, relay.host));
+            let mut outages = propagation.list_peer_outages(host, relay.host);
+            outages.extend(propagation.list_peer_outages(publisher, relay.host));
+            if !members.contains(&relay.host) {
+                let director_faults = run.find_faults(FaultScope::Director);
+                outages.extend(director_faults.map(|fault| fault.extend(0, RECOVERY_US)));
+            }
             let lifetimes = all_lifetimes.get(&Subscription { host: relay.host, track });
             (lifetimes.into_iter().flatten().map(Lifetime::requested_interval))
                 .chain(relay.relay_node.then_some(Interval::ALL))
-                .flat_map(move |permitted| permitted.intersect(fault).subtract(&outages.concat()))
+                .flat_map(move |permitted| permitted.intersect(fault).subtract(&outages))
         });
         fault.subtract(&Vec::from_iter(relayed_periods))
     };

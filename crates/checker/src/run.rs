@@ -111,6 +111,14 @@ impl<'a> Run<'a> {
         })
     }
 
+    /// Returns the last routes of `session` that were observed up to `time_us`.
+    pub fn find_routes(&self, session: SessionIndex, time_us: i64) -> &'a [ObservedRoute] {
+        let plan = self.plans().rfind(|(observed_us, plan)| {
+            *observed_us <= time_us && plan.session == session && !plan.routes.is_empty()
+        });
+        plan.map_or(&[], |(_, plan)| &plan.routes)
+    }
+
     /// Iterates over the victim and the interval of each host fault.
     pub fn host_faults(&self) -> impl Iterator<Item = (HostIndex, Interval)> {
         self.scopes.iter().filter_map(|&(scope, interval)| match scope {

@@ -54,11 +54,7 @@ pub fn measure_host_failures(analysis: &Analysis, metrics: &mut Metrics) {
 
 /// Returns the descendants of `victim` in the last routes observed up to `time_us`.
 fn find_dependents(run: &Run, victim: HostIndex, time_us: i64) -> BTreeSet<Subscription> {
-    let session = run.hosts[&victim].session;
-    let plan = run.plans().rfind(|(observed_us, plan)| {
-        *observed_us <= time_us && plan.session == session && !plan.routes.is_empty()
-    });
-    let routes = plan.into_iter().flat_map(|(_, plan)| &plan.routes);
+    let routes = run.find_routes(run.hosts[&victim].session, time_us).iter();
     let mut dependents = BTreeSet::new();
     for route in routes.filter(|route| run.get_track_declaration(route.track).publisher != victim) {
         let mut descendants = BTreeSet::new();

@@ -123,3 +123,18 @@ fn a_failed_link_excuses_a_freeze_only_if_no_third_host_may_relay() {
     run.add_fault(FaultScope::Link(LEAF, RELAY), 3000..7000);
     run.assert_passes();
 }
+
+#[test]
+fn without_directors_only_a_member_of_the_route_must_bypass_a_failed_link() {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 2000, exclude_fault_period: false, allow_shedding: false });
+    run.add_fault(FaultScope::Director, 2500..7000);
+    run.add_fault(FaultScope::Link(LEAF, PUBLISHER), 3000..7000);
+    run.remove_deliveries(LEAF_VIDEO, 3000..7000);
+    run.assert_passes();
+    let edges = [RELAY, LEAF].map(|child| RouteEdge { parent: PUBLISHER, child }).into();
+    let routes = vec![ObservedRoute { track: VIDEO, edges }];
+    run.add_plan(2400, PlanObservation { routes, ..Default::default() });
+    run.assert_violates(Rule::P5, "froze for 4000 ms");
+}
