@@ -258,7 +258,7 @@ The checks of P1, P4, P6, P7 and P8, and those of order and duplicates, passed i
 
 ### After the last repair fix
 
-Another reviewer ran the unchanged extended check on 42fc9cb, three runs at a time, on a machine that ran nothing else. The list was fixed
+Another model ran the unchanged extended check on 42fc9cb, three runs at a time, on a machine that ran nothing else. The list was fixed
 beforehand. Seeds 903 and 904 test the starvation diagnosis, and do not replace their failures above.
 
 | Seed | Hosts, replicas | Stalls | Expected frames | Missed | Longest freeze | Result |
@@ -320,7 +320,7 @@ and that no leader could replace. The run was not repeated. 68ae08f adds this ca
 
 ### Release code
 
-These are all runs of a reviewer who wrote neither the product nor the check, on a plain release build of 722a528 with `PROMISES_EXTENDED=1`.
+These are all runs of a model that wrote neither the product nor the check, on a plain release build of 722a528 with `PROMISES_EXTENDED=1`.
 The list was fixed beforehand: four seeds that had failed on earlier code, and eight unused ones. Seed 609 had failed two downlink checks on 0.1.2.
 Four ran at a time, on 8 cores each. **All twelve passed, without a client stall**, so no frame was excluded for one.
 
