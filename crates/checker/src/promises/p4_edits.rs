@@ -115,7 +115,6 @@ fn is_exposed(
         is_superseded
             || propagation.find_absences(host).any(|absence| {
                 absence.start_us < reply.time_us
-                    && absence.end_us > result.submitted_us.min(delivery.time_us)
                     && delivery.time_us < propagation.compute_deadline_us(host, absence.end_us)
             })
     })
