@@ -1,5 +1,7 @@
 //! The media socket, and every socket option that depends on the platform.
 
+mod segmentation;
+
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -9,6 +11,8 @@ use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::time::Instant;
 use trackmesh_support::bind_udp_socket;
+
+use self::segmentation::Segmentation;
 
 /// The most that the kernel coalesces into one received message.
 const RECEIVE_SLOT_BYTES: usize = 64 << 10;
@@ -27,6 +31,7 @@ pub struct MediaSocket {
     /// datagram wakes the thread, even if no task waits for one.
     notifier: Option<tokio::net::UdpSocket>,
     state: UdpSocketState,
+    segmentation: Segmentation,
     pub local_address: SocketAddr,
 }
 
@@ -34,7 +39,8 @@ impl MediaSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = bind_udp_socket(address)?;
         let state = UdpSocketState::new((&socket).into())?;
-        Ok(Self { local_address: socket.local_addr()?, socket, notifier: None, state })
+        let (local_address, segmentation) = (socket.local_addr()?, Segmentation::default());
+        Ok(Self { local_address, socket, notifier: None, state, segmentation })
     }
 
     fn map_address(&self, address: SocketAddr) -> SocketAddr {
@@ -134,7 +140,7 @@ impl MediaSocket {
     /// as on the network, so that no queue forms below the scheduler.
     pub fn send_datagrams(&self, destination: SocketAddr, contents: &[u8], segment_size: usize) {
         let segment_count = self.state.max_gso_segments().min(MAX_SEND_BYTES / segment_size);
-        for contents in contents.chunks(segment_count * segment_size) {
+        let try_send = |contents: &[u8]| {
             let transmit = Transmit {
                 destination: self.map_address(destination),
                 ecn: None,
@@ -142,9 +148,11 @@ impl MediaSocket {
                 segment_size: Some(segment_size),
                 src_ip: None,
             };
-            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
-                tracing::debug!(%destination, %error, "UDP send failed");
-            }
+            (self.state.try_send((&self.socket).into(), &transmit))
+                .inspect_err(|error| tracing::debug!(%destination, %error, "UDP send failed"))
+        };
+        for contents in contents.chunks(segment_count * segment_size) {
+            self.segmentation.send_datagrams(contents, segment_size, try_send);
         }
     }
 }
