@@ -1,10 +1,19 @@
 //! Logging to standard error.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{self, IsTerminal, Write, stderr};
+use std::sync::OnceLock;
 
 use clap::{Args, ValueEnum};
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::writer::EitherWriter;
 use tracing_subscriber::prelude::*;
+use trackmesh_support::BackgroundWriter;
+
+/// What may wait for a blocked standard error before later lines are dropped.
+const MAX_QUEUED_BYTES: usize = 1 << 20;
+
+static BACKGROUND_STDERR: OnceLock<BackgroundWriter> = OnceLock::new();
 
 /// Omits openraft's warnings for each retry to an unreachable replica, which its heartbeat log
 /// summarizes, and its errors for requests that a shutdown interrupts. Also omits the media
@@ -34,7 +43,7 @@ enum LogFormat {
 impl LoggingArguments {
     pub fn install_subscriber(&self) {
         let registry = tracing_subscriber::registry().with(self.log_filter.clone());
-        let layer = tracing_subscriber::fmt::layer().with_writer(stderr);
+        let layer = tracing_subscriber::fmt::layer().with_writer(open_log);
         match self.log_format {
             LogFormat::Text => registry.with(layer.with_ansi(stderr().is_terminal())).init(),
             LogFormat::Json => registry.with(layer.json()).init(),
@@ -44,11 +53,40 @@ impl LoggingArguments {
     /// Prints the error that ends the process in `log_format`, regardless of `log_filter`.
     pub fn print_fatal_error(&self, error: &anyhow::Error) {
         match self.log_format {
-            LogFormat::Text => eprintln!("error: {error:#}"),
+            LogFormat::Text => write_text(&format!("error: {error:#}\n")),
             LogFormat::Json => {
-                let _guard = tracing_subscriber::fmt().json().with_writer(stderr).set_default();
+                let _guard = tracing_subscriber::fmt().json().with_writer(open_log).set_default();
                 tracing::error!(target: "trackmesh", "{error:#}");
             }
         }
     }
+}
+
+/// From now on, neither the log nor a panic message blocks its thread. Call [`drain_log`] before
+/// the process exits.
+pub fn start_background_log() -> io::Result<()> {
+    let writer = BackgroundWriter::start("log", stderr(), MAX_QUEUED_BYTES)?;
+    BACKGROUND_STDERR.get_or_init(|| writer);
+    std::panic::set_hook(Box::new(|panic| {
+        let backtrace = Backtrace::capture();
+        write_text(&match backtrace.status() {
+            BacktraceStatus::Captured => format!("{panic}\n{backtrace}\n"),
+            _ => format!("{panic}\n"),
+        });
+        drain_log();
+    }));
+    Ok(())
+}
+
+pub fn drain_log() {
+    BACKGROUND_STDERR.get().inspect(|writer| writer.wait_until_drained());
+}
+
+fn open_log() -> impl Write {
+    BACKGROUND_STDERR.get().map_or_else(|| EitherWriter::B(stderr()), EitherWriter::A)
+}
+
+/// A failure of standard error cannot be reported.
+fn write_text(text: &str) {
+    open_log().write_all(text.as_bytes()).ok();
 }

@@ -55,6 +55,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     if !matches!(&command, Command::Lab(command) if command.is_simulation()) {
         allocator::disable_huge_pages();
     }
+    if matches!(&command, Command::Host(_) | Command::Director(_)) {
+        logging::start_background_log()?;
+    }
     match command {
         Command::Demo(arguments) => lab::run_demo(arguments),
         Command::Lab(command) => command.run_command(),
@@ -69,8 +72,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     arguments.logging.install_subscriber();
-    run_command(arguments.command).unwrap_or_else(|error| {
+    let exit_code = run_command(arguments.command).unwrap_or_else(|error| {
         arguments.logging.print_fatal_error(&error);
         ExitCode::FAILURE
-    })
+    });
+    logging::drain_log();
+    exit_code
 }

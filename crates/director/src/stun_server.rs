@@ -58,8 +58,13 @@ async fn upgrade_connection(
 }
 
 async fn answer_messages(mut socket: WebSocket, source: SocketAddr) {
-    while let Some(Ok(Message::Binary(request))) = socket.recv().await
-        && let Some(response) = answer_request(&request, source)
-        && socket.send(Message::binary(response)).await.is_ok()
+    let answer_message = |message| match message {
+        Message::Binary(request) => answer_request(&request, source).map(Message::binary),
+        Message::Text(_) => Some(message),
+        _ => None,
+    };
+    while let Some(Ok(message)) = socket.recv().await
+        && let Some(response) = answer_message(message)
+        && socket.send(response).await.is_ok()
     {}
 }

@@ -11,15 +11,14 @@ use tokio::time::{sleep_until, timeout};
 use tokio_tungstenite::tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error, Message};
-use tokio_tungstenite::{
-    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
-};
+use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream, client_async_tls_with_config};
 use tokio_util::task::AbortOnDropHandle;
 use trackmesh_host_core::ReconnectPolicy;
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
 use trackmesh_support::tls::create_client_config;
-use trackmesh_support::{DirectorUrls, WarningThrottle};
+use trackmesh_support::{DirectorUrls, WarningThrottle, connect_tcp_stream};
+use url::{Position, Url};
 
 use crate::clock::Clock;
 
@@ -30,8 +29,10 @@ const OUTGOING_QUEUE_LENGTH: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 << 10;
 const CLOSED_MESSAGE: &str =
     "the connection closed; the replica stopped, is unreachable or is older than this host";
+const NO_RESPONSE_MESSAGE: &str =
+    "the replica accepted the connection but sent no message; run `trackmesh host check`";
 
-type Connection = WebSocketStream<MaybeTlsStream<TcpStream>>;
+pub(crate) type Connection = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
 pub enum LinkEvent {
     /// With the time that the attempt took.
@@ -136,7 +137,7 @@ async fn maintain_connection(
     loop {
         if let Some(index) = policy.poll_attempt(clock.now()) {
             let (url, started_at) = (&urls[index], clock.now());
-            let attempt = open_connection(url.as_str(), connector.clone());
+            let attempt = open_connection(url, connector.clone(), ReconnectPolicy::CONNECT_TIMEOUT);
             attempts.push(attempt.map(move |outcome| (url, clock.now() - started_at, outcome)));
         }
         let (url, connect_duration, outcome) = tokio::select! {
@@ -164,13 +165,22 @@ async fn maintain_connection(
     }
 }
 
-async fn open_connection(url: &str, connector: Connector) -> anyhow::Result<Connection> {
+pub(crate) async fn open_connection(
+    url: &Url,
+    connector: Connector,
+    connect_timeout: Duration,
+) -> anyhow::Result<Connection> {
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-    let attempt = connect_async_tls_with_config(url, Some(config), true, Some(connector));
-    Ok(timeout(ReconnectPolicy::CONNECT_TIMEOUT, attempt).await??.0)
+    let host = &url[Position::BeforeHost..Position::AfterHost];
+    let port = url.port_or_known_default().context("the URL has no port")?;
+    let attempt = async {
+        let stream = connect_tcp_stream(format!("{host}:{port}")).await?;
+        client_async_tls_with_config(url.as_str(), stream, Some(config), Some(connector)).await
+    };
+    Ok(timeout(connect_timeout, attempt).await??.0)
 }
 
-/// Returns `Ok` if the driver ended the connection.
+/// Returns `Ok` if the driver ended a connection on which the replica had responded.
 async fn exchange_messages(
     mut connection: Connection,
     connect_duration: Duration,
@@ -178,6 +188,7 @@ async fn exchange_messages(
 ) -> anyhow::Result<()> {
     let (sender, mut outgoing) = mpsc::channel(OUTGOING_QUEUE_LENGTH);
     events.send(TaskEvent::Connected(sender, connect_duration)).await?;
+    let mut has_response = false;
     loop {
         tokio::select! {
             command = outgoing.recv() => match command {
@@ -186,9 +197,13 @@ async fn exchange_messages(
                     timeout(SEND_TIMEOUT, connection.send(message)).await??;
                 }
                 Some(TaskCommand::Close) => return close_connection(connection).await,
-                None => return Ok(()),
+                None if has_response => return Ok(()),
+                None => bail!(NO_RESPONSE_MESSAGE),
             },
-            message = receive_message(&mut connection) => forward_message(message?, events).await?,
+            message = receive_message(&mut connection) => {
+                forward_message(message?, events).await?;
+                has_response = true;
+            }
         }
     }
 }

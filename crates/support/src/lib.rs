@@ -1,5 +1,6 @@
 //! Files, secrets, TLS, HTTP serving and signals for the processes.
 
+mod background_writer;
 mod director_urls;
 mod http_server;
 mod permit_pool;
@@ -14,6 +15,7 @@ mod warning_throttle;
 #[cfg(test)]
 mod tests;
 
+pub use background_writer::{BackgroundWriter, get_dropped_line_total};
 pub use director_urls::DirectorUrls;
 pub use http_server::{HttpServer, LocalIp, derive_source, move_to_current_runtime};
 pub use permit_pool::{Permit, PermitPool};
@@ -21,7 +23,8 @@ pub use secret_file::{
     generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };
 pub use service::{
-    bind_tcp_listener, bind_udp_socket, raise_open_file_limit, wait_for_shutdown_signal,
+    bind_tcp_listener, bind_udp_socket, connect_tcp_stream, raise_open_file_limit,
+    wait_for_shutdown_signal,
 };
 pub use text_file::read_text_file;
 pub use unix_time::read_unix_time_us;

@@ -5,25 +5,55 @@ use std::net::{SocketAddr, UdpSocket};
 
 use anyhow::Context;
 use socket2::{Domain, SockRef, Socket, Type};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 
 /// Large enough for all hosts of a failed replica to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 /// Holds more than one delivery deadline of traffic. The system may grant less.
 const UDP_BUFFER_BYTES: usize = 4 << 20;
 
+/// Creates a socket that will listen on, or connect to, `address`.
+///
+/// Beyond loopback, its packets fit the MTU of 1,280 bytes that media needs, so that it does not
+/// depend on ICMP. The peer learns the limit in the handshake, so one end suffices for both
+/// directions. Windows has no such option and relies on the other end.
+fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    #[cfg(unix)]
+    if !address.ip().is_loopback() {
+        /// The MTU less the IPv6 and TCP headers.
+        const MAX_SEGMENT_BYTES: u32 = 1280 - 40 - 20;
+        if let Err(error) = SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES) {
+            tracing::debug!(%error, "cannot set TCP_MAXSEG");
+        }
+    }
+    Ok(socket)
+}
+
+/// Tries each address of `destination` in turn, and returns the last error if none connects.
+pub async fn connect_tcp_stream(destination: impl ToSocketAddrs) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host(destination).await? {
+        result = async { create_tcp_socket(address)?.connect(address).await }.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
 /// Binds `address`. The error names it, for example when the port is in use.
 pub fn bind_tcp_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = create_tcp_socket(address)?;
         if address.is_ipv6() {
             SockRef::from(&socket).set_only_v6(false)?;
         }
         // On Windows, SO_REUSEADDR would allow binding a port that is in use.
         socket.set_reuseaddr(cfg!(unix))?;
-        // Accepted connections inherit SO_KEEPALIVE and TCP_NODELAY.
+        // Accepted connections inherit SO_KEEPALIVE, TCP_NODELAY and TCP_MAXSEG.
         socket.set_keepalive(true)?;
-        socket.set_nodelay(true)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };

@@ -12,7 +12,8 @@ use ring::hmac;
 
 use crate::read_unix_time_us;
 
-/// A WebSocket that carries the same messages, for a host whose UDP is blocked.
+/// A WebSocket that carries the same messages, for a host whose UDP is blocked. It echoes a text
+/// message, with which a host tests full-size TCP segments in both directions.
 pub const STUN_PATH: &str = "/v1/stun";
 pub const MAX_MESSAGE_BYTES: usize = 1500;
 /// The size of a request without padding, which exceeds that of every response.

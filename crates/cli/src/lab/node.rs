@@ -16,6 +16,7 @@ pub enum NodeCommand {
 
 pub(super) fn run_node(command: NodeCommand) -> anyhow::Result<ExitCode> {
     crate::allocator::disable_huge_pages();
+    crate::logging::start_background_log()?;
     let machine = EmulatedMachine::follow_standard_input()?;
     match command {
         NodeCommand::Director(arguments) => arguments.run_command(machine),

@@ -7,7 +7,7 @@ use std::time::Instant;
 use crate::capture::Capture;
 use crate::home::{DIRECTOR_IPS, Nat};
 use crate::media::{CAMERA_FRAME_BYTES, Subscriber, start_camera};
-use crate::namespace::{run_isolated, wait_until};
+use crate::namespace::{run_isolated, run_script, wait_until};
 use crate::show::{CAMERA, Show};
 
 const RELAY: (&str, Nat, &str) = ("relay", Nat::None, r#"role = "relay""#);
@@ -71,6 +71,21 @@ fn hosts_connect_through_single_and_double_nat_at_mtu_1280_and_then_stop_their_c
             count_checks() == 0
         })
         .await;
+    });
+}
+
+#[test]
+fn hosts_join_a_large_session_and_use_tunnels_through_routers_that_drop_large_packets() {
+    run_isolated(async || {
+        let offline_hosts = (0..40).map(|index| format!("[hosts.guest-{index}]\n{CAMERA}\n"));
+        let mut show =
+            create_show([Nat::PortPreserving; 2], &String::from_iter(offline_hosts), &[RELAY]);
+        show.homes["alice"].drop_packets("meta length > 1280");
+        show.homes["alice"].drop_packets("meta l4proto udp");
+        show.homes["bob"].drop_packets("meta length > 1492");
+        // The interface of a director would otherwise pass unsegmented packets to the routers.
+        run_script("ip link set lan gso_max_segs 1");
+        Exchange::start(&mut show).await;
     });
 }
 

@@ -75,6 +75,7 @@ impl Collector for StatusCollector {
             ("", json!(status.counters)),
             ("transport_", json!(status.transport)),
             ("reader_", json!({ "dropped_frames": self.reader_dropped_frames })),
+            ("log_", json!({ "dropped_lines": trackmesh_support::get_dropped_line_total() })),
         ] {
             for (field, value) in counters.as_object().into_iter().flatten() {
                 let Some(value) = value.as_u64() else { continue };

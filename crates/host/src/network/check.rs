@@ -105,6 +105,7 @@ pub async fn check_network(
         warnings: Vec::new(),
     };
     report.add_advice();
+    report.add_control_advice(prober.check_control_paths().await);
     Ok(report)
 }
 
@@ -155,6 +156,22 @@ fn classify_nat(
 }
 
 impl NetworkReport {
+    fn add_control_advice(&mut self, results: Vec<anyhow::Result<()>>) {
+        let replica_count = results.len();
+        let errors = results.into_iter().filter_map(Result::err).collect_vec();
+        let Some(error) = errors.first() else { return };
+        let advice = format!(
+            "The TCP connection to {} of {replica_count} directors fails: {error:#}. Allow \
+             outgoing TCP in the firewall, turn the VPN off, or tell the crew.",
+            errors.len()
+        );
+        if errors.len() == replica_count {
+            self.errors.push(advice);
+        } else {
+            self.warnings.push(advice);
+        }
+    }
+
     fn add_advice(&mut self) {
         if let Some(mtu_bytes) = self.path_mtu_bytes.filter(|bytes| *bytes < REQUIRED_MTU_BYTES) {
             self.errors.push(format!(

@@ -4,25 +4,24 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Context;
-use futures_util::future::select_ok;
+use anyhow::{Context, ensure};
+use futures_util::future::{join_all, select_ok};
 use futures_util::{SinkExt, TryStreamExt};
 use is::stun::{StunMessage, TransId};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::{
-    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
-};
 use trackmesh_host_core::compute_ip_bytes;
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_support::DirectorUrls;
 use trackmesh_support::read_unix_time_us;
-use trackmesh_support::stun::{BindingClient, BindingResponse, MIN_REQUEST_BYTES, STUN_PATH};
+use trackmesh_support::stun::{
+    BindingClient, BindingResponse, MAX_MESSAGE_BYTES, MIN_REQUEST_BYTES, STUN_PATH,
+};
 use trackmesh_support::tls::create_client_config;
 
 use super::addresses::{list_local_addresses, resolve_directors};
-use crate::director_link::parse_websocket_urls;
+use crate::director_link::{Connection, open_connection, parse_websocket_urls};
 use crate::socket::MediaSocket;
 
 const SURVEY_REQUESTS_PER_DIRECTOR: usize = 8;
@@ -44,7 +43,7 @@ pub struct Sample {
 
 enum Channel {
     Udp(Box<MediaSocket>),
-    WebSocket(Box<WebSocketStream<MaybeTlsStream<TcpStream>>>),
+    WebSocket(Box<Connection>),
 }
 
 pub struct Prober {
@@ -95,6 +94,23 @@ impl Prober {
         let nearest = *nearest.context("the director does not answer binding requests")?;
         self.min_round_trip = nearest.round_trip;
         Ok(Survey { is_udp_blocked, local_addresses, samples, nearest })
+    }
+
+    /// Connects to each replica as a host does, and exchanges a message that fills a TCP segment
+    /// in both directions. Returns a result for each.
+    pub async fn check_control_paths(&self) -> Vec<anyhow::Result<()>> {
+        let connector = Connector::Rustls(create_client_config(self.urls.pin).into());
+        let check_path = async |url| {
+            let connection = open_connection(url, connector.clone(), TCP_TIMEOUT).await;
+            let mut connection = connection.context("cannot connect")?;
+            let message = Message::text("0".repeat(MAX_MESSAGE_BYTES));
+            connection.send(message.clone()).await?;
+            let echo = timeout(TCP_TIMEOUT, connection.try_next()).await;
+            let echo = echo.context("full-size packets are lost")??;
+            ensure!(echo == Some(message), "the replica disconnected or is older than this host");
+            Ok(())
+        };
+        join_all(self.urls.urls.iter().map(check_path)).await
     }
 
     /// Sends a request for each director and length in `requests`, at `rate_bps`. Returns a
@@ -184,10 +200,9 @@ impl Channel {
 
 async fn connect_websocket(urls: &DirectorUrls) -> anyhow::Result<(Channel, SocketAddr)> {
     let connector = Connector::Rustls(create_client_config(urls.pin).into());
-    let attempts = urls.urls.iter().map(|url| {
-        Box::pin(connect_async_tls_with_config(url.as_str(), None, true, Some(connector.clone())))
-    });
-    let ((socket, _), _) = timeout(TCP_TIMEOUT, select_ok(attempts)).await??;
+    let attempts =
+        urls.urls.iter().map(|url| Box::pin(open_connection(url, connector.clone(), TCP_TIMEOUT)));
+    let (socket, _) = select_ok(attempts).await?;
     let director = socket.get_ref().get_ref().peer_addr()?;
     Ok((Channel::WebSocket(Box::new(socket)), director))
 }

@@ -20,6 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use trackmesh_host_core::MAX_DATAGRAM_BYTES;
 use trackmesh_protocol::ids::HostId;
+use trackmesh_support::connect_tcp_stream;
 use trackmesh_support::tls::create_channel_binding_client_config;
 
 use super::TunnelEvent;
@@ -41,8 +42,7 @@ pub async fn connect_tunnel(
     host: HostId,
     key: &hmac::Key,
 ) -> anyhow::Result<Tunnel> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
+    let stream = connect_tcp_stream(address).await?;
     let connector = TlsConnector::from(Arc::new(create_channel_binding_client_config()));
     let stream = connector.connect(address.ip().into(), stream).await?;
     let [client_binding, server_binding] = export_bindings(stream.get_ref().1)?;
