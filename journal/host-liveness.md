@@ -1,8 +1,7 @@
 # Deciding that a host is down
 
 Media flows without directors, so a lost control connection says nothing about a host. A wrong "down"
-removes working routes, while a late one only delays protection, because hosts repair by themselves.
-The rule therefore errs toward "up".
+moves working edges, while a late one only delays protection, because hosts repair by themselves.
 
 The starting rule was a majority of the neighbors' link reports. These cases break it. They were found
 by reasoning, and `crates/director-core/src/leader/tests/liveness.rs` runs them on a virtual clock.
@@ -30,6 +29,8 @@ although they might still be running.
 
 ## Hearing of it late
 
+[Dormant routes](#dormant-routes) replaced the mechanisms of this section and the next.
+
 A host with a slow director connection can recover before it receives the withdrawal of its routes. Its tracks then stopped again, for as
 long as it had been down. These options were compared by reasoning:
 
@@ -50,6 +51,65 @@ A brief outage now gives a host the grace period of a stalled one. In the simula
 just before all directors crashed for 5 s. Release 0.1.2 froze for 4.2 to 4.5 s on 10 of 10 seeds, and 0.1.3 on none.
 A first or a longer pause at that moment still costs the host its routes until the directors return, as a restart does. A grace period for
 every host would only narrow that case, and would delay each replanning by 250 ms.
+
+## Dormant routes
+
+In 0.1.3, "down" withdrew a host's own tracks and subscriptions, so a false verdict stopped healthy media: for the round trip to the
+director, or for a whole director outage. A grace period, two pause predictors, a flag on the wire and prolonged routes each narrowed that.
+Now the verdict removes only relay and backup duties, and all of them are deleted. These options were compared by reasoning:
+
+| Option for the routes of a down host | Consequence |
+|---|---|
+| Keep and charge them | Its own uplink is gone but its demand stays, so near capacity the orphans lose their backups or are shed |
+| Keep them uncharged and unmarked | On its return, a leaf without a backup outranks planned children at a full parent |
+| Keep them for 10 s | A host that returns later during an outage stays frozen |
+| Append them after planning, marked, until the incarnation ends | Chosen. The search does not see them, and suppliers admit them last |
+
+One dormant copy is not free: that to a relay node, which is present although its private child is not. Such a node releases its copy
+every 100 ms, which costs its child about half a second on its return.
+
+Simulator, with sums over the seeds:
+
+| Scenario, seeds | Metric | 0.1.3 | Dormant routes |
+|---|---|---|---|
+| 5 of 10 uplinks stall for 3% of 30 s, 10 | Missed frames | 9,005 | 56 |
+| `stalls`, 8 | Missed frames; longest freeze | 371; 733 ms | 262; 467 ms |
+| `heavy`, 8 | Missed frames; median protection restore | 0; 367 ms | 0; 397 ms |
+| `stampede`, 6 | The same | 0; 162 ms | 0; 161 ms |
+| `overload`, 4 | Missed frames; shed subscriptions | 20; 913 | 19; 914 |
+
+The 56 frames do not come from verdicts. Without changes and edits, those stalls cost 44 frames with directors and 57 without any.
+The traced ones met consecutive stalls of one uplink.
+
+## Outage timers
+
+A link outage was hidden from the planner for 200, 500 or 1,000 ms. One timer does not suffice:
+
+| Timer | Missed frames, 20 cut links among 10 hosts | Runs that report a false `shed`, hang among 40 hosts |
+|---|---|---|
+| Three timers | 77 | 0 of 12 |
+| 200 ms | 77 | 2 of 12 |
+| 500 ms | 117 | 0 of 6, including those two; but a failed host's children can report it 600 ms before its other peers |
+| 1,000 ms | 178 | Not run |
+
+Two remain: 200 ms if both ends have lost only each other, and otherwise 1 s.
+
+## The return near capacity
+
+At a demand of 0.8, a returned host sometimes left a subscription shed for good. Its subscriptions passed admission as new ones, into trees
+that had changed meanwhile. With four to eight copies an uplink, the search often misses the packing with all backups that existed before.
+The table counts planner histories of 6 to 12 hosts that began without a degradation, in which one host fails and returns:
+
+| Rule for subscriptions that a failure stopped | Ends with `shed` | Ends with `unprotected` |
+|---|---|---|
+| Admit them as new | 72 of 324 | 1 |
+| First place them without a backup | 76 | 10 |
+| First place them like orphans, also on reserves | 10 | 173 |
+| Do that only after admission has failed | 13 | 55 |
+| Also move one child of a full parent like an orphan | 6 | 62 |
+| Also cover the video that the returned host's audio preempts (chosen) | 0 of 951 | 187 |
+
+The first guess for the last six was a move that the search missed. The two that were traced had been preempted by audio.
 
 ## A wrong guess
 

@@ -27,10 +27,16 @@ impl Draft<'_> {
         let unserved_count = unserved.len();
         unserved.retain_mut(|entry| {
             let Some((stream, host)) = self.find_resumable_node(entry) else { return true };
-            let is_placed = self.insert_resumed_node(stream, host)
-                || self.insert_resumed_node_after_move(stream, host);
-            // The prepared edit withholds capacity, so the run after its retirement decides.
-            if self.has_prepared_edit {
+            // A subscription that this run has stopped waits for its edge to retire. Putting it
+            // back at once would give the reserve to the subscription that preempted it.
+            let is_running = self.streams[self.find_renditions(entry.track)]
+                .iter()
+                .any(|stream| stream.find_committed_node(host).is_some());
+            let is_placed = !is_running
+                && (self.insert_resumed_node(stream, host)
+                    || self.insert_resumed_node_after_move(stream, host));
+            // A prepared edit withholds capacity, so the run after its retirement decides.
+            if is_running || self.has_prepared_edit {
                 entry.cause = RouteTransition;
             }
             !is_placed
@@ -62,6 +68,7 @@ impl Draft<'_> {
         self.input.plan.degradations.iter().any(|entry| {
             let track = self.input.manifest.tracks.get(&entry.track);
             entry.awaits_resumption
+                && entry.state != Shed
                 && self.is_up(entry.host)
                 && track.is_some_and(|track| self.is_up(track.publisher))
         })

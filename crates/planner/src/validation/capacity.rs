@@ -13,9 +13,9 @@ use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::PlanViolation;
 use super::routes::{find_parent, is_host_up};
-use crate::PlanInput;
 use crate::budget::{compute_budget_bps, get_uplink_bps};
 use crate::host_load::{FailureLoads, compute_failure_loads};
+use crate::{PlanInput, find_degradation};
 
 /// The share of the uplink estimate up to which hosts admit repairs.
 const LIMIT_PERCENT: u64 = 97;
@@ -62,16 +62,19 @@ fn compare_loads(
     Ok(())
 }
 
-/// Returns the bitrate of the running receivers and relay nodes that `delta` moves below `host`.
+/// Returns the bitrate of the running or resumed receivers and the relay nodes that `delta` moves
+/// below `host`.
 fn sum_adopted_bps(input: &PlanInput, delta: &PlanDelta, host: HostId) -> u64 {
-    let adopted_bps = delta.routes.iter().filter_map(|route| {
-        let old_route = &input.plan.streams.get(&route.stream)?.current;
+    let adopted_bps = delta.routes.iter().map(|route| {
+        let old_route = input.plan.streams.get(&route.stream).map(|routes| &routes.current);
         let adopted = route.nodes.iter().filter(|node| {
-            let was_receiver = !node.subscriber || old_route.find_index(node.host).is_some();
+            let is_resumed = find_degradation(input.plan, route.stream.track, node.host)
+                .is_some_and(|entry| entry.awaits_resumption);
+            let old_parent = old_route.and_then(|old| find_parent(old, node.host));
             find_parent(route, node.host) == Some(host)
-                && find_parent(old_route, node.host).map_or(was_receiver, |old| old != host)
+                && old_parent.map_or(!node.subscriber || is_resumed, |old| old != host)
         });
-        Some(adopted.count() as u64 * route.wire_bitrate_bps())
+        adopted.count() as u64 * route.wire_bitrate_bps()
     });
     adopted_bps.sum()
 }
