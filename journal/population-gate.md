@@ -1,0 +1,47 @@
+# Gating distributions instead of seeds
+
+## Problem
+
+The tests of 0.1.3 failed at a freeze of 2 s, while repair and estimation were tuned for tenths of that. No test ran the reference load.
+The generators behind most rules were not committed, and stored seeds are weak tests, because any change reshuffles which seeds fail.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Exact stored results | Every change to timing differs, so the file would be updated without being read |
+| A limit on the mean or the worst seed | Missed frames are 0 in most seeds and heavy-tailed: the median of `weak-publishers` is 0, its mean 10 and its maximum 126. A limit is either met by luck or loose |
+| A paired test alone | Its smallest p-value is 2^-n, so the 5 seeds that CI can afford could never be significant |
+| An unpaired test alone | The topology of a seed dominates delay: video p50 of `global-paths` is 72 to 113 ms. An 8% shift of every seed disappears in such a spread |
+| Both, as permutation tests on ranks | Chosen. 5 seeds against 30 stored ones can reach 6e-6, and ranks allow ties and an infinite percentile |
+
+Each run is a `lab run --json` process, because that is all that older commits offer, and a release build aborts on a panic.
+
+A run of 40 hosts took about 40 CPU-s on a loaded machine, and one of 12 hosts with the same demand ratio about 1. So all other populations are small,
+and CI runs one seed of the reference load, which its own gates judge.
+
+## What the mutations showed
+
+The first populations **passed without backups**. Orphans search the route for another supplier, and with 12 equal hosts that is nearly as fast:
+1 frame was missed in 12 seeds of `repair-without-directors`. Backups matter when one host has many dependents. Of three such scenarios, on 8 seeds:
+
+| 16 hosts, of which one is fast | Seeds with a missed frame: with backups; without | Longest delivery gap, ms |
+|---|---|---|
+| Uplinks of 10.5 Mbps | 2; 7 | 227-401; 277-810 |
+| 12 Mbps (chosen) | 0; 8 | 214-258; 343-505 |
+| 11 Mbps, up to 70 ms one way | 6; 8 | 240-576; 556-893 |
+
+That also added the delivery gap to the metrics, since it shows a slower repair in runs that miss nothing.
+
+A mutation is a text replacement in a copy of the source. A patch file would break on any change to its context, and a switch would ship in the product.
+
+## Exclusions of the checker
+
+| Exclusion | Decision |
+|---|---|
+| A slow or cut director connection delays changes without limit | Deleted while any neighbor has a director |
+| A failed link between publisher and subscriber excuses the subscription | Only while no third host reaches both. The first version also counted hosts outside the route during a director outage; 5 of 800 schedules showed that only a director can add one |
+| All shed video is excused | The built-in scenarios state how much must remain, and every run must expect 5% of its video |
+| A restart during a director outage needed `exclude_fault_period` for all hosts | Only the new process waits, and a paused host does not |
+| A staged or just saved subscription waits for a director | Kept: no host can plan a route |
+| A failed host's own tracks and subscriptions | Kept |
