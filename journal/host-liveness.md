@@ -107,9 +107,11 @@ The table counts planner histories of 6 to 12 hosts that began without a degrada
 | First place them like orphans, also on reserves | 10 | 173 |
 | Do that only after admission has failed | 13 | 55 |
 | Also move one child of a full parent like an orphan | 6 | 62 |
-| Also cover the video that the returned host's audio preempts (chosen) | 0 of 951 | 187 |
+| Also cover the video that the returned host's audio preempts | 0 of 951 | 187 |
+| Also wait while anything else is staged (chosen) | 0 of 951 | 139 |
 
 The first guess for the last six was a move that the search missed. The two that were traced had been preempted by audio.
+Without the wait, one of about 3,600 random histories never settled: each run preempted the subscriptions that the previous one had resumed.
 
 ## A wrong guess
 

@@ -24,6 +24,8 @@ impl Draft<'_> {
         if !self.may_fit {
             return;
         }
+        // Capacity that admission has just preempted or withheld must reach its subscription first.
+        let is_postponed = self.has_prepared_edit || self.has_staged_node();
         let unserved_count = unserved.len();
         unserved.retain_mut(|entry| {
             let Some((stream, host)) = self.find_resumable_node(entry) else { return true };
@@ -32,13 +34,12 @@ impl Draft<'_> {
             let is_running = self.streams[self.find_renditions(entry.track)]
                 .iter()
                 .any(|stream| stream.find_committed_node(host).is_some());
-            let is_placed = !is_running
-                && (self.insert_resumed_node(stream, host)
-                    || self.insert_resumed_node_after_move(stream, host));
-            // A prepared edit withholds capacity, so the run after its retirement decides.
-            if is_running || self.has_prepared_edit {
+            if is_running || is_postponed {
                 entry.cause = RouteTransition;
+                return true;
             }
+            let is_placed = self.insert_resumed_node(stream, host)
+                || self.insert_resumed_node_after_move(stream, host);
             !is_placed
         });
         if unserved.len() < unserved_count {
