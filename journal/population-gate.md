@@ -33,6 +33,9 @@ The first populations **passed without backups**. Orphans search the route for a
 
 That also added the delivery gap to the metrics, since it shows a slower repair in runs that miss nothing.
 
+The first `returning-relay` **passed without the subscribers' fences**: its partition ended before the verdict, so the blank was refused as too late.
+Both fence scenarios now require an `indeterminate` verdict. Without that fence, 105 to 149 deliveries of a run lack the blank.
+
 A mutation is a text replacement in a copy of the source. A patch file would break on any change to its context, and a switch would ship in the product.
 
 ## Exclusions of the checker
