@@ -21,9 +21,25 @@ the reader's own receive buffer.
 
 A frame without `timestamp_us` is stamped on arrival. The first version would therefore have
 published, as new, every frame that an encoder wrote while the host process was stopped. Requiring
-timestamps would break the simplest clients. Instead, a timer that is over 250 ms late marks a pause,
-and frames without a timestamp are withheld for the next 100 ms while the backlog drains. Frames with
-a timestamp are unaffected.
+timestamps would break the simplest clients. Release 0.1.3 took a timer that was over 250 ms late
+as a pause, and withheld such frames for the next 100 ms. Shorter pauses went unnoticed, and their frames counted as new.
+
+| Option | Consequence |
+|---|---|
+| Kernel receive timestamps | TCP gives one for each read, not each message, and not on every platform |
+| Each connection polls a timer, to know when its socket was last empty | About 250 wake-ups a second for each stream, also without a stall |
+| Backdate the timestamp | A backlog would share one timestamp, and a frame captured after a `blank` could precede its target |
+| The driver marks every connection when its own timer is 3 ms late | Chosen. Until its socket is found empty, a frame's age counts from the driver's previous run |
+
+Six processes on loopback; the publisher was paused 45 times for 240 ms, with 4 ms or 300 ms between pauses. One run each:
+
+| | Frames delivered | Oldest | Greatest excess over `delay_us` |
+|---|---|---|---|
+| 0.1.3 | 1,373 | 619 ms | 256 ms |
+| Chosen | 926 | 382 ms | 18 ms |
+
+The age is an upper bound, so a frame written at the end of a pause is dropped like one written at its start. Frames with a
+timestamp in the past keep their exact age.
 
 ## Connection attempts to the directors
 

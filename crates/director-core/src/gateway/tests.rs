@@ -4,13 +4,13 @@ mod proxy;
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::DirectorMessage::*;
-use trackmesh_protocol::control::{Hello, Rejection, SessionUpdate};
+use trackmesh_protocol::control::{Hello, HostMessage, Rejection, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::keys::Secret;
 
 use super::*;
-use crate::Action;
 use crate::test_harness::*;
+use crate::{Action, EditTarget};
 
 #[test]
 fn join_fences_the_earlier_incarnation_and_a_duplicate_join_fences_none() {
@@ -25,6 +25,29 @@ fn join_fences_the_earlier_incarnation_and_a_duplicate_join_fences_none() {
     }
     assert_eq!(replica.connect_host(&resume).err(), Some(fenced.clone()));
     assert_eq!(replica.drain_messages(&mut first), [Rejected(fenced)]);
+}
+
+#[test]
+fn distant_edits_wait_for_the_publishers_answer_and_a_near_one_does_not() {
+    let mut replica = Replica::new(1);
+    let mut connection = replica.connect_host(&create_join(0, 1)).unwrap();
+    replica.drain_messages(&mut connection);
+    let mut submit_edit = |connection: &mut HostConnection, offset_s: i64| {
+        let target = EditTarget::Offset(offset_s * SECOND_US as i64);
+        replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target).unwrap();
+        match &replica.drain_messages(connection)[..] {
+            [] => 0,
+            [Update { update: SessionUpdate::EditChanged(_), .. }] => 1,
+            [Update { update: SessionUpdate::EditsChanged(edits), .. }] => edits.len(),
+            messages => panic!("messages={messages:?}"),
+        }
+    };
+    let sent_counts =
+        [3600, 3600, 3600, 1, 3600].map(|offset_s| submit_edit(&mut connection, offset_s));
+    assert_eq!(sent_counts, [1, 0, 0, 3, 0]);
+    let report = HostMessage::Report(HostReport::EditsDecided(Vec::new()));
+    connection.handle_message(None, report, Default::default());
+    assert_eq!(submit_edit(&mut connection, 3600), 2);
 }
 
 #[test]

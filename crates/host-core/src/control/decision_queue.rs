@@ -9,27 +9,25 @@ use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::time::MonotonicTime;
 
 /// The headers of one report, and the acknowledgements of the two updates that go with it.
-const EXCHANGE_OVERHEAD_BITS: u64 = 8 * 250;
-/// That overhead takes at most this fraction of the uplink limit.
+const REPORT_OVERHEAD_BYTES: usize = 250;
+const DECISION_BYTES: usize = 24;
+/// Reports take at most this fraction of the uplink limit.
 const UPLINK_DIVISOR: u64 = 20;
-const BURST_REPORT_COUNT: u32 = 4;
-/// Keeps a report below the size that a director accepts.
-const MAX_DECISIONS_PER_REPORT: usize = 256;
+const BURST_BYTES: usize = 4 * REPORT_OVERHEAD_BYTES;
+const MAX_DECISIONS_PER_REPORT: usize = 64;
 
 pub(crate) struct DecisionQueue {
-    /// Has at most one entry for each edit that was pending since the last report.
+    /// Has at most one entry for each pending edit.
     decisions: BTreeMap<EditId, Verdict>,
-    interval: Duration,
+    rate_bps: u64,
     /// The time at which the whole burst is available again.
     replenished_at: MonotonicTime,
 }
 
 impl DecisionQueue {
     pub fn new(now: MonotonicTime, uplink_limit_bps: u64) -> Self {
-        let interval_us =
-            1_000_000 * EXCHANGE_OVERHEAD_BITS * UPLINK_DIVISOR / uplink_limit_bps.max(1);
-        let interval = Duration::from_micros(interval_us);
-        Self { decisions: BTreeMap::new(), interval, replenished_at: now }
+        let rate_bps = uplink_limit_bps.div_ceil(UPLINK_DIVISOR).max(1);
+        Self { decisions: BTreeMap::new(), rate_bps, replenished_at: now }
     }
 
     pub fn push_decision(&mut self, edit: EditId, verdict: Verdict) {
@@ -40,15 +38,23 @@ impl DecisionQueue {
         if self.decisions.is_empty() {
             return MonotonicTime::MAX;
         }
-        self.replenished_at - self.interval * (BURST_REPORT_COUNT - 1)
+        self.replenished_at - self.compute_send_time(BURST_BYTES)
     }
 
+    /// Takes the newest decisions first, so that a backlog does not delay the verdict of a `blank`.
     pub fn poll_report(&mut self, now: MonotonicTime) -> Option<HostReport> {
         if now < self.poll_timeout() {
             return None;
         }
-        self.replenished_at = now.max(self.replenished_at) + self.interval;
-        let decisions = std::iter::from_fn(|| self.decisions.pop_first());
-        Some(HostReport::EditsDecided(decisions.take(MAX_DECISIONS_PER_REPORT).collect()))
+        let decisions = std::iter::from_fn(|| self.decisions.pop_last());
+        let decisions = Vec::from_iter(decisions.take(MAX_DECISIONS_PER_REPORT));
+        let send_time =
+            self.compute_send_time(REPORT_OVERHEAD_BYTES + decisions.len() * DECISION_BYTES);
+        self.replenished_at = now.max(self.replenished_at) + send_time;
+        Some(HostReport::EditsDecided(decisions))
+    }
+
+    fn compute_send_time(&self, byte_count: usize) -> Duration {
+        Duration::from_micros(byte_count as u64 * 8_000_000 / self.rate_bps)
     }
 }

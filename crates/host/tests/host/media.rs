@@ -6,10 +6,14 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio_tungstenite::tungstenite::Message;
 use trackmesh_host::{FrameReader, Publisher};
 use trackmesh_protocol::api::PublisherMessage;
+use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::{
-    FrameMetadata, PublishMetadata, decode_frame_message, encode_frame_message,
+    FrameMetadata, PublishMetadata, TrackEdits, decode_frame_message, encode_frame_message,
 };
+use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::fixture::*;
 
@@ -192,6 +196,40 @@ async fn a_repeated_invalid_frame_gets_one_error_and_keeps_the_connection() {
         encoder.send(message.clone()).await.unwrap();
         encoder.send(message).await.unwrap();
         assert_eq!(read_error_code(&mut encoder).await, expected_code);
+    }
+}
+
+#[tokio::test]
+async fn readers_get_thousands_of_edits_without_a_frame_and_on_frames_in_full_or_merged() {
+    let director = MockDirector::bind().await;
+    let alice = TestHost::start(director.build_options("alice")).await;
+    let alice_connection = director.accept_host().await;
+    let bob = TestHost::start(director.build_options("bob")).await;
+    let bob_connection = director.accept_host().await;
+    let mut snapshot = build_snapshot(&[&alice_connection, &bob_connection]);
+    let (track, target) = (snapshot.routes[0].stream.track, SessionTimestamp(0));
+    snapshot.edits.extend((1..=3000).map(|id| Edit {
+        id: EditId(id),
+        track,
+        incarnation: Incarnation(1),
+        target: Some(target),
+        operation: EditOperation::Crop(Region::default()),
+        verdict: Verdict::Accepted { target },
+    }));
+    for mut connection in [alice_connection, bob_connection] {
+        connection.admit_host(snapshot.clone()).await;
+        tokio::spawn(connection.collect_reports());
+    }
+    for host in [&alice, &bob] {
+        let message =
+            read_message(&mut host.open_socket("/v1/edits?track=alice/camera").await).await;
+        let TrackEdits { track, edits } = serde_json::from_slice(&message).unwrap();
+        assert_eq!((&*track, edits.len()), ("alice/camera", 65));
+    }
+    let _replies = start_encoder(alice.open_socket(PUBLISH_PATH).await, true);
+    for (path, expected_count) in [("/v1/frames", 3000), ("/v1/frames?edits=merged", 65)] {
+        let frame = read_frame(&mut bob.open_socket(path).await).await;
+        assert_eq!(frame.edits.len(), expected_count, "path={path}");
     }
 }
 
