@@ -15,7 +15,7 @@ use trackmesh_checker::{Report, Rule};
 pub use self::schedule::generate_schedule;
 use crate::scenario::{Overrides, Scenario};
 use crate::simulator::{LATE_DELIVERY_TOLERANCE_MS, Simulation};
-use crate::workload::DRAIN_US;
+use crate::workload::{DRAIN_US, Workload};
 
 #[derive(Debug, Default, Serialize)]
 pub struct CampaignReport {
@@ -65,14 +65,20 @@ fn run_schedule_in_thread(seed: u64) -> Result<ScheduleResult> {
         .map_err(|_| anyhow!("a node panicked"))?
 }
 
-fn run_schedule(seed: u64, schedule: &str) -> Result<ScheduleResult> {
+fn expand_schedule(seed: u64, schedule: &str) -> Result<Workload> {
     let scenario = Scenario::parse_toml(&format!("seed-{seed}"), schedule)?;
     let mut workload = scenario.expand(seed, &Overrides::default())?;
     workload.criteria.late_delivery_tolerance_ms = LATE_DELIVERY_TOLERANCE_MS;
+    Ok(workload)
+}
+
+fn run_schedule(seed: u64, schedule: &str) -> Result<ScheduleResult> {
+    let workload = expand_schedule(seed, schedule)?;
     let mut simulation = Simulation::new(&workload, None)?;
     let recording = simulation.run_until(workload.end_us + DRAIN_US)?;
     let report = trackmesh_checker::check(&recording, &workload.criteria);
-    let mut coverage = coverage::list_coverage(&recording, &report);
+    let mut coverage = coverage::list_run_coverage(&recording, &report);
+    coverage.extend(coverage::list_schedule_coverage(&workload));
     coverage.extend(simulation.list_repair_coverage());
     Ok(ScheduleResult { report, coverage })
 }
@@ -103,7 +109,8 @@ impl fmt::Display for CampaignReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Coverage (schedules)")?;
         for (label, count) in &self.coverage {
-            writeln!(formatter, "  {label:<44}{count:>10}")?;
+            let percent = 100.0 * *count as f64 / self.schedule_count as f64;
+            writeln!(formatter, "  {label:<44}{count:>10}{percent:>7.1}%")?;
         }
         writeln!(formatter, "\nChecks")?;
         for (rule, count) in &self.check_counts {
