@@ -1,64 +1,100 @@
 use std::fs;
+use std::path::PathBuf;
 
 use super::*;
 
-fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> CampaignReport {
-    let report = run_campaign(seeds, thread::available_parallelism().unwrap(), |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-    report
+/// Limit the run time of `stored_schedules_pass`. To add a schedule beyond them, delete one.
+const MAX_STORED_COUNT: usize = 96;
+const MAX_STORED_SECONDS: i64 = 1400;
+
+fn get_stored_directory() -> PathBuf {
+    concat!(env!("CARGO_MANIFEST_DIR"), "/src/campaign/stored-schedules").into()
+}
+
+/// Returns the name, seed and text of each stored schedule. A file is named `CAUSE-SEED.toml`.
+fn read_stored_schedules() -> Vec<(String, u64, String)> {
+    let paths = fs::read_dir(get_stored_directory()).unwrap().map(|entry| entry.unwrap().path());
+    let read_schedule = |path: PathBuf| {
+        let name = path.file_stem().unwrap().to_string_lossy().into_owned();
+        let seed = name.rsplit('-').next().unwrap().parse().unwrap();
+        (name, seed, fs::read_to_string(path).unwrap())
+    };
+    paths.map(read_schedule).collect()
 }
 
 #[test]
 fn first_seeds_pass_and_exercise_repair_and_shedding() {
-    let report = assert_seeds_pass(1..=60);
+    let report = run_campaign(1..=100, thread::available_parallelism().unwrap(), |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
     let count_labels =
         |prefix| report.coverage.keys().filter(|label| label.starts_with(prefix)).count();
-    let counts = ["fault:", "repair:", "plan:", "edit:", "change:"].map(count_labels);
-    assert_eq!(counts, [24, 5, 4, 4, 1], "{report}");
+    let counts = ["repair:", "plan:", "edit:", "change:", "checked:"].map(count_labels);
+    assert_eq!(counts, [5, 4, 5, 2, 4], "{report}");
 }
 
 #[test]
-fn seeds_that_once_failed_pass() {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
-    assert!(assert_seeds_pass(seeds).schedule_count > 0);
-}
-
-#[test]
-fn schedules_with_a_rolled_back_majority_pass() {
-    let seeds = (1..=8).map(|index| index * schedule::MAJORITY_ROLLBACK_PERIOD);
-    for seed in seeds.clone() {
-        let schedule = generate_schedule(seed);
-        let replica_count = if schedule.contains("replica_count = 3") { 3 } else { 5 };
-        let rollback_count = schedule.matches("director_disk_rollback").count();
-        assert!(2 * rollback_count > replica_count, "{schedule}");
+fn schedules_cover_every_fault_kind_and_repair_without_directors() {
+    let mut counts = BTreeMap::<_, u32>::new();
+    for seed in 1..=1000 {
+        let workload = expand_schedule(seed, &generate_schedule(seed)).unwrap();
+        for label in coverage::list_schedule_coverage(&workload) {
+            *counts.entry(label).or_default() += 1;
+        }
     }
-    assert_seeds_pass(seeds);
+    for (label, min_count) in [
+        ("checked: freezes during the faults", 700),
+        ("checked: a failure of over 2 s", 400),
+        ("checked: repair without directors", 100),
+        ("checked: return without directors", 50),
+        ("change: host removed", 150),
+        ("edit: 1,000 or more", 20),
+    ] {
+        assert!(counts.get(label) >= Some(&min_count), "label={label:?} counts={counts:#?}");
+    }
+    let kinds = counts.iter().filter(|(label, count)| label.starts_with("fault:") && **count >= 10);
+    assert_eq!(kinds.count(), 29, "counts={counts:#?}");
+}
+
+#[test]
+fn stored_schedules_are_within_their_limits() {
+    let schedules = read_stored_schedules();
+    let workloads = schedules.iter().map(|(_, seed, text)| expand_schedule(*seed, text).unwrap());
+    let seconds = workloads.map(|workload| workload.end_us).sum::<i64>() / 1_000_000;
+    assert!((1..=MAX_STORED_COUNT).contains(&schedules.len()), "count={}", schedules.len());
+    assert!(seconds <= MAX_STORED_SECONDS, "seconds={seconds}");
+}
+
+#[test]
+fn stored_schedules_pass() {
+    let (schedules, failures) = (Mutex::new(read_stored_schedules()), Mutex::new(Vec::new()));
+    let take_schedule = || schedules.lock().pop();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| {
+                while let Some((name, seed, text)) = take_schedule() {
+                    let report = run_schedule(seed, &text).unwrap().report;
+                    failures.lock().extend(
+                        report.violations.first().map(|first| format!("{name}: {first:?}")),
+                    );
+                }
+            });
+        }
+    });
+    assert_eq!(failures.into_inner(), Vec::<String>::new());
 }
 
 /// Each schedule has one `drop_media` fault next to a publisher whose repairs fill its uplink.
 #[test]
 fn a_repair_on_a_full_uplink_passes_at_any_fault_time() {
     for (seed, start_ms) in [(58754, 2725), (41381, 1973)] {
-        let (schedule, start) = (generate_schedule(seed), format!("at = \"{start_ms}ms\""));
+        let path = get_stored_directory().join(format!("repair-on-full-uplink-{seed}.toml"));
+        let (schedule, start) =
+            (fs::read_to_string(path).unwrap(), format!("at = \"{start_ms}ms\""));
         assert_eq!(schedule.matches(&start).count(), 1, "seed={seed}");
         for shift_ms in [-90, -45, 45, 90, 130] {
             let shifted = schedule.replace(&start, &format!("at = \"{}ms\"", start_ms + shift_ms));
             let report = run_schedule(seed, &shifted).unwrap().report;
             assert!(report.passed, "seed={seed} shift_ms={shift_ms}\n{report}");
         }
-    }
-}
-
-/// These schedules come from a generator that was narrowed to slow uplinks. A file's name is its seed.
-#[test]
-fn stored_schedules_that_once_failed_pass() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/src/campaign/fixed-schedules");
-    let paths = Vec::from_iter(fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
-    assert!(!paths.is_empty());
-    for path in paths {
-        let seed = path.file_stem().unwrap().to_string_lossy().parse().unwrap();
-        let report = run_schedule(seed, &fs::read_to_string(&path).unwrap()).unwrap().report;
-        assert!(report.passed, "seed={seed}\n{report}");
     }
 }
