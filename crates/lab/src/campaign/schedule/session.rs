@@ -57,6 +57,8 @@ pub(super) fn draw_session(random: &mut Random, class: ScheduleClass, demand_rat
     if class == ScheduleClass::Restore {
         // No promise covers the edits and removals that a restore discards.
         session["generator"]["edit_interval"] = "0s".into();
+        session["generator"]["change_interval"] = "0s".into();
+        session["changes"] = draw_repeatable_changes(random).into();
         return session;
     }
     if random.random_bool(0.2) {
@@ -86,6 +88,19 @@ fn draw_track_changes(random: &mut Random) -> Vec<Value> {
         json!({ "at": format_duration(time_ms), "operations": operations })
     };
     changes.map(schedule_change).into()
+}
+
+/// Subscribes and unsubscribes three hosts in turn. Each change is also valid after a restore.
+fn draw_repeatable_changes(random: &mut Random) -> Vec<Value> {
+    let interval_ms = random.draw_log_uniform(200..2000);
+    let create_change = |index: u64| {
+        let host = format!("host-{:02}", 3 + index % 3);
+        let create_operation = |op| json!({ "op": op, "host": host, "track": "host-00/extra" });
+        let names = &["subscribe", "unsubscribe"][..1 + (index / 3 % 2) as usize];
+        let operations = Vec::from_iter(names.iter().map(create_operation));
+        json!({ "at": format_duration(index * interval_ms), "operations": operations })
+    };
+    (0..(FAULT_PERIOD_MS + 2000) / interval_ms).map(create_change).collect()
 }
 
 /// Adds a host that subscribes, relays and publishes, and removes it while faults may last.
