@@ -19,8 +19,10 @@ const MAX_FITTING_DEMAND_RATIO: f64 = 0.7;
 /// One video copy takes up to 40% of an overloaded uplink, so rounding and reserves cost much.
 const MIN_DEMAND_RATIO_AFTER_SHEDDING: f64 = 0.5;
 const UPLINK_QUEUE_MS: u64 = 100;
-/// Every fault has ended by this time.
+/// Every fault has ended this long after the first can start.
 const FAULT_PERIOD_MS: u64 = 8000;
+/// The faults of some schedules start this late, when one track has 2,000 edits.
+const LONG_EDIT_LIST_MS: u64 = 40_000;
 const RECOVERY_MS: u64 = 5000;
 /// How long the recovered session is checked.
 const OBSERVATION_MS: u64 = 2500;
@@ -77,16 +79,21 @@ pub fn generate_schedule(seed: u64) -> String {
     let classes = CLASS_WEIGHTS.choose_weighted(random, |(_, weight)| *weight);
     let (class, _) = *classes.expect("the weights are positive");
     let replica_count = if random.random_bool(0.3) { 5 } else { 3 };
-    let (faults, end_ms) = FaultGenerator::new(random, replica_count).draw_faults(class);
+    let has_edit_list = class != ScheduleClass::Restore && random.random_bool(0.12);
+    let start_ms = if has_edit_list && random.random_bool(0.2) { LONG_EDIT_LIST_MS } else { 0 };
+    let (faults, end_ms) = FaultGenerator::new(random, replica_count, start_ms).draw_faults(class);
     let demand_ratio = random.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
     let scenario = json!({
         "warm_up": "1s",
-        "duration": format_duration(end_ms.max(FAULT_PERIOD_MS / 2) + RECOVERY_MS + OBSERVATION_MS),
+        "duration": format_duration(start_ms + end_ms.max(FAULT_PERIOD_MS / 2) + RECOVERY_MS + OBSERVATION_MS),
         "replica_count": replica_count,
         "criteria": build_criteria(class, &faults, demand_ratio),
         "faults": faults,
     });
-    let session = session::draw_session(random, class, demand_ratio);
+    let mut session = session::draw_session(random, class, demand_ratio);
+    if has_edit_list {
+        session::add_edit_list(random, &mut session, start_ms);
+    }
     format!(
         "# Run with: trackmesh lab run FILE --engine sim --seed {seed}\n{}\n[[sessions]]\n{}",
         format_table(&scenario),

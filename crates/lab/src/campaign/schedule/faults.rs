@@ -21,6 +21,8 @@ fn loses_synced_data(kind: &Value) -> bool {
 pub(super) struct FaultGenerator<'a> {
     random: &'a mut Random,
     replica_count: u64,
+    /// The scenario's time from which all other times here count.
+    origin_ms: u64,
     faults: Vec<Value>,
     last_fault_end_ms: u64,
     /// When every replica has recovered from the director faults that were drawn so far.
@@ -30,10 +32,11 @@ pub(super) struct FaultGenerator<'a> {
 }
 
 impl<'a> FaultGenerator<'a> {
-    pub fn new(random: &'a mut Random, replica_count: u64) -> Self {
+    pub fn new(random: &'a mut Random, replica_count: u64, origin_ms: u64) -> Self {
         Self {
             random,
             replica_count,
+            origin_ms,
             faults: Vec::new(),
             last_fault_end_ms: 0,
             catch_up_end_ms: 0,
@@ -227,7 +230,7 @@ impl<'a> FaultGenerator<'a> {
     }
 
     fn add_fault(&mut self, mut fault: Value, start_ms: u64, duration_ms: u64) {
-        fault["at"] = format_duration(start_ms).into();
+        fault["at"] = format_duration(self.origin_ms + start_ms).into();
         fault["duration"] = format_duration(duration_ms).into();
         self.faults.push(fault);
         self.last_fault_end_ms = self.last_fault_end_ms.max(start_ms + duration_ms);

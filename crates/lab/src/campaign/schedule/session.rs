@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use super::{Draw, FAULT_PERIOD_MS, ScheduleClass, format_duration};
 use crate::random::Random;
 
+const EDIT_LIST_INTERVAL_MS: u64 = 20;
 const VIDEO_BITRATE_BPS: u64 = 300_000;
 const AUDIO_BITRATE_BPS: u64 = 32_000;
 const VIDEO_SUBSCRIPTION_COUNT: u64 = 4;
@@ -64,9 +65,6 @@ pub(super) fn draw_session(random: &mut Random, class: ScheduleClass, demand_rat
     if random.random_bool(0.2) {
         add_removed_host(random, &mut session, uplink_bps as u64);
     }
-    if random.random_bool(0.1) {
-        add_edit_list(random, &mut session);
-    }
     session
 }
 
@@ -115,22 +113,20 @@ fn add_removed_host(random: &mut Random, session: &mut Value, uplink_bps: u64) {
     session["changes"].as_array_mut().expect("changes is a list").push(change);
 }
 
-/// Adds a track with a fader that moves 50 times a second, or with thousands of scheduled edits.
-fn add_edit_list(random: &mut Random, session: &mut Value) {
+/// Adds a track that gets 50 uncleared edits a second until some time after `start_ms`.
+pub(super) fn add_edit_list(random: &mut Random, session: &mut Value, start_ms: u64) {
     let track = "host-01/music";
     session["tracks"][track] = create_small_track();
     for host in ["host-00", "host-04", "host-05"] {
         session["subscriptions"][host] = json!([track]);
     }
-    let (interval_ms, offset_ms) =
-        random.choose_value(&[(20, 300), (20, 3_600_000), (2, 3_600_000)]);
     session["edits"] = json!([{
         "at": "0s",
         "track": track,
         "operation": { "type": "gain", "gain_db": -0.1 },
-        "offset_ms": offset_ms,
-        "count": random.random_range(FAULT_PERIOD_MS / 2..FAULT_PERIOD_MS) / interval_ms,
-        "interval": format_duration(interval_ms),
+        "offset_ms": random.choose_value(&[300, 3_600_000]),
+        "count": (start_ms + random.random_range(FAULT_PERIOD_MS / 2..FAULT_PERIOD_MS)) / EDIT_LIST_INTERVAL_MS,
+        "interval": format_duration(EDIT_LIST_INTERVAL_MS),
     }]);
 }
 
