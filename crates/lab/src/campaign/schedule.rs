@@ -26,7 +26,7 @@ const LONG_EDIT_LIST_MS: u64 = 40_000;
 const RECOVERY_MS: u64 = 5000;
 /// How long the recovered session is checked.
 const OBSERVATION_MS: u64 = 2500;
-/// The limit for a protected subscription in a `SingleFailure` schedule.
+/// The limit for a protected subscription after one host failure, if the demand fits.
 const MAX_PROTECTED_FREEZE_MS: u64 = 500;
 
 /// Decides which faults are drawn, and what is checked while they last.
@@ -79,10 +79,11 @@ pub fn generate_schedule(seed: u64) -> String {
     let classes = CLASS_WEIGHTS.choose_weighted(random, |(_, weight)| *weight);
     let (class, _) = *classes.expect("the weights are positive");
     let replica_count = if random.random_bool(0.3) { 5 } else { 3 };
+    let demand_ratio = random.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
     let has_edit_list = class != ScheduleClass::Restore && random.random_bool(0.12);
     let start_ms = if has_edit_list && random.random_bool(0.2) { LONG_EDIT_LIST_MS } else { 0 };
-    let (faults, end_ms) = FaultGenerator::new(random, replica_count, start_ms).draw_faults(class);
-    let demand_ratio = random.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
+    let (faults, end_ms) = FaultGenerator::new(random, replica_count, start_ms)
+        .draw_faults(class, demand_ratio > REFERENCE_DEMAND_RATIO);
     let scenario = json!({
         "warm_up": "1s",
         "duration": format_duration(start_ms + end_ms.max(FAULT_PERIOD_MS / 2) + RECOVERY_MS + OBSERVATION_MS),
@@ -130,7 +131,9 @@ fn build_criteria(class: ScheduleClass, faults: &[Value], demand_ratio: f64) -> 
         if allow_shedding { MIN_DEMAND_RATIO_AFTER_SHEDDING } else { MAX_FITTING_DEMAND_RATIO };
     // Admission keeps saturation too short for the 100 ms of excess that P6 tolerates.
     let mut gates = vec![json!({ "metric": "max_uplink_utilization", "max": 1.0 })];
-    if class == ScheduleClass::SingleFailure {
+    // A plan has backups for failed hosts, but none for a publisher's link.
+    let has_link_failure = faults.iter().any(|fault| !fault["peer"].is_null());
+    if class == ScheduleClass::SingleFailure && !has_link_failure && !allow_shedding {
         gates.push(json!({ "metric": "max_protected_freeze_ms", "max": MAX_PROTECTED_FREEZE_MS }));
     }
     json!({

@@ -8,6 +8,7 @@ use crate::random::Random;
 
 /// This long after the last director fault, there is a leader and every replica has caught up.
 const CATCH_UP_MS: u64 = 1000;
+const MIN_FAILURE_START_MS: u64 = 1000;
 /// Exceeds the freeze limit of P3, so that the end of a fault cannot hide a failed repair.
 const MIN_LONG_DURATION_MS: u64 = 3000;
 /// The faults that make a replica unavailable at once, and keep its synced data.
@@ -45,11 +46,17 @@ impl<'a> FaultGenerator<'a> {
     }
 
     /// Returns the faults, and the time in milliseconds at which the last one ends.
-    pub fn draw_faults(mut self, class: ScheduleClass) -> (Vec<Value>, u64) {
+    pub fn draw_faults(mut self, class: ScheduleClass, is_overloaded: bool) -> (Vec<Value>, u64) {
         match class {
             ScheduleClass::SingleFailure => {
                 self.draw_single_failure();
-                self.draw_independent_director_fault();
+                // In overload, a plan gives a failed host's capacity away, and only a later plan
+                // returns it. See journal/fault-campaign.md.
+                self.draw_independent_director_fault(if is_overloaded {
+                    MIN_FAILURE_START_MS
+                } else {
+                    3500
+                });
                 self.draw_control_link_faults();
             }
             ScheduleClass::GroupPartition => self.draw_group_partition(),
@@ -77,14 +84,14 @@ impl<'a> FaultGenerator<'a> {
             0 => self.draw_link_failure(),
             _ => self.draw_host_failure(),
         };
-        let start_ms = self.random.random_range(1000..3000);
+        let start_ms = self.random.random_range(MIN_FAILURE_START_MS..3000);
         let duration_ms = self.draw_duration_ms(start_ms, 0.6);
         self.add_fault(fault, start_ms, duration_ms);
     }
 
-    /// The fault may start and end before, during or after any other one.
-    fn draw_independent_director_fault(&mut self) {
-        let start_ms = self.random.random_range(0..3500);
+    /// The times of the fault do not depend on those of any other one.
+    fn draw_independent_director_fault(&mut self, max_start_ms: u64) {
+        let start_ms = self.random.random_range(0..max_start_ms);
         match self.random.random_range(0..10) {
             0..6 => {
                 let outage = json!({ "kind": self.random.choose_value(&OUTAGE_KINDS), "victim": "all_replicas" });
@@ -116,7 +123,7 @@ impl<'a> FaultGenerator<'a> {
         let parent = json!({ "host": format!("host-{:02}", self.random.random_range(0..6)) });
         let mut victims = vec![parent.clone(), json!("child_of_previous")];
         victims.extend(self.draw_partitioned_replica());
-        let start_ms = self.random.random_range(1000..3000);
+        let start_ms = self.random.random_range(MIN_FAILURE_START_MS..3000);
         let duration_ms = self.draw_duration_ms(start_ms, 0.6);
         self.add_fault(json!({ "kind": "partition", "victims": victims }), start_ms, duration_ms);
         if self.random.random_bool(0.5) {
