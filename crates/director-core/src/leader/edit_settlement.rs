@@ -154,6 +154,17 @@ impl EditSettlement {
         if query_revision.is_none() && host != record.publisher {
             return None;
         }
+        // A subscriber also refuses for a frame of an earlier incarnation. If that one still ran,
+        // the frame does not show what the edit's own incarnation decided.
+        let is_exposed = |target| {
+            let exposures =
+                session.list_exposures(record.publisher, record.edit.incarnation, target);
+            exposures.iter().any(|exposure| exposure.host == host)
+        };
+        let verdict = match verdict {
+            Verdict::Refused(_) if record.edit.target.is_some_and(is_exposed) => Verdict::Pending,
+            verdict => verdict,
+        };
         if is_possible_decision(&record.edit, verdict) {
             let verdict = qualify_decision(now, session, hosts, record, verdict)?;
             return pending.propose_verdict(now, session, id, verdict);
