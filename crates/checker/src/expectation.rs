@@ -138,7 +138,11 @@ fn list_unreachable_periods(
     let publisher = run.get_track_declaration(track).publisher;
     let subtract_relays = |fault: Interval| {
         let routes = run.find_routes(run.hosts[&host].session, fault.start_us).iter();
-        let edges = routes.filter(|route| route.track == track).flat_map(|route| &route.edges);
+        // Each rendition has its own route, whose members hold only its frames.
+        let own_routes = routes.filter(|route| {
+            route.track == track && route.edges.iter().any(|edge| edge.child == host)
+        });
+        let edges = own_routes.flat_map(|route| &route.edges);
         let members: BTreeSet<_> = edges.map(|edge| edge.child).collect();
         let relayed_periods = run.hosts.values().flat_map(|relay| {
             let mut outages = propagation.list_peer_outages(host, relay.host);
