@@ -158,6 +158,46 @@ pub enum Event {
         host: HostIndex,
         peer: HostIndex,
     },
+    /// At any time: `change` sets the size at which a host draws a track; `None` if it no longer does.
+    SlotSizeChanged {
+        change: u32,
+        subscription: Subscription,
+        size: Option<PictureSize>,
+    },
+    /// At any time: the picture size of the delivered frames with this `rendition`.
+    RenditionDeclared {
+        track: TrackIndex,
+        rendition: u8,
+        size: PictureSize,
+    },
+    /// The payload that the receiver of a host's own broadcast read in the `interval_us` before this
+    /// record. Record each interval of at most 100 ms from the start of the broadcast.
+    BroadcastDelivered {
+        host: HostIndex,
+        interval_us: u32,
+        bytes: u64,
+        /// What the same flow delivered in the same conditions without the show.
+        reference_bytes: u64,
+    },
+    /// A process of `host` has found its own uplink limit, which replaces the declared one in P6.
+    UplinkLimitMeasured {
+        host: HostIndex,
+        limit_bps: u64,
+    },
+}
+
+/// In pixels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PictureSize {
+    pub width: u16,
+    pub height: u16,
+}
+
+impl PictureSize {
+    pub fn covers(self, other: Self) -> bool {
+        self.width >= other.width && self.height >= other.height
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +208,7 @@ pub struct HostDeclaration {
     pub relay_node: bool,
     /// False for a host that runs only the control protocol; it expects no frame.
     pub carries_media: bool,
+    /// For a host that measures its own limit: the uplink that its broadcast leaves.
     pub uplink_limit_bps: u64,
 }
 

@@ -23,6 +23,8 @@ pub struct FrameOutcome {
     pub delay_us: i64,
     pub keyframe: bool,
     pub delivered_bytes: u32,
+    /// In the subscription's deliveries.
+    pub delivery_index: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,9 +50,10 @@ impl SubscriptionOutcome {
         let track = &run.tracks[&expectation.subscription.track];
         let kind = track.declaration.kind;
         let mut first_deliveries = vec![None; track.captures.len()];
-        for delivery in run.get_deliveries(expectation.subscription).iter().rev() {
+        let deliveries = run.get_deliveries(expectation.subscription);
+        for (delivery_index, delivery) in deliveries.iter().enumerate().rev() {
             if let Some(index) = delivery.capture_index {
-                first_deliveries[index] = Some(delivery);
+                first_deliveries[index] = Some((delivery_index, delivery));
             }
         }
 
@@ -88,9 +91,9 @@ impl SubscriptionOutcome {
 fn compute_frame_outcome(
     track: &Track,
     index: usize,
-    deliveries: &[Option<&Delivery>],
+    deliveries: &[Option<(usize, &Delivery)>],
 ) -> FrameOutcome {
-    let (capture, delivery) = (track.captures[index], deliveries[index]);
+    let (capture, (delivery_index, delivery)) = (track.captures[index], deliveries[index].unzip());
     let scheduled_next_us = capture.time_us + i64::from(track.declaration.frame_interval_us);
     let next_us = track.captures.get(index + 1).map_or(INFINITY_US, |next| next.time_us);
     FrameOutcome {
@@ -98,6 +101,7 @@ fn compute_frame_outcome(
         delay_us: delivery.map_or(INFINITY_US, |delivery| delivery.time_us - capture.time_us),
         keyframe: capture.frame.keyframe,
         delivered_bytes: delivery.map_or(0, |delivery| delivery.frame.payload_bytes),
+        delivery_index,
     }
 }
 

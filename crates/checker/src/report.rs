@@ -117,6 +117,9 @@ pub struct Metrics {
 
     pub subscribe_latency_p50_ms: Option<f64>,
     pub subscribe_latency_p99_ms: Option<f64>,
+    /// From submitting a change to the first decodable frame of each video that it adds or resizes.
+    pub first_picture_latency_p50_ms: Option<f64>,
+    pub first_picture_latency_p99_ms: Option<f64>,
     pub commit_latency_p50_ms: Option<f64>,
     pub commit_latency_p99_ms: Option<f64>,
     pub director_fault_commit_latency_max_ms: Option<f64>,
@@ -134,6 +137,8 @@ pub struct Metrics {
 
     /// The share of the subscribed video frames that are expected, after all exclusions.
     pub expected_video_share: Option<f64>,
+    /// Of the worst slot size: the share of the expected frames that are on time and suit their slot.
+    pub full_quality_share: Option<f64>,
     pub shed_subscriptions: u64,
     pub shed_audio_subscriptions: u64,
     pub downgraded_subscriptions: u64,
@@ -156,6 +161,12 @@ pub struct Metrics {
     pub max_uplink_utilization: Option<f64>,
     /// On-time payload over the sum of uplink limits, while demand is within 5% of its peak.
     pub on_time_payload_uplink_share: Option<f64>,
+    /// The mean uplink limit of the hosts that measured their own.
+    pub mean_measured_limit_mbps: Option<f64>,
+    /// The least that a host's own broadcast delivered in 2 s, over what it delivers without the show.
+    pub broadcast_rate_share: Option<f64>,
+    /// The same without the first 2 s of each broadcast.
+    pub steady_broadcast_rate_share: Option<f64>,
     pub repair_duplicates: Option<u64>,
     pub non_repair_duplicates: Option<u64>,
     pub cpu_seconds_per_gigabit: Option<f64>,

@@ -188,6 +188,8 @@ impl<'a> Run<'a> {
             | Event::SupersededFrameDelivered(DeliveredFrame { host, track, .. })
             | Event::MediaReceived { host, track } => has_host(host) && has_track(track),
             Event::ChangeSubmitted(change) => has_all(&change.subscribed),
+            Event::SlotSizeChanged { subscription, .. } => has_all(&[*subscription]),
+            Event::RenditionDeclared { track, .. } => has_track(track),
             Event::ManifestRead(read) => has_all(&read.subscriptions),
             Event::EditSubmitted(command) => has_track(&command.track),
             Event::PlanObserved(plan) => {
@@ -195,6 +197,8 @@ impl<'a> Run<'a> {
             }
             Event::FaultStarted(fault) => fault.scope.list_hosts().iter().all(has_host),
             Event::HostReported { host, .. }
+            | Event::BroadcastDelivered { host, .. }
+            | Event::UplinkLimitMeasured { host, .. }
             | Event::HostRemoved { host, .. }
             | Event::HostRestarted { host }
             | Event::ManifestApplied { host, .. }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::compute_ratio;
 use crate::Analysis;
-use crate::event::{FaultScope, MediaKind};
+use crate::event::{Event, FaultScope, MediaKind};
 use crate::expectation::Expectation;
 use crate::interval::{Interval, to_milliseconds, to_seconds};
 use crate::report::Metrics;
@@ -52,6 +52,15 @@ pub fn measure_demand(analysis: &Analysis, metrics: &mut Metrics) {
     let on_time_bits: f64 = on_time.map(|frame| f64::from(frame.delivered_bytes) * 8.0).sum();
     let peak_s = to_seconds(steps.iter().map(|(interval, _)| interval.duration_us()).sum());
     metrics.on_time_payload_uplink_share = compute_ratio(on_time_bits, uplink_bps * peak_s);
+}
+
+/// Returns the mean of each host's last measured uplink limit.
+pub fn compute_mean_measured_limit_mbps(run: &Run) -> Option<f64> {
+    let limits_mbps = BTreeMap::from_iter(run.events().filter_map(|(_, event)| match *event {
+        Event::UplinkLimitMeasured { host, limit_bps } => Some((host, limit_bps as f64 / 1e6)),
+        _ => None,
+    }));
+    compute_ratio(limits_mbps.values().sum(), limits_mbps.len() as f64)
 }
 
 pub fn measure_shedding(analysis: &Analysis, metrics: &mut Metrics) {

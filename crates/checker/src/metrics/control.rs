@@ -2,8 +2,10 @@
 
 use super::{compute_percentile_ms, compute_ratio};
 use crate::Analysis;
+use crate::changes::Lifetime;
 use crate::edits::EditResult;
 use crate::event::{EditVerdict, Event, FaultScope};
+use crate::expectation::Expectation;
 use crate::interval::{
     INFINITY_US, Interval, MILLISECOND_US, to_finite_milliseconds, to_milliseconds,
 };
@@ -12,6 +14,21 @@ use crate::run::Run;
 
 const REFERENCE_EDIT_LEAD_US: i64 = 100 * MILLISECOND_US;
 
+/// Returns whether `request` was submitted during the measurement and expects frames, with no fault
+/// or other exclusion until the first of them.
+pub fn is_request_measured(
+    analysis: &Analysis,
+    expectation: &Expectation,
+    request: &Lifetime,
+) -> bool {
+    let window = request.compute_window(analysis.run, analysis.criteria);
+    let startup = Interval::new(request.added.submitted_us, window.start_us);
+    analysis.run.measurement.contains(startup.start_us)
+        && !window.is_empty()
+        && !request.added.met_director_fault
+        && !expectation.exclusions.iter().any(|exclusion| exclusion.overlaps(startup))
+}
+
 pub fn measure_subscribe_latency(analysis: &Analysis, metrics: &mut Metrics) {
     let run = analysis.run;
     let mut latencies = Vec::new();
@@ -19,13 +36,7 @@ pub fn measure_subscribe_latency(analysis: &Analysis, metrics: &mut Metrics) {
         let deliveries = run.get_deliveries(expectation.subscription);
         for lifetime in &expectation.lifetimes {
             let requested = lifetime.requested_interval();
-            let window = lifetime.compute_window(run, analysis.criteria);
-            let startup = Interval::new(requested.start_us, window.start_us);
-            if !run.measurement.contains(requested.start_us)
-                || window.is_empty()
-                || lifetime.added.met_director_fault
-                || expectation.exclusions.iter().any(|exclusion| exclusion.overlaps(startup))
-            {
+            if !is_request_measured(analysis, expectation, lifetime) {
                 continue;
             }
             let index =

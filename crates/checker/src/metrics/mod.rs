@@ -1,10 +1,12 @@
 //! The metrics of the report. `docs/recording.md` defines each.
 
+mod broadcast;
 mod capacity;
 mod control;
 mod delivery;
 mod director;
 mod failure;
+mod picture;
 mod resources;
 
 pub use delivery::{collect_delays, compute_expected_share, list_worst_freezes};
@@ -36,12 +38,15 @@ pub fn compute_metrics(analysis: &Analysis) -> Metrics {
     delivery::measure_freezes(analysis, &mut metrics);
     failure::measure_host_failures(analysis, &mut metrics);
     control::measure_subscribe_latency(analysis, &mut metrics);
+    picture::measure_pictures(analysis, &mut metrics);
     control::measure_changes(analysis, &mut metrics);
     director::measure_plan_latency(analysis, &mut metrics);
     metrics.election_count = director::count_elections(run);
     control::measure_edits(analysis, &mut metrics);
     capacity::measure_demand(analysis, &mut metrics);
     capacity::measure_shedding(analysis, &mut metrics);
+    metrics.mean_measured_limit_mbps = capacity::compute_mean_measured_limit_mbps(run);
+    broadcast::measure_broadcasts(run, &mut metrics);
     resources::measure_resources(run, &mut metrics);
     metrics
 }

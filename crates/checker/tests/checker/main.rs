@@ -6,6 +6,8 @@ mod fixture;
 mod html_report;
 mod metrics;
 mod partitions;
+mod pictures;
 mod promises;
 mod recovery;
 mod restores;
+mod uplinks;
