@@ -65,6 +65,7 @@ fn add_central_relay(workload: &mut Workload, number: usize) {
         role: HostRole::Relay,
         carries_media: false,
         uplink_limit_bps: RELAY_UPLINK_BPS,
+        broadcast: None,
         ..workload.hosts[0].clone()
     });
 }

@@ -11,11 +11,13 @@ use anyhow::Context;
 use clap::{Args, Subcommand};
 use hex::FromHex;
 use trackmesh_host::api::{AccessPolicy, serve_api};
-use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
+use trackmesh_host::network::{
+    DEFAULT_BROADCAST_BPS, find_default_listen_address, measure_uplink_limit,
+};
 use trackmesh_host::{ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
-use trackmesh_protocol::units::{BitrateError, parse_bitrate};
+use trackmesh_protocol::units::{Bitrate, BitrateError, parse_bitrate};
 use trackmesh_support::{
     bind_tcp_listener, load_or_create_secret, read_text_file, wait_for_shutdown_signal,
 };
@@ -43,8 +45,9 @@ struct NetworkArguments {
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
     /// The part of the measured uplink to leave for this host's own broadcast; 0 for none
-    #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate_or_zero, default_value = "8Mbps")]
-    broadcast_bitrate: u64,
+    #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate_or_zero)]
+    #[arg(default_value_t = Bitrate(DEFAULT_BROADCAST_BPS))]
+    broadcast_bitrate: Bitrate,
 }
 
 #[derive(Args)]
@@ -116,7 +119,7 @@ async fn serve_host(
     let private_key = load_or_create_key(&arguments.key_file)?;
     let instance_lock = InstanceLock::try_acquire(&arguments.key_file);
     let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
-    let broadcast_bps = arguments.network.broadcast_bitrate;
+    let broadcast_bps = arguments.network.broadcast_bitrate.0;
     let uplink_limit_bps = match arguments.uplink_limit {
         Some(limit_bps) => limit_bps,
         None => tokio::select! {
@@ -159,8 +162,8 @@ async fn bind_ingest_listeners(
     Ok(listeners)
 }
 
-fn parse_bitrate_or_zero(text: &str) -> Result<u64, BitrateError> {
-    if text.trim() == "0" { Ok(0) } else { parse_bitrate(text) }
+fn parse_bitrate_or_zero(text: &str) -> Result<Bitrate, BitrateError> {
+    if text.trim() == "0" { Ok(Bitrate(0)) } else { text.parse() }
 }
 
 fn read_invitation(arguments: &NetworkArguments) -> anyhow::Result<Invitation> {

@@ -3,6 +3,8 @@
 //! A datagram passes its sender's [`Uplink`], which yields arrival times, and at each of those
 //! its receiver's [`Downlink`]. No state is shared, so each host's pair may live on any thread.
 
+mod broadcast;
+mod cubic;
 pub mod tcp;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +16,7 @@ use smallvec::SmallVec;
 use trackmesh_checker::HostIndex;
 use trackmesh_protocol::small_map::SmallMap;
 
+use self::broadcast::Broadcast;
 use crate::fault::{ActiveFault, FaultKind, FaultTarget, StallSchedule};
 use crate::random::{Random, derive_random};
 
@@ -25,6 +28,8 @@ const MIN_MEDIA_DATAGRAM_BYTES: usize = 160;
 const REORDERING_DELAY_US: i64 = 10_000;
 /// A datagram sent this shortly before a stall has not yet left the machine.
 const SEND_PATH_US: i64 = 3000;
+/// The destination of the datagrams to the replicas, which are at site 0.
+const DIRECTOR: HostIndex = HostIndex::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NetworkConfig {
@@ -67,6 +72,8 @@ pub struct AccessLink {
     pub loss_burst_length: f64,
     pub duplication: f64,
     pub reordering: f64,
+    /// The share of the time in which the uplink stalls.
+    pub stall_share: f64,
 }
 
 /// A rate limit with a tail-drop queue.
@@ -124,6 +131,9 @@ pub struct Uplink {
     faults: Vec<ActiveFault>,
     /// By fault index.
     stall_schedules: BTreeMap<u32, StallSchedule>,
+    /// For `AccessLink::stall_share`.
+    link_stall_schedule: Option<StallSchedule>,
+    broadcast: Option<Box<Broadcast>>,
     counters: UplinkCounters,
 }
 
@@ -137,8 +147,9 @@ pub struct UplinkCounters {
 
 impl Uplink {
     pub fn new(config: Arc<NetworkConfig>, host: HostIndex, seed: u64) -> Self {
+        let link = config.access_links[host as usize];
         Self {
-            link: config.access_links[host as usize],
+            link,
             config,
             host,
             seed,
@@ -147,6 +158,10 @@ impl Uplink {
             paths: Default::default(),
             faults: Vec::new(),
             stall_schedules: BTreeMap::new(),
+            // The indices of faults count up from 0.
+            link_stall_schedule: (link.stall_share > 0.0)
+                .then(|| StallSchedule::new(seed, u32::MAX - host, link.stall_share)),
+            broadcast: None,
             counters: UplinkCounters::default(),
         }
     }
@@ -179,9 +194,25 @@ impl Uplink {
         destination: HostIndex,
         length: usize,
     ) -> SmallVec<[i64; 2]> {
-        let ip_bytes = length + IP_HEADER_BYTES;
-        self.counters.sent_ip_bytes += ip_bytes as u64;
+        self.counters.sent_ip_bytes += (length + IP_HEADER_BYTES) as u64;
         self.counters.sent_datagrams += 1;
+        let AccessLink { site, mtu, .. } = self.config.access_links[destination as usize];
+        self.forward_datagram(now_us, (destination, site, mtu), length)
+    }
+
+    /// Returns when a UDP payload of `length` bytes reaches a replica, or `None` if it is dropped.
+    pub fn send_to_director(&mut self, now_us: i64, length: usize) -> Option<i64> {
+        self.forward_datagram(now_us, (DIRECTOR, 0, usize::MAX), length).first().copied()
+    }
+
+    fn forward_datagram(
+        &mut self,
+        now_us: i64,
+        (destination, remote_site, remote_mtu): (HostIndex, usize, usize),
+        length: usize,
+    ) -> SmallVec<[i64; 2]> {
+        self.advance_broadcast(now_us);
+        let ip_bytes = length + IP_HEADER_BYTES;
         let mut arrivals = SmallVec::new();
         let conditions = self.compute_conditions(destination, length);
         let release_us = self.find_release_time(now_us);
@@ -194,8 +225,7 @@ impl Uplink {
             self.counters.queue_dropped_datagrams += 1;
             return arrivals;
         };
-        let remote_link = &self.config.access_links[destination as usize];
-        if conditions.blocked || ip_bytes > self.link.mtu.min(remote_link.mtu) {
+        if conditions.blocked || ip_bytes > self.link.mtu.min(remote_mtu) {
             return arrivals;
         }
 
@@ -210,7 +240,7 @@ impl Uplink {
             return arrivals;
         }
         let jitter_us = self.random.sample::<f64, _>(Exp1) * self.link.jitter_us as f64;
-        let delay_us = self.config.site_delays_us[self.link.site][remote_link.site];
+        let delay_us = self.config.site_delays_us[self.link.site][remote_site];
         let mut arrival_us = (departure_us + delay_us + jitter_us as i64)
             .max(path.last_arrival_us.unwrap_or(i64::MIN));
         path.last_arrival_us = Some(arrival_us);
@@ -226,7 +256,7 @@ impl Uplink {
 
     /// Returns the end of the stall that holds a datagram sent at `now_us`, or else `now_us`.
     fn find_release_time(&mut self, now_us: i64) -> i64 {
-        (self.stall_schedules.values_mut())
+        (self.stall_schedules.values_mut().chain(&mut self.link_stall_schedule))
             .map(|schedule| schedule.find_next_stall(now_us))
             .filter(|stall_us| stall_us.start <= now_us + SEND_PATH_US)
             .fold(now_us, |release_us, stall_us| release_us.max(stall_us.end))

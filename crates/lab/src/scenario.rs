@@ -5,6 +5,7 @@
 mod expansion;
 mod format;
 mod generator;
+mod layouts;
 mod timeline;
 
 use std::path::Path;
@@ -47,6 +48,11 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "fleet-replica-loss",
     "mixed-faults",
     "disk-faults",
+    "real-show",
+    "real-show-wifi",
+    "gallery",
+    "shared-uplink",
+    "uneven-uplinks",
 ];
 
 /// Resizes a scenario without editing it.

@@ -9,6 +9,7 @@ mod host;
 mod replica;
 mod storage;
 mod trace;
+mod uplink_measurement;
 mod world;
 
 use std::collections::BTreeMap;

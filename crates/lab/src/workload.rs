@@ -8,7 +8,9 @@ mod edit;
 mod frames;
 mod observation;
 
-use trackmesh_checker::{Change, Criteria, HostIndex, SessionIndex};
+use std::collections::BTreeMap;
+
+use trackmesh_checker::{Change, Criteria, HostIndex, PictureSize, SessionIndex, Subscription};
 use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
 use trackmesh_protocol::operation::Operation;
 
@@ -40,6 +42,15 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Iterates over each session's set-up, and then the timed changes.
+    pub fn list_changes(&self) -> impl Iterator<Item = &ManifestChange> {
+        let changes = self.timeline.iter().filter_map(|timed_action| match &timed_action.action {
+            Action::Change(change) => Some(change),
+            _ => None,
+        });
+        self.sessions.iter().map(|session| &session.setup).chain(changes)
+    }
+
     pub fn list_faults(&self) -> impl Iterator<Item = &Fault> {
         self.timeline.iter().filter_map(|timed_action| match &timed_action.action {
             Action::StartFault(fault) => Some(fault),
@@ -78,7 +89,7 @@ impl Workload {
 pub struct Session {
     pub name: String,
     /// By host name.
-    pub hosts: std::collections::BTreeMap<String, HostIndex>,
+    pub hosts: BTreeMap<String, HostIndex>,
     /// By `HOST/TRACK`.
     pub tracks: std::collections::HashMap<String, trackmesh_checker::TrackIndex>,
     /// Adds the hosts, tracks and first subscriptions.
@@ -98,9 +109,21 @@ pub struct Host {
     pub carries_media: bool,
     /// The limit with which the host is configured. The network has its own cap.
     pub uplink_limit_bps: u64,
+    /// Whether the host finds its own limit. `uplink_limit_bps` is then what its broadcast leaves.
+    pub measures_uplink: bool,
+    pub broadcast: Option<Broadcast>,
     pub clock: Clock,
     /// Added to each message from the director to this host.
     pub director_delay_us: i64,
+}
+
+/// A host's own TCP stream, which shares its uplink with the show.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Broadcast {
+    /// Of the payload.
+    pub bitrate_bps: u64,
+    /// `None` if it is live before the host starts.
+    pub start_us: Option<i64>,
 }
 
 /// The error of a machine's clock.
@@ -130,6 +153,8 @@ pub struct Track {
     pub kind: TrackKind,
     pub bitrate_bps: u64,
     pub renditions: Vec<Rendition>,
+    /// Of the first `renditions`.
+    pub rendition_sizes: Vec<PictureSize>,
     pub schedule: FrameSchedule,
 }
 
@@ -159,4 +184,6 @@ pub struct ManifestChange {
     /// The index and session of the change, and its effect, for `Event::ChangeSubmitted`.
     pub effect: Change,
     pub removed_hosts: Vec<HostIndex>,
+    /// The slots that the change fills, resizes or empties.
+    pub slot_sizes: BTreeMap<Subscription, Option<PictureSize>>,
 }

@@ -25,7 +25,7 @@ pub async fn run_check(
 ) -> anyhow::Result<ExitCode> {
     let invitation = read_invitation(&network)?;
     let listen_address = network.listen.unwrap_or_else(find_default_listen_address);
-    let report = check_network(&invitation, listen_address, network.broadcast_bitrate).await?;
+    let report = check_network(&invitation, listen_address, network.broadcast_bitrate.0).await?;
     let text = if json { serde_json::to_string_pretty(&report)? } else { format_report(&report) };
     writeln!(std::io::stdout(), "{text}")?;
     Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

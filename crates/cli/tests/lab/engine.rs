@@ -30,3 +30,17 @@ fn promises_hold_through_host_and_leader_failures_and_the_recording_reproduces_t
         .unwrap();
     assert_eq!(run_report("lab check run/export.jsonl --json"), report);
 }
+
+#[test]
+fn hosts_measure_their_emulated_uplinks_beside_their_broadcasts() {
+    let directory = tempfile::tempdir().unwrap();
+    let settings = "duration = '3s'
+        host_defaults = { uplink = '10 Mbps', measures_uplink = true, broadcast = '1 Mbps' }\n";
+    std::fs::write(directory.path().join("scenario.toml"), [settings, LIGHT_SESSION].concat())
+        .unwrap();
+    let output = run_command(directory.path(), "lab run scenario.toml --hosts 3 --json");
+    let metrics = serde_json::from_str::<Report>(&output).unwrap().metrics;
+    // 40% of the uplink. A host whose trains bypass the emulator finds more than 100 Mbps.
+    assert!(metrics.mean_measured_limit_mbps.unwrap() < 5.0, "{metrics:?}");
+    assert!(metrics.broadcast_rate_share.is_some());
+}

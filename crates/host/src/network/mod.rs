@@ -17,4 +17,6 @@ pub use check::{NatBehavior, NetworkReport, check_network};
 pub(crate) use discovery::Discovery;
 pub(crate) use traversal::Traversal;
 pub(crate) use tunnel::TunnelEvent;
-pub use uplink::measure_uplink_limit;
+pub use uplink::{
+    CapacitySearch, DEFAULT_BROADCAST_BPS, Train, compute_uplink_limit, measure_uplink_limit,
+};

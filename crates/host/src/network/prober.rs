@@ -28,7 +28,7 @@ const SURVEY_REQUESTS_PER_DIRECTOR: usize = 8;
 const SURVEY_RATE_BPS: u64 = 250_000;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// A response is awaited for the round trip plus this time.
-const QUEUE_ALLOWANCE: Duration = Duration::from_millis(250);
+pub const QUEUE_ALLOWANCE: Duration = Duration::from_millis(250);
 const TCP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]

@@ -8,9 +8,11 @@ use itertools::Itertools;
 use trackmesh_host_core::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
 use trackmesh_protocol::invitation::Invitation;
 
-use super::prober::{Prober, Sample};
+use super::prober::{Prober, QUEUE_ALLOWANCE};
 use crate::MIN_UPLINK_LIMIT_BPS;
 
+/// What a host leaves for its own broadcast unless its user states a bitrate.
+pub const DEFAULT_BROADCAST_BPS: u64 = 8_000_000;
 /// The rate doubles from here until the uplink no longer delivers it.
 const MIN_TRAIN_RATE_BPS: u64 = 1_000_000;
 /// Bounds the traffic that one host sends to a director.
@@ -64,35 +66,78 @@ pub async fn measure_capacity(
     datagram_bytes: usize,
 ) -> anyhow::Result<u64> {
     let packet_bits = 8 * compute_ip_bytes(director, datagram_bytes) as u64;
-    // The results at `rate_bps`, ascending. A shaper's burst allowance can inflate earlier ones.
-    let (mut rate_bps, mut results_bps) = (MIN_TRAIN_RATE_BPS, Vec::new());
-    while !is_conclusive(&results_bps) {
-        let count = (rate_bps * TRAIN_DURATION.as_millis() as u64 / 1000 / packet_bits) as usize;
-        let samples = prober.send_train(&vec![(director, datagram_bytes); count], rate_bps).await?;
+    let mut search = CapacitySearch::new(packet_bits);
+    while let Some(Train { rate_bps, packet_count }) = search.get_next_train() {
+        let requests = vec![(director, datagram_bytes); packet_count];
+        let samples = prober.send_train(&requests, rate_bps).await?;
         let times_us = samples.iter().map(|sample| sample.response.server_time_us).collect_vec();
-        let arrival_bps = compute_arrival_rate(&times_us, packet_bits).min(rate_bps);
-        let is_saturated = arrival_bps < rate_bps / 100 * SATURATION_PERCENT;
-        if !is_saturated && rate_bps < MAX_TRAIN_RATE_BPS {
-            (rate_bps, results_bps) = (2 * rate_bps, Vec::new());
-            continue;
-        }
-        results_bps.push(arrival_bps.min(compute_response_rate(
-            &samples,
-            packet_bits,
-            prober.min_round_trip,
-        )));
-        results_bps.sort_unstable();
-        if !is_saturated {
-            break;
-        }
+        let duration =
+            samples.first().zip(samples.last()).map_or(Duration::ZERO, |(first, last)| {
+                (last.sent_at + last.round_trip - first.sent_at)
+                    .saturating_sub(prober.min_round_trip)
+            });
+        search.add_result(&times_us, duration);
     }
-    let capacity_bps = results_bps.pop().unwrap_or_default();
+    let capacity_bps = search.get_capacity_bps();
     ensure!(
         capacity_bps > 0,
         "datagrams of {datagram_bytes} bytes do not reach director={director}; \
          `trackmesh host check` shows the path MTU"
     );
     Ok(capacity_bps)
+}
+
+pub struct Train {
+    pub rate_bps: u64,
+    pub packet_count: usize,
+}
+
+/// Chooses the trains of one measurement and evaluates them, without I/O.
+pub struct CapacitySearch {
+    packet_bits: u64,
+    rate_bps: u64,
+    /// The results at `rate_bps`, ascending. A shaper's burst allowance can inflate earlier ones.
+    results_bps: Vec<u64>,
+    is_complete: bool,
+}
+
+impl CapacitySearch {
+    /// A response is awaited for the round trip plus this time.
+    pub const QUEUE_ALLOWANCE: Duration = QUEUE_ALLOWANCE;
+
+    pub fn new(packet_bits: u64) -> Self {
+        Self { packet_bits, rate_bps: MIN_TRAIN_RATE_BPS, results_bps: vec![], is_complete: false }
+    }
+
+    /// Returns `None` once the measurement is complete.
+    pub fn get_next_train(&self) -> Option<Train> {
+        let train_bits = self.rate_bps * TRAIN_DURATION.as_millis() as u64 / 1000;
+        let packet_count = (train_bits / self.packet_bits) as usize;
+        (!self.is_complete).then_some(Train { rate_bps: self.rate_bps, packet_count })
+    }
+
+    /// `arrival_times_us` are the director's timestamps of the answered packets. `duration` runs
+    /// from sending the first of them to the last response, less the shortest round trip.
+    pub fn add_result(&mut self, arrival_times_us: &[i64], duration: Duration) {
+        let arrival_bps =
+            compute_arrival_rate(arrival_times_us, self.packet_bits).min(self.rate_bps);
+        let is_saturated = arrival_bps < self.rate_bps / 100 * SATURATION_PERCENT;
+        if !is_saturated && self.rate_bps < MAX_TRAIN_RATE_BPS {
+            (self.rate_bps, self.results_bps) = (2 * self.rate_bps, Vec::new());
+            return;
+        }
+        // No stall can raise the rate of the whole train on the local clock.
+        let train_bits = arrival_times_us.len() as u64 * self.packet_bits;
+        let response_bps = train_bits * 1_000_000 / (duration.as_micros() as u64).max(1);
+        self.results_bps.push(arrival_bps.min(response_bps));
+        self.results_bps.sort_unstable();
+        self.is_complete = !is_saturated || is_conclusive(&self.results_bps);
+    }
+
+    /// Returns the highest rate, in IP bits per second, at which a train arrived.
+    pub fn get_capacity_bps(&self) -> u64 {
+        self.results_bps.last().copied().unwrap_or_default()
+    }
 }
 
 fn is_conclusive(results_bps: &[u64]) -> bool {
@@ -111,13 +156,6 @@ fn compute_arrival_rate(arrival_times_us: &[i64], packet_bits: u64) -> u64 {
     let window_bits = window_length as u64 * packet_bits;
     (durations_us.get(durations_us.len() / 2))
         .map_or(0, |duration_us| window_bits * 1_000_000 / duration_us.max(&1))
-}
-
-/// Returns the rate of the whole train on the local clock, which no stall can raise.
-fn compute_response_rate(samples: &[Sample], packet_bits: u64, min_round_trip: Duration) -> u64 {
-    let [first, .., last] = samples else { return 0 };
-    let duration = (last.sent_at + last.round_trip - first.sent_at).saturating_sub(min_round_trip);
-    samples.len() as u64 * packet_bits * 1_000_000 / (duration.as_micros() as u64).max(1)
 }
 
 pub fn compute_uplink_limit(capacity_bps: u64, broadcast_bps: u64) -> u64 {

@@ -19,7 +19,8 @@ pub struct HostSettings {
     pub advertised_address: SocketAddr,
     /// The host connects to the first that responds.
     pub director_urls: Vec<String>,
-    pub uplink_limit_bps: u64,
+    /// If `None`, the host measures its uplink.
+    pub uplink_limit_bps: Option<u64>,
     pub trace: bool,
 }
 
@@ -50,8 +51,8 @@ impl HostNode {
             ("advertise", settings.advertised_address.to_string()),
             ("api-listen", api_port.address.to_string()),
             ("api-token-file", token_path),
-            ("uplink-limit", format!("{}bps", settings.uplink_limit_bps)),
         ];
+        options.extend(settings.uplink_limit_bps.map(|bps| ("uplink-limit", format!("{bps}bps"))));
         options.extend(settings.director_urls.into_iter().map(|url| ("director", url)));
         options.extend(trace_path.clone().map(|path| ("trace-file", path)));
         let api_url = format!("http://{}", api_port.address);

@@ -132,7 +132,7 @@ async fn start_hosts(
             advertised_address: media_port.address,
             media_port,
             director_urls: director_urls.clone(),
-            uplink_limit_bps: options.uplink_limit_bps,
+            uplink_limit_bps: Some(options.uplink_limit_bps),
             trace: false,
         };
         director_urls.rotate_left(1);

@@ -115,7 +115,10 @@ pub fn list_manual_conditions(workload: &Workload) -> Vec<String> {
         format!("the fault with index={index} kind={kind}{exception}")
     });
     let has_skew = workload.hosts.iter().any(|host| host.clock != Clock::default());
-    faults.chain(has_skew.then(|| "clock offset and drift".to_owned())).collect()
+    let has_broadcast = workload.hosts.iter().any(|host| host.broadcast.is_some());
+    (faults.chain(has_skew.then(|| "clock offset and drift".to_owned())))
+        .chain(has_broadcast.then(|| "the hosts' own broadcasts".to_owned()))
+        .collect()
 }
 
 impl NodeSupervisor<'_> {

@@ -1,7 +1,7 @@
 //! A TCP proxy that delays or silently blocks the connections to one address.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -36,11 +36,12 @@ impl TcpProxy {
     /// `watch_condition` receives the client address of each new connection, and
     /// `count_client_bytes` the IP bytes that clients send, acknowledgements included.
     pub fn start(
+        listen_address: SocketAddr,
         server_address: SocketAddr,
         watch_condition: impl Fn(SocketAddr) -> watch::Receiver<LinkCondition> + Send + 'static,
         count_client_bytes: impl Fn(u64) + Clone + Send + Sync + 'static,
     ) -> anyhow::Result<Self> {
-        let listener = trackmesh_support::bind_tcp_listener((Ipv4Addr::LOCALHOST, 0).into())?;
+        let listener = trackmesh_support::bind_tcp_listener(listen_address)?;
         let address = listener.local_addr()?;
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();

@@ -2,7 +2,8 @@
 
 /// IPv4 and TCP headers with the timestamp option.
 const HEADER_BYTES: usize = 52;
-const SEGMENT_BYTES: usize = 1500 - HEADER_BYTES;
+pub(super) const MTU_BYTES: usize = 1500;
+pub(super) const SEGMENT_BYTES: usize = MTU_BYTES - HEADER_BYTES;
 
 /// Returns the IP bytes that carry one write of `payload_bytes`.
 pub fn compute_segment_bytes(payload_bytes: usize) -> u64 {

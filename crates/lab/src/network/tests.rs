@@ -12,6 +12,7 @@ fn create_uplink(jitter_us: i64, loss: f64) -> Uplink {
         loss_burst_length: 3.0,
         duplication: 0.0,
         reordering: 0.0,
+        stall_share: 0.0,
     };
     let config = NetworkConfig {
         access_links: vec![link; 3],

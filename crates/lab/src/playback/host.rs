@@ -9,6 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_client::HostClient;
+use trackmesh_host_core::HostStatus;
 use trackmesh_protocol::api::HostFeedEvent;
 
 use super::clock_filter::{ClockFilter, ClockSample};
@@ -23,7 +24,7 @@ pub fn spawn_host_clients(
     host: HostIndex,
     client: &HostClient,
 ) {
-    tasks.spawn(record_manifest_versions(playback.clone(), host, client.clone()));
+    tasks.spawn(record_host_events(playback.clone(), host, client.clone()));
     if !playback.workload.hosts[host as usize].carries_media {
         return;
     }
@@ -68,9 +69,16 @@ async fn record_deliveries(playback: Arc<Playback>, host: HostIndex, client: Hos
     }
 }
 
-async fn record_manifest_versions(playback: Arc<Playback>, host: HostIndex, client: HostClient) {
+async fn record_host_events(playback: Arc<Playback>, host: HostIndex, client: HostClient) {
     loop {
         if let Ok(mut events) = client.watch_events().await {
+            // Each process of the host measures once, before it serves its API.
+            if playback.workload.hosts[host as usize].measures_uplink
+                && let Ok(HostStatus { uplink_limit_bps, .. }) = client.get_status().await
+            {
+                let event = Event::UplinkLimitMeasured { host, limit_bps: uplink_limit_bps };
+                playback.recorder.record_event(event);
+            }
             while let Some(Ok(event)) = events.next().await {
                 let HostFeedEvent::ManifestApplied { version } = event;
                 playback.recorder.record_event(Event::ManifestApplied { host, version });

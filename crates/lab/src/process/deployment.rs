@@ -1,11 +1,13 @@
 //! The processes of a run and the proxies between them.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 use trackmesh_director_core::PLAN_REJECTION_MESSAGE;
 
 use super::control_shards::ControlShards;
@@ -13,8 +15,8 @@ use super::count_emulator_threads;
 use super::faults::{needs_emulated_host, needs_emulated_replicas};
 use super::media_network::MediaNetwork;
 use super::replica_network::ReplicaNetwork;
-use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, reserve_port};
-use crate::emulator::{LinkCondition, TcpProxy, UdpProxy};
+use crate::cluster::{DirectorGroup, HostNode, HostSettings, Launcher, ReservedPort, reserve_port};
+use crate::emulator::{LinkCondition, TcpProxy, UdpProxy, start_probe_proxy};
 use crate::fault::{ActiveFault, FaultKind};
 use crate::playback::create_sessions;
 use crate::recorder::{HarnessClock, Recorder};
@@ -37,6 +39,7 @@ pub(super) struct Deployment {
     pub director_links: Vec<Vec<watch::Sender<LinkCondition>>>,
     pub active_faults: Vec<ActiveFault>,
     director_proxies: Vec<TcpProxy>,
+    probe_proxies: Vec<(ReservedPort, AbortOnDropHandle<()>)>,
 }
 
 impl Deployment {
@@ -84,10 +87,12 @@ impl Deployment {
             director_links: Vec::new(),
             active_faults: Vec::new(),
             director_proxies: Vec::new(),
+            probe_proxies: Vec::new(),
         };
         for (index, (invitation, media_port)) in
             invitations.into_iter().zip(media_ports).enumerate()
         {
+            let host = &workload.hosts[index];
             let settings = HostSettings {
                 node_name: workload.format_node_name(index),
                 invitation,
@@ -98,10 +103,10 @@ impl Deployment {
                     index,
                     recorder.clock,
                 )?,
-                uplink_limit_bps: workload.hosts[index].uplink_limit_bps,
+                uplink_limit_bps: (!host.measures_uplink).then_some(host.uplink_limit_bps),
                 trace,
             };
-            let is_emulated = needs_emulated_host(workload, &workload.hosts[index]);
+            let is_emulated = needs_emulated_host(workload, host);
             deployment
                 .hosts
                 .push(HostNode::create(&launcher.with_emulation(is_emulated), settings)?);
@@ -134,8 +139,20 @@ impl Deployment {
             let network = self.media_network.clone();
             let count_bytes =
                 move |ip_bytes| network.add_sent_bytes(host, clock.now_us(), ip_bytes);
+            let server_address = replica.port.address;
+            let mut address = (Ipv4Addr::LOCALHOST, 0).into();
+            if workload.hosts[host].measures_uplink {
+                // A host sends its trains to the UDP port with the number of its director's TCP port.
+                let (port, network) = (reserve_port()?, self.media_network.clone());
+                let delay_request = move |length| network.send_probe(host, clock.now_us(), length);
+                address = port.address;
+                let response_delay = Duration::from_micros(delays_us[0][site] as u64);
+                let proxy =
+                    start_probe_proxy(address, server_address, delay_request, response_delay)?;
+                self.probe_proxies.push((port, proxy));
+            }
             let proxy =
-                TcpProxy::start(replica.port.address, move |_| condition.clone(), count_bytes)?;
+                TcpProxy::start(address, server_address, move |_| condition.clone(), count_bytes)?;
             urls.push(format!("http://{}", proxy.address));
             self.director_proxies.push(proxy);
         }

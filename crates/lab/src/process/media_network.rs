@@ -1,6 +1,7 @@
 //! Connects the network model to the UDP proxy and counts the bytes that hosts send.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -10,10 +11,12 @@ use crate::emulator::{DatagramModel, SentDatagram};
 use crate::fault::ActiveFault;
 use crate::network::{Downlink, IP_HEADER_BYTES, Uplink};
 use crate::recorder::Recorder;
-use crate::workload::Workload;
+use crate::workload::{Broadcast, Workload};
 
 const BUCKET_US: i64 = 20_000;
 const RECENT_INTERVAL_US: i64 = 2_000_000;
+/// The proxy has read the datagrams that were sent this long ago, so no broadcast overtakes them.
+const MAX_PROXY_LAG_US: i64 = 500_000;
 
 struct Sender {
     uplink: Uplink,
@@ -23,6 +26,12 @@ struct Sender {
 }
 
 impl Sender {
+    /// Several threads read one sender's datagrams, and the model's time must not decrease.
+    fn advance_time(&mut self, time_us: i64) -> i64 {
+        self.latest_sent_at_us = self.latest_sent_at_us.max(time_us);
+        self.latest_sent_at_us
+    }
+
     fn add_sent_bytes(&mut self, time_us: i64, ip_bytes: u64) {
         let bucket = (time_us.max(0) / BUCKET_US) as usize;
         if self.sent_bytes.len() <= bucket {
@@ -42,12 +51,46 @@ impl MediaNetwork {
         let config = Arc::new(workload.network.clone());
         let hosts = 0..workload.count_daemon_hosts() as u32;
         let create_sender = |host| {
-            let uplink = Uplink::new(config.clone(), host, workload.seed);
+            let mut uplink = Uplink::new(config.clone(), host, workload.seed);
+            if let Some(Broadcast { bitrate_bps, start_us: None }) =
+                workload.hosts[host as usize].broadcast
+            {
+                uplink.start_broadcast(0, bitrate_bps);
+            }
             Mutex::new(Sender { uplink, latest_sent_at_us: 0, sent_bytes: Vec::new() })
         };
         Self {
             senders: hosts.clone().map(create_sender).collect(),
             downlinks: hosts.map(|host| Mutex::new(Downlink::new(&config, host))).collect(),
+        }
+    }
+
+    /// `origin_us` is the harness time of the workload's time 0.
+    pub fn schedule_late_broadcasts(&self, workload: &Workload, origin_us: i64) {
+        for (sender, host) in self.senders.iter().zip(&workload.hosts) {
+            if let Some(Broadcast { bitrate_bps, start_us: Some(start_us) }) = host.broadcast {
+                sender.lock().uplink.start_broadcast(origin_us + start_us, bitrate_bps);
+            }
+        }
+    }
+
+    /// Returns the delay of a request with which `host` measures its uplink, or `None` if it is
+    /// dropped. The host has no limit yet, so its bytes are not counted.
+    pub fn send_probe(&self, host: usize, now_us: i64, length: usize) -> Option<Duration> {
+        let sender = &mut *self.senders[host].lock();
+        let time_us = sender.advance_time(now_us);
+        let arrival_us = sender.uplink.send_to_director(time_us, length)?;
+        Some(Duration::from_micros((arrival_us - now_us) as u64))
+    }
+
+    /// Records what the broadcasts have delivered since the previous call.
+    pub fn record_broadcasts(&self, recorder: &Recorder) {
+        let now_us = recorder.clock.now_us();
+        for sender in &self.senders {
+            let records = sender.lock().uplink.take_broadcast_records(now_us - MAX_PROXY_LAG_US);
+            records
+                .into_iter()
+                .for_each(|record| recorder.record_event_at(record.time_us, record.event));
         }
     }
 
@@ -89,10 +132,9 @@ impl DatagramModel for MediaNetwork {
         let sender = &mut *self.senders[datagram.source].lock();
         sender
             .add_sent_bytes(datagram.sent_at_us, (datagram.payload_bytes + IP_HEADER_BYTES) as u64);
-        // Several threads read one sender's datagrams, and the model's time must not decrease.
-        sender.latest_sent_at_us = sender.latest_sent_at_us.max(datagram.sent_at_us);
+        let time_us = sender.advance_time(datagram.sent_at_us);
         let destination = datagram.destination as u32;
-        sender.uplink.send_datagram(sender.latest_sent_at_us, destination, datagram.payload_bytes)
+        sender.uplink.send_datagram(time_us, destination, datagram.payload_bytes)
     }
 
     fn schedule_delivery(

@@ -98,6 +98,7 @@ async fn play_workload(
 
     let start_us = recorder.clock.now_us() + START_DELAY_US;
     deployment.control_shards.announce_start_time(&recorder, start_us)?;
+    deployment.media_network.schedule_late_broadcasts(workload, start_us);
     let playback = Playback::new(workload, recorder.clone(), start_us, options.on_progress);
     let mut clients = JoinSet::new();
     spawn_crew_clients(&mut clients, &playback, &deployment.directors.client);
@@ -105,6 +106,7 @@ async fn play_workload(
         spawn_host_clients(&mut clients, &playback, index, &host.client);
     }
     Supervisor::new(&playback, &mut deployment).run_timeline().await?;
+    deployment.media_network.record_broadcasts(&recorder);
     let mut recording = None;
     if options.keep_running {
         report_setup("the show continues; press Ctrl-C to end it and see the verdict".to_owned());
@@ -139,6 +141,7 @@ async fn continue_unrecorded(
     let recording = recorder.take_recording();
     let mut signal = pin!(trackmesh_support::wait_for_shutdown_signal()?);
     while tokio::time::timeout(Duration::from_secs(1), &mut signal).await.is_err() {
+        network.record_broadcasts(recorder);
         recorder.take_recording();
     }
     Ok(recording)

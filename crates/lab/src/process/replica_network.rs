@@ -1,7 +1,7 @@
 //! Proxies between director replicas that can isolate a replica in both directions.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use tokio::sync::watch;
@@ -84,7 +84,8 @@ impl ReplicaNetwork {
             );
             receiver
         };
-        let proxy = TcpProxy::start(address, watch_condition, drop)?;
+        let proxy =
+            TcpProxy::start((Ipv4Addr::LOCALHOST, 0).into(), address, watch_condition, drop)?;
         let advertised_address = proxy.address;
         self.proxies.push(proxy);
         Ok(advertised_address)

@@ -59,6 +59,7 @@ impl<'a> Supervisor<'a> {
         while self.next_sample_us <= time_us {
             self.playback.sleep_until(self.next_sample_us).await;
             self.sample_processes();
+            self.deployment.media_network.record_broadcasts(&self.playback.recorder);
             if self.next_sample_us > 0 && self.next_sample_us % PROGRESS_INTERVAL_US == 0 {
                 let frame_count = self.playback.delivered_frame_count.load(Ordering::Relaxed);
                 self.playback.report_progress(format!("{frame_count} frames delivered"));

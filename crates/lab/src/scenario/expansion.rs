@@ -15,7 +15,9 @@ use super::timeline::{TimeScale, Timeline};
 use super::{HostSettings, Overrides, Scenario, SessionSettings, TrackSettings};
 use crate::network::{AccessLink, NetworkConfig};
 use crate::random::derive_random;
-use crate::workload::{Clock, FrameSchedule, FrameSizes, Host, Session, Track, Workload};
+use crate::workload::{
+    Broadcast, Clock, FrameSchedule, FrameSizes, Host, Session, Track, Workload,
+};
 
 const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_DURATION: HumanDuration = from_millis(24 * 3600 * 1000);
@@ -154,7 +156,8 @@ impl Scenario {
                 ..*host
             };
             setup.push(
-                self.add_host(workload, name, host).with_context(|| format!("host {name:?}"))?,
+                self.add_host(workload, timeline.scale, name, host)
+                    .with_context(|| format!("host {name:?}"))?,
             );
         }
         for (name, track) in &settings.tracks {
@@ -181,6 +184,7 @@ impl Scenario {
             let (first, second) = (find_host(first)?, find_host(second)?);
             workload.network.unreachable_pairs.insert((first.min(second), first.max(second)));
         }
+        setup.extend(activity.setup);
         session.setup = timeline.add_changes(index, &session, setup, activity.changes)?;
         for edit in activity.edits {
             timeline.add_edit(workload, &session, &edit).context("edits")?;
@@ -193,6 +197,7 @@ impl Scenario {
     fn add_host(
         &self,
         workload: &mut Workload,
+        scale: TimeScale,
         name: &str,
         settings: HostSettings,
     ) -> Result<Operation> {
@@ -217,12 +222,21 @@ impl Scenario {
             loss_burst_length: get_setting!(loss_burst_length).unwrap_or(3.0),
             duplication: validate_share("duplication", get_setting!(duplication).unwrap_or(0.0))?,
             reordering: validate_share("reordering", get_setting!(reordering).unwrap_or(0.0))?,
+            stall_share: get_setting!(uplink_stall_share).unwrap_or(0.0),
         };
+        validate_range("uplink_stall_share", link.stall_share, 0.0..=0.9)?;
         validate_range("site", link.site, 0..=site_count - 1)?;
         validate_range("mtu", link.mtu, 576..=65_535)?;
         validate_range("loss_burst_length", link.loss_burst_length, 1.0..=1000.0)?;
         let role = get_setting!(role).unwrap_or_default();
         let private = get_setting!(private).unwrap_or(false);
+        let start_us = get_setting!(broadcast_start_at).map(|at| scale.convert_time(at));
+        let start_us = start_us.transpose().context("broadcast_start_at")?;
+        let broadcast =
+            get_setting!(broadcast).map(|Bitrate(bitrate_bps)| Broadcast { bitrate_bps, start_us });
+        let broadcast_bps = broadcast.map_or(0, |broadcast| broadcast.bitrate_bps);
+        validate_range("broadcast", broadcast_bps, 0..=link.uplink_bps - 1)?;
+        let uplink_limit = get_setting!(uplink_limit);
         workload.network.access_links.push(link);
         workload.hosts.push(Host {
             name: name.to_owned(),
@@ -232,8 +246,10 @@ impl Scenario {
             carries_media: get_setting!(carries_media).unwrap_or(true),
             uplink_limit_bps: convert_bitrate(
                 "uplink_limit",
-                get_setting!(uplink_limit).unwrap_or(uplink),
+                uplink_limit.unwrap_or(Bitrate(link.uplink_bps - broadcast_bps)),
             )?,
+            measures_uplink: uplink_limit.is_none() && get_setting!(measures_uplink) == Some(true),
+            broadcast,
             clock: Clock {
                 offset_ms: get_setting!(clock_offset_ms).unwrap_or(0),
                 drift_ppm: get_setting!(clock_drift_ppm).unwrap_or(0),
@@ -263,6 +279,7 @@ fn add_track(
     let default_bitrate = Bitrate(if kind == TrackKind::Video { 1_500_000 } else { 64_000 });
     let bitrate_bps = convert_bitrate("bitrate", settings.bitrate.unwrap_or(default_bitrate))?;
     let renditions = settings.renditions.clone();
+    validate_range("rendition_sizes.length", settings.rendition_sizes.len(), 0..=renditions.len())?;
     workload.tracks.push(Track {
         name: name.to_owned(),
         local_name: local_name.to_owned(),
@@ -270,6 +287,7 @@ fn add_track(
         kind,
         bitrate_bps,
         renditions: renditions.clone(),
+        rendition_sizes: settings.rendition_sizes.clone(),
         schedule: build_schedule(workload, settings, kind, bitrate_bps)?,
     });
     Ok(Operation::AddTrack { track: name.to_owned(), kind, bitrate_bps, renditions })

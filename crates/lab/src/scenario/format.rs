@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Deserialize;
-use trackmesh_checker::Criteria;
+use trackmesh_checker::{Criteria, PictureSize};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
@@ -71,6 +71,13 @@ pub struct HostSettings {
     pub site: Option<usize>,
     pub uplink: Option<Bitrate>,
     pub uplink_limit: Option<Bitrate>,
+    /// Whether a host without `uplink_limit` finds its own, as with no option set.
+    pub measures_uplink: Option<bool>,
+    pub uplink_stall_share: Option<f64>,
+    /// The payload rate of the host's own broadcast.
+    pub broadcast: Option<Bitrate>,
+    /// If absent, the broadcast is live before the host starts.
+    pub broadcast_start_at: Option<HumanDuration>,
     pub downlink: Option<Bitrate>,
     pub queue: Option<HumanDuration>,
     pub mtu: Option<usize>,
@@ -118,6 +125,8 @@ pub struct TrackSettings {
     pub aligned_keyframes: bool,
     pub answers_keyframe_requests: bool,
     pub renditions: Vec<Rendition>,
+    /// In the order of `renditions`.
+    pub rendition_sizes: Vec<PictureSize>,
     pub trace: Vec<TraceFrame>,
 }
 
@@ -130,6 +139,11 @@ pub struct Generator {
     pub relay_node_uplink: Bitrate,
     /// Assigned to the hosts in rotation.
     pub uplinks: Vec<Bitrate>,
+    /// The share of the hosts whose broadcast starts in the middle half of the measurement.
+    pub late_broadcast_share: f64,
+    /// The share of the hosts that have the settings of `degraded_host`.
+    pub degraded_host_share: f64,
+    pub degraded_host: HostSettings,
     pub unreachable_pair_share: f64,
     pub max_clock_offset_ms: u16,
     pub max_clock_drift_ppm: u8,
@@ -140,6 +154,10 @@ pub struct Generator {
     pub subscriptions_per_host: PerKind,
     pub subscription_steps: Vec<SubscriptionStep>,
     pub zipf_exponent: f64,
+    /// Whether a host receives at most one track of each kind from each other host.
+    pub distinct_publishers: bool,
+    /// Every host's layout.
+    pub slots: Vec<SlotGroup>,
     /// Zero disables generated changes.
     pub change_interval: HumanDuration,
     /// Every change with a multiple of this number is a scene change; zero for none.
@@ -161,6 +179,9 @@ impl Default for Generator {
             relay_node_count: 0,
             relay_node_uplink: Bitrate(500_000_000),
             uplinks: Vec::new(),
+            late_broadcast_share: 0.0,
+            degraded_host_share: 0.0,
+            degraded_host: HostSettings::default(),
             unreachable_pair_share: 0.0,
             max_clock_offset_ms: Clock::DEFAULT_MAX_ERROR.offset_ms as u16,
             max_clock_drift_ppm: Clock::DEFAULT_MAX_ERROR.drift_ppm as u8,
@@ -171,6 +192,8 @@ impl Default for Generator {
             subscriptions_per_host: PerKind { video: 10, audio: 10 },
             subscription_steps: Vec::new(),
             zipf_exponent: 1.0,
+            distinct_publishers: false,
+            slots: Vec::new(),
             change_interval: from_millis(3000),
             scene_change_period: 5,
             scene_change_share: 0.2,
@@ -187,6 +210,15 @@ impl Default for Generator {
 pub struct PerKind {
     pub video: u8,
     pub audio: u8,
+}
+
+/// `count` slots of one size, in pixels.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlotGroup {
+    pub width: u16,
+    pub height: u16,
+    pub count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]

@@ -1,6 +1,7 @@
 //! Generates the hosts, tracks, subscriptions, changes and edits of a session.
 
 use anyhow::Result;
+use itertools::Itertools;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use trackmesh_protocol::edit::EditOperation;
@@ -12,6 +13,7 @@ use trackmesh_protocol::units::HumanDuration;
 use trackmesh_protocol::validation::validate_range;
 
 use super::expansion::{convert_duration, create_subscribe_operation, validate_share};
+use super::layouts::LayoutGenerator;
 use super::timeline::{Activity, PlannedEdit, TimeScale};
 use super::{Generator, HostSettings, PerKind, SessionSettings, TrackSettings};
 use crate::random::{Random, derive_random};
@@ -24,6 +26,12 @@ struct TrackPool {
     tracks: Vec<(usize, String)>,
     /// Indices in `tracks`, by the subscriber's position.
     subscriptions: Vec<Vec<usize>>,
+}
+
+impl TrackPool {
+    fn list_track_names(&self, host: usize) -> Vec<String> {
+        self.subscriptions[host].iter().map(|&rank| self.tracks[rank].1.clone()).collect()
+    }
 }
 
 impl PerKind {
@@ -70,31 +78,55 @@ impl Generator {
         validate_range("min_edit_lead_ms", self.min_edit_lead_ms, -60_000..=self.max_edit_lead_ms)?;
         validate_share("unreachable_pair_share", self.unreachable_pair_share)?;
         validate_share("scene_change_share", self.scene_change_share)?;
+        validate_share("late_broadcast_share", self.late_broadcast_share)?;
+        validate_share("degraded_host_share", self.degraded_host_share)?;
         convert_duration("max_director_delay", self.max_director_delay)?;
 
-        self.generate_hosts(settings, &mut derive_random(seed, "hosts", session));
+        let hosts = self.draw_host_settings(scale, &mut derive_random(seed, "homes", session));
+        self.generate_hosts(hosts, settings, &mut derive_random(seed, "hosts", session));
         let random = &mut derive_random(seed, "subscriptions", session);
         let mut pools = [TrackKind::Video, TrackKind::Audio]
             .map(|kind| self.generate_tracks(kind, settings, random));
-        self.generate_changes(&mut pools, scale, activity, random)?;
+        let mut layouts =
+            LayoutGenerator::new(&self.slots, derive_random(seed, "layouts", session))?;
+        activity.setup.extend((0..self.host_count).filter_map(|host| {
+            layouts.update_layout(format_host_name(host), pools[0].list_track_names(host), false)
+        }));
+        self.generate_changes(&mut pools, &mut layouts, scale, activity, random)?;
         self.generate_edits(&pools, scale, activity, &mut derive_random(seed, "edits", session))
     }
 
-    fn generate_hosts(&self, settings: &mut SessionSettings, random: &mut Random) {
+    /// Selects the degraded hosts and those that go live late. Returns the settings by position.
+    fn draw_host_settings(&self, scale: TimeScale, random: &mut Random) -> Vec<HostSettings> {
+        let mut hosts = vec![HostSettings::default(); self.host_count];
+        let count_hosts = |share: f64| (self.host_count as f64 * share).round() as usize;
+        hosts[..count_hosts(self.degraded_host_share)].fill(self.degraded_host);
+        hosts.shuffle(random);
+        for host in &mut hosts[..count_hosts(self.late_broadcast_share)] {
+            let start_at = scale.declared_duration.0.mul_f64(random.random_range(0.25..0.75));
+            host.broadcast_start_at = Some(HumanDuration(start_at));
+        }
+        hosts.shuffle(random);
+        hosts
+    }
+
+    fn generate_hosts(
+        &self,
+        hosts: Vec<HostSettings>,
+        settings: &mut SessionSettings,
+        random: &mut Random,
+    ) {
         let max_offset_ms = i32::from(self.max_clock_offset_ms);
         let max_drift_ppm = i16::from(self.max_clock_drift_ppm);
         let mut uplinks = self.uplinks.iter().copied().cycle();
-        for position in 0..self.host_count {
-            let director_delay = self.max_director_delay.0.mul_f64(random.random());
-            let host = HostSettings {
-                private: (position < self.private_host_count).then_some(true),
-                uplink: uplinks.next(),
-                clock_offset_ms: Some(random.random_range(-max_offset_ms..=max_offset_ms)),
-                clock_drift_ppm: Some(random.random_range(-max_drift_ppm..=max_drift_ppm)),
-                director_delay: (!director_delay.is_zero())
-                    .then_some(HumanDuration(director_delay)),
-                ..HostSettings::default()
-            };
+        for (position, mut host) in hosts.into_iter().enumerate() {
+            let delay = self.max_director_delay.0.mul_f64(random.random());
+            host.private = host.private.or((position < self.private_host_count).then_some(true));
+            host.uplink = host.uplink.or(uplinks.next());
+            host.clock_offset_ms.get_or_insert(random.random_range(-max_offset_ms..=max_offset_ms));
+            host.clock_drift_ppm.get_or_insert(random.random_range(-max_drift_ppm..=max_drift_ppm));
+            host.director_delay =
+                host.director_delay.or((!delay.is_zero()).then_some(HumanDuration(delay)));
             settings.hosts.entry(format_host_name(position)).or_insert(host);
         }
         for position in 0..self.relay_node_count {
@@ -136,11 +168,16 @@ impl Generator {
         tracks.shuffle(random);
         let mut pool = TrackPool { kind, tracks, subscriptions: vec![Vec::new(); self.host_count] };
         for host in 0..self.host_count {
-            let ranks =
-                self.draw_tracks(&pool, host, self.subscriptions_per_host.get_count(kind), random);
-            let names = ranks.iter().map(|&rank| pool.tracks[rank].1.clone());
-            settings.subscriptions.entry(format_host_name(host)).or_default().extend(names);
+            let ranks = self.draw_tracks(
+                &pool,
+                host,
+                self.subscriptions_per_host.get_count(kind),
+                &[],
+                random,
+            );
             pool.subscriptions[host] = ranks;
+            let names = settings.subscriptions.entry(format_host_name(host)).or_default();
+            names.extend(pool.list_track_names(host));
         }
         pool
     }
@@ -151,12 +188,23 @@ impl Generator {
         pool: &TrackPool,
         host: usize,
         count: usize,
+        excluded_ranks: &[usize],
         random: &mut Random,
     ) -> Vec<usize> {
-        let candidates: Vec<_> = (0..pool.tracks.len())
-            .filter(|rank| pool.tracks[*rank].0 != host && !pool.subscriptions[host].contains(rank))
+        let received = &pool.subscriptions[host];
+        let get_publisher = |rank: &usize| pool.tracks[*rank].0;
+        let mut candidates: Vec<_> = (0..pool.tracks.len())
+            .filter(|rank| get_publisher(rank) != host && !received.contains(rank))
+            .filter(|rank| !excluded_ranks.contains(rank))
             .collect();
         let compute_weight = |rank: &usize| (*rank as f64 + 1.0).powf(-self.zipf_exponent);
+        if self.distinct_publishers {
+            let mut tracks_by_publisher = candidates.into_iter().into_group_map_by(get_publisher);
+            received.iter().for_each(|rank| _ = tracks_by_publisher.remove(&get_publisher(rank)));
+            candidates = (tracks_by_publisher.into_values().sorted())
+                .filter_map(|ranks| ranks.choose_weighted(random, compute_weight).ok().copied())
+                .collect();
+        }
         let ranks = candidates.sample_weighted(random, count.min(candidates.len()), compute_weight);
         ranks.expect("Zipf weights are positive").copied().collect()
     }
@@ -170,10 +218,15 @@ impl Generator {
         added_count: usize,
         random: &mut Random,
     ) -> Vec<Operation> {
-        let mut added = self.draw_tracks(pool, host, added_count, random);
+        let added = (!self.distinct_publishers)
+            .then(|| self.draw_tracks(pool, host, added_count, &[], random));
         let ranks = &mut pool.subscriptions[host];
         ranks.shuffle(random);
         let removed = ranks.split_off(ranks.len().saturating_sub(removed_count));
+        // With distinct publishers, a removal frees its publisher's other tracks.
+        let added =
+            added.unwrap_or_else(|| self.draw_tracks(pool, host, added_count, &removed, random));
+        pool.subscriptions[host].extend(&added);
         let host = format_host_name(host);
         let removals = removed.iter().map(|&rank| Operation::Unsubscribe {
             host: host.clone(),
@@ -181,14 +234,13 @@ impl Generator {
         });
         let additions =
             added.iter().map(|&rank| create_subscribe_operation(&host, &pool.tracks[rank].1));
-        let operations = removals.chain(additions).collect();
-        ranks.append(&mut added);
-        operations
+        removals.chain(additions).collect()
     }
 
     fn generate_changes(
         &self,
         pools: &mut [TrackPool],
+        layouts: &mut LayoutGenerator,
         scale: TimeScale,
         activity: &mut Activity,
         random: &mut Random,
@@ -242,6 +294,13 @@ impl Generator {
                         target_count - kept_count,
                         random,
                     ));
+                    if pool.kind == TrackKind::Video {
+                        operations.extend(layouts.update_layout(
+                            format_host_name(host),
+                            pool.list_track_names(host),
+                            matches!(trigger, Trigger::Scene),
+                        ));
+                    }
                 }
             }
             if !operations.is_empty() {

@@ -1,3 +1,9 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use trackmesh_checker::PictureSize;
+use trackmesh_protocol::manifest::TrackKind;
+
 use super::*;
 use crate::workload::{Action, EditTarget, FrameSource, Workload};
 
@@ -96,6 +102,12 @@ fn errors_name_the_parameter() {
     for (text, expected) in [
         (excessive_gain, "operation.gain_db=90"),
         ("host_defaults.loss = 1.5", "loss=1.5"),
+        ("host_defaults.broadcast = '30 Mbps'", "broadcast=30000000"),
+        ("host_defaults.uplink_stall_share = 1", "uplink_stall_share=1"),
+        (
+            "sessions = [{ generator.slots = [{ width = 0, height = 9, count = 1 }] }]",
+            "slots.width=0",
+        ),
         ("site_delays_ms = [[1, 2]]", "site_delays_ms[0]"),
         ("hostcount = 3", "hostcount"),
         ("faults = [{ at = '1s', kind = 'hang', victim.host = 'absent' }]", "host=\"absent\""),
@@ -111,4 +123,66 @@ fn errors_name_the_parameter() {
         let message = format!("{:#}", expand_text(text).unwrap_err());
         assert!(message.contains(expected), "{message}");
     }
+}
+
+/// Calls `check_layout` with the slot size of each track that a host draws, after each change.
+/// Returns the number of slots that changed their size.
+fn replay_layouts(workload: &Workload, check_layout: impl Fn(BTreeMap<u32, PictureSize>)) -> usize {
+    let (mut sizes, mut subscriptions, mut resize_count) = (BTreeMap::new(), BTreeSet::new(), 0);
+    for change in workload.list_changes() {
+        subscriptions.retain(|subscription| !change.effect.unsubscribed.contains(subscription));
+        subscriptions.extend(change.effect.subscribed.iter().copied().filter(|subscription| {
+            workload.tracks[subscription.track as usize].kind == TrackKind::Video
+        }));
+        for (&subscription, &size) in &change.slot_sizes {
+            match size {
+                Some(size) => {
+                    resize_count += usize::from(sizes.insert(subscription, size).is_some())
+                }
+                None => _ = sizes.remove(&subscription),
+            }
+        }
+        assert!(sizes.keys().eq(&subscriptions), "change={}", change.effect.change);
+        for host in 0..workload.hosts.len() as u32 {
+            let slots = sizes.iter().filter(|(subscription, _)| subscription.host == host);
+            check_layout(slots.map(|(subscription, size)| (subscription.track, *size)).collect());
+        }
+    }
+    resize_count
+}
+
+fn expand_built_in(name: &str) -> Workload {
+    Scenario::load(name).unwrap().expand(1, &Overrides::default()).unwrap()
+}
+
+#[test]
+fn each_host_of_the_real_show_draws_its_ten_videos_and_scene_changes_resize_them() {
+    let resize_count = replay_layouts(&expand_built_in("real-show"), |slots| {
+        let sizes = slots.values().map(|size| (size.width, size.height)).sorted();
+        let expected = [(6, (320, 180)), (3, (640, 360)), (1, (1280, 720))];
+        assert_eq!(sizes.dedup_with_count().collect_vec(), expected);
+    });
+    assert!((250..450).contains(&resize_count), "resize_count={resize_count}");
+}
+
+#[test]
+fn each_host_of_the_gallery_always_draws_all_others() {
+    let workload = expand_built_in("gallery");
+    assert_eq!(workload.list_changes().count(), 11);
+    replay_layouts(&workload, |slots| {
+        let publishers = slots.keys().map(|&track| workload.tracks[track as usize].publisher);
+        assert_eq!(publishers.unique().count(), 39);
+    });
+}
+
+#[test]
+fn a_quarter_of_the_hosts_go_live_in_mid_show_and_half_are_on_wifi() {
+    let workload = expand_built_in("real-show-wifi");
+    assert!(workload.hosts.iter().all(|host| host.measures_uplink));
+    let start_times_us = workload.hosts.iter().filter_map(|host| host.broadcast.unwrap().start_us);
+    assert_eq!(start_times_us.filter(|time| (17_500_000..32_500_000).contains(time)).count(), 10);
+    let links = workload.network.access_links.iter();
+    let conditions = links.map(|link| (link.jitter_us, link.loss > 0.01, link.stall_share > 0.0));
+    let expected = [(20, (2000, false, false)), (20, (15_000, true, true))];
+    assert_eq!(conditions.sorted().dedup_with_count().collect_vec(), expected);
 }

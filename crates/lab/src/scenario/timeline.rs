@@ -1,6 +1,6 @@
 //! Validates and numbers the timed changes, edits and faults of a scenario.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +14,7 @@ use trackmesh_protocol::units::HumanDuration;
 use trackmesh_protocol::validation::validate_range;
 
 use super::expansion::{convert_bitrate, convert_duration, validate_share};
+use super::layouts::list_slot_sizes;
 use super::{Overrides, Scenario, SessionSettings, TimedEdit, TimedFault};
 use crate::fault::{Fault, FaultKind, Phase, StallSchedule, Victim};
 use crate::random::derive_random;
@@ -29,7 +30,7 @@ const MAX_EDIT_COUNT: u32 = 1_000_000;
 pub(super) struct TimeScale {
     pub warm_up_us: i64,
     pub end_us: i64,
-    declared_duration: HumanDuration,
+    pub declared_duration: HumanDuration,
 }
 
 impl TimeScale {
@@ -57,6 +58,8 @@ impl TimeScale {
 /// What the crew of one session does, in workload time and in any order.
 #[derive(Default)]
 pub(super) struct Activity {
+    /// Follows the declarations and the first subscriptions.
+    pub setup: Vec<Operation>,
     pub changes: Vec<(i64, Vec<Operation>)>,
     pub edits: Vec<PlannedEdit>,
 }
@@ -145,6 +148,7 @@ impl Timeline {
     ) -> Result<ManifestChange> {
         let mut manifest = Manifest::default();
         let mut previous = BTreeSet::new();
+        let mut previous_sizes = BTreeMap::new();
         let mut build_change = |operations: Vec<Operation>| -> Result<ManifestChange> {
             manifest = manifest.apply_operations(&operations)?;
             let removed_names = operations.iter().filter_map(|operation| match operation {
@@ -163,7 +167,13 @@ impl Timeline {
             };
             self.change_count += 1;
             previous = current;
-            Ok(ManifestChange { operations, effect, removed_hosts })
+            let sizes = list_slot_sizes(session, &manifest);
+            let slot_sizes = (sizes.keys().chain(previous_sizes.keys()))
+                .filter(|subscription| sizes.get(subscription) != previous_sizes.get(subscription))
+                .map(|subscription| (*subscription, sizes.get(subscription).copied()))
+                .collect();
+            previous_sizes = sizes;
+            Ok(ManifestChange { operations, effect, removed_hosts, slot_sizes })
         };
         let setup = build_change(setup)?;
         changes.sort_by_key(|(time_us, _)| *time_us);

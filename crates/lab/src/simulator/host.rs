@@ -18,11 +18,12 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 use super::SAMPLE_INTERVAL_US;
 use super::crew::derive_invitation;
 use super::director_link::{DirectorLink, LinkInput};
+use super::uplink_measurement::{BROADCAST_LEAD_US, measure_uplink_limit};
 use super::world::{Input, MachineIndex, World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::network::{Downlink, NetworkConfig, Uplink};
 use crate::random::{Random, derive_random};
-use crate::workload::CapturedFrame;
+use crate::workload::{Broadcast, CapturedFrame};
 
 /// Host 0's address. No real socket ever uses these addresses.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
@@ -94,8 +95,31 @@ impl SimulatedHost {
             transmit_buffer: Vec::new(),
             sent_byte_samples: vec![0; RECENT_SAMPLE_COUNT].into(),
         };
+        if let Some(broadcast) = host.get_broadcast(world) {
+            let start_us = broadcast.start_us.unwrap_or(world.now_us - BROADCAST_LEAD_US);
+            host.uplink.start_broadcast(start_us, broadcast.bitrate_bps);
+        }
         host.start_process(world);
         host
+    }
+
+    /// A replacement's machine has no broadcast.
+    fn get_broadcast(&self, world: &World) -> Option<Broadcast> {
+        world.workload.hosts.get(self.machine as usize)?.broadcast
+    }
+
+    fn find_uplink_limit(&mut self, world: &mut World) -> u64 {
+        let settings = &world.workload.hosts[self.index as usize];
+        if !settings.measures_uplink {
+            return settings.uplink_limit_bps;
+        }
+        let broadcast = self.get_broadcast(world);
+        let live = broadcast.filter(|broadcast| broadcast.start_us <= Some(world.now_us));
+        let (broadcast_bps, seed) = (live.map(|live| live.bitrate_bps), self.random.random());
+        let limit_bps =
+            measure_uplink_limit(&self.uplink.config, self.machine, broadcast_bps, seed);
+        self.record_event(world, Event::UplinkLimitMeasured { host: self.index, limit_bps });
+        limit_bps
     }
 
     fn start_process(&mut self, world: &mut World) {
@@ -111,7 +135,7 @@ impl SimulatedHost {
             private_key: PrivateKey(derive_random(workload.seed, "host key", self.index).random()),
             instance: InstanceId(self.machine.into()),
             addresses: vec![self.address],
-            uplink_limit_bps: settings.uplink_limit_bps,
+            uplink_limit_bps: self.find_uplink_limit(world),
             seed: self.random.random(),
             trace: true,
         };
@@ -383,6 +407,7 @@ impl SimulatedHost {
     }
 
     pub fn record_sent_bytes(&mut self, world: &mut World) {
+        world.recording.records.extend(self.uplink.take_broadcast_records(world.now_us));
         let total_bytes = self.uplink.counters().sent_ip_bytes;
         let ip_bytes = total_bytes - self.sent_byte_samples[RECENT_SAMPLE_COUNT - 1]
             + std::mem::take(&mut self.director.unrecorded_ip_bytes);

@@ -1,4 +1,5 @@
 mod downlink;
+mod real_show;
 mod suspect_hosts;
 
 use std::time::Duration;

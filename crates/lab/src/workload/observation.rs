@@ -51,9 +51,29 @@ impl Workload {
             [(self.warm_up_us, Event::MeasurementStarted), (self.end_us, Event::MeasurementEnded)];
         let pairs = self.list_unreachable_pairs();
         let pairs = pairs.map(|(host, peer)| Event::PeersUnreachable { host, peer });
-        let declarations = sessions.chain(hosts).chain(tracks).chain(pairs);
+        let declarations =
+            sessions.chain(hosts).chain(tracks).chain(pairs).chain(self.list_picture_sizes());
         let events = declarations.map(|event| (0, event)).chain(bounds);
         events.map(|(time_us, event)| Record { time_us, event }).collect()
+    }
+
+    /// Declares the sizes of the renditions, and those of the slots after each change.
+    fn list_picture_sizes(&self) -> impl Iterator<Item = Event> {
+        let renditions = self.tracks.iter().zip(0..).flat_map(|(track, index)| {
+            let sizes = track.rendition_sizes.iter().zip(1..);
+            sizes.map(move |(&size, rendition)| Event::RenditionDeclared {
+                track: index,
+                rendition,
+                size,
+            })
+        });
+        renditions.chain(self.list_changes().flat_map(|change| {
+            change.slot_sizes.iter().map(|(&subscription, &size)| Event::SlotSizeChanged {
+                change: change.effect.change,
+                subscription,
+                size,
+            })
+        }))
     }
 
     /// A private host links only to relay nodes.

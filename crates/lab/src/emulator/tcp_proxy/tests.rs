@@ -1,3 +1,5 @@
+use std::net::Ipv4Addr;
+
 use tokio::net::TcpListener;
 
 use super::*;
@@ -9,8 +11,13 @@ async fn connect_through_proxy(
     condition: watch::Receiver<LinkCondition>,
 ) -> (TcpProxy, TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let proxy =
-        TcpProxy::start(listener.local_addr().unwrap(), move |_| condition.clone(), drop).unwrap();
+    let proxy = TcpProxy::start(
+        (Ipv4Addr::LOCALHOST, 0).into(),
+        listener.local_addr().unwrap(),
+        move |_| condition.clone(),
+        drop,
+    )
+    .unwrap();
     let client = TcpStream::connect(proxy.address).await.unwrap();
     (proxy, client, listener.accept().await.unwrap().0)
 }
@@ -48,6 +55,7 @@ async fn client_segments_and_acknowledgements_are_counted_with_their_headers() {
     let (sender, counts) = std::sync::mpsc::channel();
     let count_bytes = move |ip_bytes| sender.send(ip_bytes).unwrap();
     let proxy = TcpProxy::start(
+        (Ipv4Addr::LOCALHOST, 0).into(),
         listener.local_addr().unwrap(),
         move |_| condition.subscribe(),
         count_bytes,
