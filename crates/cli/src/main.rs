@@ -39,6 +39,9 @@ enum Command {
     Host(Box<host::HostArguments>),
     #[command(flatten)]
     Crew(Box<crew::CrewCommand>),
+    /// Run the media stage of a host, which starts this command itself
+    #[command(hide = true)]
+    Stage,
     /// Print the completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -63,6 +66,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Lab(command) => command.run_command(),
         Command::Crew(command) => crew::run_crew_command(*command),
         Command::Completions { shell } => print_completions(shell),
+        Command::Stage => trackmesh_stage::run_stage().map(|()| ExitCode::SUCCESS),
         Command::Up(arguments) => up::run_cluster(arguments),
         Command::Director(arguments) => arguments.run_command(&SystemPlatform),
         Command::Host(arguments) => host::run_host(*arguments, None),

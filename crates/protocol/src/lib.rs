@@ -23,6 +23,7 @@ pub mod plan;
 pub mod proxy;
 pub mod route;
 pub mod small_map;
+pub mod stage;
 pub mod time;
 pub mod units;
 pub mod validation;

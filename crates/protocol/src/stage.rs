@@ -1,0 +1,62 @@
+//! Messages between a host and its media stage, the process that decodes and encodes H.264.
+//!
+//! One process serves one encoder's stream. It answers each [`StageJob`] with one [`StageResult`],
+//! in order. On a pipe, each message is in the wire encoding, after its 4-byte big-endian length.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::layout::Region;
+use crate::time::SessionTimestamp;
+
+/// Exceeds the encodings of all pictures that one job can release.
+pub const MAX_STAGE_MESSAGE_BYTES: usize = 64 << 20;
+
+/// In pixels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PictureSize {
+    pub width: u32,
+    pub height: u32,
+}
+
+/// One access unit to decode, and what to make of its picture. Jobs are in decode order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StageJob {
+    pub timestamp: SessionTimestamp,
+    pub is_idr: bool,
+    #[serde(with = "serde_bytes")]
+    pub payload: Vec<u8>,
+    /// The regions to blacken.
+    pub masks: Vec<Region>,
+    /// The regions whose outside to blacken.
+    pub crops: Vec<Region>,
+    /// If empty, the picture is decoded only as a reference.
+    pub outputs: Vec<StageOutput>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StageOutput {
+    pub rendition: u8,
+    /// The picture is reduced to fit this size, and keeps its aspect ratio.
+    pub max_size: Option<PictureSize>,
+    /// Then divides the width and the height, to save CPU time.
+    pub size_divisor: u32,
+    pub bitrate_bps: u64,
+    /// Makes the rendition's next picture at or after this timestamp a keyframe. With B-frames,
+    /// that can be the picture of another job.
+    pub keyframe_from: Option<SessionTimestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StagePicture {
+    pub rendition: u8,
+    pub timestamp: SessionTimestamp,
+    pub keyframe: bool,
+    #[serde(with = "serde_bytes")]
+    pub payload: Vec<u8>,
+}
+
+/// The pictures that a job released, in presentation order, or why it failed. After a failure, the
+/// pictures of earlier jobs are lost, and each job fails until an IDR picture.
+pub type StageResult = Result<Vec<StagePicture>, String>;

@@ -1,0 +1,72 @@
+//! Decodes access units to pictures, in decode order.
+
+use anyhow::{Context, anyhow, ensure};
+use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, SeqParameterSet, VideoSignalType};
+use h264_reader::nal::{Nal, RefNal, UnitType, WritableNal};
+use openh264::decoder::{DecodedYUV, DecoderConfig, Flush};
+use openh264::nal_units;
+
+/// OpenH264 reorders the pictures of the Main and High profiles by a heuristic, which holds one
+/// even without B-frames, and its flush leaks picture buffers. It decodes a stream that declares
+/// this profile with the same tools, and returns each picture at once.
+const SCALABLE_BASELINE_PROFILE_IDC: u8 = 83;
+const BASELINE_PROFILE_IDC: u8 = 66;
+const START_CODE: [u8; 3] = [0, 0, 1];
+
+pub struct Decoder {
+    codec: openh264::decoder::Decoder,
+    /// `max_num_reorder_frames`, or 0 if the stream does not declare it.
+    pub declared_reorder_depth: usize,
+    pub signal_type: Option<VideoSignalType>,
+}
+
+impl Decoder {
+    pub fn new() -> anyhow::Result<Self> {
+        let config = DecoderConfig::new().flush_after_decode(Flush::NoFlush);
+        let codec = openh264::decoder::Decoder::with_api_config(crate::load_library()?, config)?;
+        Ok(Self { codec, declared_reorder_depth: 0, signal_type: None })
+    }
+
+    /// Returns `None` if `access_unit` has no picture.
+    pub fn decode_picture(&mut self, access_unit: &[u8]) -> anyhow::Result<Option<DecodedYUV<'_>>> {
+        let mut input = Vec::with_capacity(access_unit.len());
+        for unit in nal_units(access_unit).filter_map(|unit| unit.strip_prefix(&START_CODE)) {
+            let length = unit.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+            if length == 0 {
+                continue;
+            }
+            let nal = RefNal::new(&unit[..length], &[], true);
+            input.extend(START_CODE);
+            if nal.header().is_ok_and(|header| header.nal_unit_type() == UnitType::SeqParameterSet) {
+                self.convert_sequence_set(&nal, &mut input)?;
+            } else {
+                input.extend(&unit[..length]);
+            }
+        }
+        self.codec.decode(&input).map_err(|error| {
+            anyhow!("the H.264 stream is damaged: decoder_state={:#x}", error.native_code())
+        })
+    }
+
+    fn convert_sequence_set(&mut self, nal: &RefNal, output: &mut Vec<u8>) -> anyhow::Result<()> {
+        let mut sps = SeqParameterSet::from_bits(nal.rbsp_bits())
+            .map_err(|error| anyhow!("invalid H.264 SPS: {error:?}"))?;
+        let profile_idc = u8::from(sps.profile_idc);
+        ensure!(
+            sps.chroma_info.chroma_format == ChromaFormat::YUV420
+                && sps.chroma_info.bit_depth_luma_minus8 == 0
+                && sps.frame_mbs_flags == FrameMbsFlags::Frames,
+            "the H.264 stream with profile_idc={profile_idc} is not progressive 8-bit 4:2:0"
+        );
+        let vui = sps.vui_parameters.take();
+        let restrictions = vui.as_ref().and_then(|vui| vui.bitstream_restrictions.as_ref());
+        self.declared_reorder_depth =
+            restrictions.map_or(0, |restrictions| restrictions.max_num_reorder_frames as usize);
+        self.signal_type = vui.and_then(|vui| vui.video_signal_type);
+        if profile_idc != BASELINE_PROFILE_IDC {
+            sps.profile_idc = SCALABLE_BASELINE_PROFILE_IDC.into();
+        }
+        let header = nal.header().ok().context("invalid NAL header")?;
+        Ok(sps.write_with_header(header, output)?)
+    }
+}

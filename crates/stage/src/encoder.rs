@@ -1,0 +1,148 @@
+//! Encodes one rendition, without B-frames and with keyframes only on request.
+//!
+//! The `openh264` crate's safe encoder can neither use CABAC nor follow the frame rate, so this
+//! module calls the C interface.
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::ptr::null_mut;
+
+use anyhow::ensure;
+use h264_reader::nal::sps::VideoSignalType;
+use openh264::OpenH264API;
+use openh264_sys2::{
+    API, CONSTANT_ID, ENCODER_OPTION_FRAME_RATE, ENCODER_OPTION_TRACE_LEVEL, ISVCEncoder,
+    LOW_COMPLEXITY, PRO_MAIN, RC_TIMESTAMP_MODE, SEncParamExt, SFrameBSInfo, SSourcePicture,
+    WELS_LOG_QUIET, videoFormatI420, videoFrameTypeIDR,
+};
+use trackmesh_protocol::stage::PictureSize;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::picture::{Picture, SUBSAMPLING};
+
+/// The rate control overshoots, so it aims at this percentage of the declared bitrate.
+const TARGET_PERCENT: u64 = 92;
+
+/// A change of any field needs a new encoder.
+#[derive(Clone, PartialEq)]
+pub struct EncoderSettings {
+    pub size: PictureSize,
+    pub bitrate_bps: u64,
+    pub signal_type: Option<VideoSignalType>,
+}
+
+pub struct Encoder {
+    library: OpenH264API,
+    codec: *mut ISVCEncoder,
+    pub settings: EncoderSettings,
+}
+
+/// Calls a method of `encoder.codec`, and returns an error unless its status is 0.
+macro_rules! call_codec {
+    ($encoder:ident.$method:ident($($argument:expr),*)) => {{
+        let method = (**$encoder.codec).$method.expect("OpenH264 defines every method");
+        let status = method($encoder.codec, $($argument),*);
+        let size = $encoder.settings.size;
+        ensure!(status == 0, "{} failed with status={status} for {size:?}", stringify!($method));
+    }};
+}
+
+impl Encoder {
+    pub fn new(settings: EncoderSettings, frame_rate: f32) -> anyhow::Result<Self> {
+        let (library, mut codec) = (crate::load_library()?, null_mut());
+        // SAFETY: The function only writes to `codec`.
+        let status = unsafe { library.WelsCreateSVCEncoder(&raw mut codec) };
+        ensure!(status == 0 && !codec.is_null(), "cannot create an encoder: status={status}");
+        let encoder = Self { library, codec, settings };
+        let (mut parameters, mut log_level) = (SEncParamExt::default(), WELS_LOG_QUIET);
+        // SAFETY: `codec` is valid until `drop`, and each pointer has the type that its method
+        // expects and outlives the call.
+        unsafe {
+            call_codec!(encoder.SetOption(ENCODER_OPTION_TRACE_LEVEL, (&raw mut log_level).cast()));
+            call_codec!(encoder.GetDefaultParams(&raw mut parameters));
+            encoder.settings.write_parameters(&mut parameters, frame_rate);
+            call_codec!(encoder.InitializeExt(&raw const parameters));
+        }
+        Ok(encoder)
+    }
+
+    /// Returns an access unit, and whether it is an IDR picture. The first one always is.
+    pub fn encode_picture(
+        &mut self,
+        picture: &Picture,
+        timestamp: SessionTimestamp,
+        mut frame_rate: f32,
+        force_keyframe: bool,
+    ) -> anyhow::Result<(Vec<u8>, bool)> {
+        assert_eq!(picture.size, self.settings.size);
+        let mut source = SSourcePicture {
+            iColorFormat: videoFormatI420 as c_int,
+            iPicWidth: picture.size.width as c_int,
+            iPicHeight: picture.size.height as c_int,
+            uiTimeStamp: (timestamp.0 / 1000).cast_signed(),
+            ..SSourcePicture::default()
+        };
+        for (index, plane) in picture.planes.iter().enumerate() {
+            source.pData[index] = plane.as_ptr().cast_mut();
+            source.iStride[index] = (picture.size.width / SUBSAMPLING[index]) as c_int;
+        }
+        let (mut frame, mut payload) = (SFrameBSInfo::default(), Vec::new());
+        // SAFETY: As in `new`. The planes have the sizes in `source` and are only read. Each layer
+        // of `frame` points to `iNalCount` lengths and to that many units, until the next call.
+        unsafe {
+            call_codec!(self.SetOption(ENCODER_OPTION_FRAME_RATE, (&raw mut frame_rate).cast()));
+            if force_keyframe {
+                call_codec!(self.ForceIntraFrame(true));
+            }
+            call_codec!(self.EncodeFrame(&raw const source, &raw mut frame));
+            for layer in &frame.sLayerInfo[..frame.iLayerNum as usize] {
+                let lengths = (0..layer.iNalCount as usize).map(|index| *layer.pNalLengthInByte.add(index));
+                payload.extend(std::slice::from_raw_parts(layer.pBsBuf, lengths.sum::<c_int>() as usize));
+            }
+        }
+        ensure!(!payload.is_empty(), "the encoder skipped the picture at timestamp={timestamp}");
+        Ok((payload, frame.eFrameType == videoFrameTypeIDR))
+    }
+}
+
+impl Drop for Encoder {
+    fn drop(&mut self) {
+        // SAFETY: `library` created `codec`, which is not used again.
+        unsafe { self.library.WelsDestroySVCEncoder(self.codec) }
+    }
+}
+
+impl EncoderSettings {
+    fn write_parameters(&self, parameters: &mut SEncParamExt, frame_rate: f32) {
+        let bitrate_bps = (self.bitrate_bps / 100 * TARGET_PERCENT).min(100_000_000) as c_int;
+        parameters.iPicWidth = self.size.width as c_int;
+        parameters.iPicHeight = self.size.height as c_int;
+        parameters.iTargetBitrate = bitrate_bps;
+        parameters.iRCMode = RC_TIMESTAMP_MODE;
+        parameters.fMaxFrameRate = frame_rate;
+        (parameters.iMinQp, parameters.iMaxQp) = (12, 51);
+        // A skipped picture would be a gap to subscribers, and a scene change a burst.
+        parameters.bEnableFrameSkip = false;
+        parameters.bEnableSceneChangeDetect = false;
+        // It would copy a dark macroblock from the picture before a mask.
+        parameters.bEnableBackgroundDetection = false;
+        parameters.bEnableAdaptiveQuant = false;
+        parameters.iComplexityMode = LOW_COMPLEXITY;
+        parameters.iEntropyCodingModeFlag = 1;
+        parameters.eSpsPpsIdStrategy = CONSTANT_ID;
+        let layer = &mut parameters.sSpatialLayers[0];
+        (layer.iVideoWidth, layer.iVideoHeight) = (parameters.iPicWidth, parameters.iPicHeight);
+        (layer.iSpatialBitrate, layer.fFrameRate) = (bitrate_bps, frame_rate);
+        layer.uiProfileIdc = PRO_MAIN;
+        if let Some(signal_type) = &self.signal_type {
+            layer.bVideoSignalTypePresent = true;
+            layer.bFullRange = signal_type.video_full_range_flag;
+            if let Some(colors) = &signal_type.colour_description {
+                layer.bColorDescriptionPresent = true;
+                layer.uiColorPrimaries = colors.colour_primaries;
+                layer.uiTransferCharacteristics = colors.transfer_characteristics;
+                layer.uiColorMatrix = colors.matrix_coefficients;
+            }
+        }
+    }
+}

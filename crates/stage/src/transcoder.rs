@@ -1,0 +1,150 @@
+//! Carries out jobs: puts decoded pictures in presentation order, and encodes their outputs.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::Context;
+use fast_image_resize::Resizer;
+use h264_reader::nal::sps::VideoSignalType;
+use trackmesh_protocol::stage::{StageJob, StageOutput, StagePicture};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::decoder::Decoder;
+use crate::encoder::{Encoder, EncoderSettings};
+use crate::picture::Picture;
+
+/// The size of the largest decoded picture buffer.
+const MAX_REORDER_DEPTH: usize = 16;
+/// The frame rate is the mean over this many pictures.
+const RECENT_PICTURE_COUNT: usize = 16;
+const DEFAULT_FRAME_RATE: f32 = 30.0;
+
+/// A picture without its hidden regions.
+struct PendingPicture {
+    picture: Picture,
+    signal_type: Option<VideoSignalType>,
+    outputs: Vec<StageOutput>,
+}
+
+#[derive(Default)]
+pub struct Transcoder {
+    /// `None` until an IDR picture.
+    decoder: Option<Decoder>,
+    /// The decoded pictures that a later job's picture may precede; `None` if one has no output.
+    reorder_buffer: BTreeMap<SessionTimestamp, Option<PendingPicture>>,
+    /// The least depth that the order of timestamps has required so far.
+    observed_reorder_depth: usize,
+    /// The latest pictures that left `reorder_buffer`, in ascending order.
+    recent_timestamps: VecDeque<SessionTimestamp>,
+    /// By rendition, like `encoders`.
+    keyframe_requests: BTreeMap<u8, SessionTimestamp>,
+    encoders: BTreeMap<u8, Encoder>,
+    resizer: Resizer,
+}
+
+impl Transcoder {
+    /// Returns the pictures that no later job can precede.
+    pub fn process_job(&mut self, job: StageJob) -> anyhow::Result<Vec<StagePicture>> {
+        let mut pictures = Vec::new();
+        self.transcode_picture(job, &mut pictures).inspect_err(|_| *self = Self::default())?;
+        Ok(pictures)
+    }
+
+    fn transcode_picture(
+        &mut self,
+        job: StageJob,
+        pictures: &mut Vec<StagePicture>,
+    ) -> anyhow::Result<()> {
+        if job.is_idr {
+            self.release_pictures(0, pictures)?;
+            self.recent_timestamps.retain(|timestamp| *timestamp < job.timestamp);
+            if self.decoder.is_none() {
+                self.decoder = Some(Decoder::new()?);
+            }
+        }
+        for output in &job.outputs {
+            if let Some(timestamp) = output.keyframe_from {
+                self.keyframe_requests.insert(output.rendition, timestamp);
+            }
+        }
+        let decoder = self.decoder.as_mut().context("decoding starts at an IDR picture")?;
+        let Some(decoded) = decoder.decode_picture(&job.payload)? else { return Ok(()) };
+        let pending = (!job.outputs.is_empty()).then(|| Picture::copy_from(&decoded));
+        let pending = pending.map(|mut picture| {
+            let signal_type = decoder.signal_type.clone();
+            let is_full_range = signal_type.as_ref().is_some_and(|it| it.video_full_range_flag);
+            picture.hide_regions(&job.masks, &job.crops, if is_full_range { 0 } else { 16 });
+            PendingPicture { picture, signal_type, outputs: job.outputs }
+        });
+        if self.recent_timestamps.back() < Some(&job.timestamp) {
+            self.reorder_buffer.insert(job.timestamp, pending);
+        } else if self.recent_timestamps.back() != Some(&job.timestamp) {
+            self.observed_reorder_depth += 1;
+        }
+        let depth = decoder.declared_reorder_depth.max(self.observed_reorder_depth);
+        self.release_pictures(depth.min(MAX_REORDER_DEPTH), pictures)
+    }
+
+    fn release_pictures(
+        &mut self,
+        remaining_count: usize,
+        pictures: &mut Vec<StagePicture>,
+    ) -> anyhow::Result<()> {
+        while self.reorder_buffer.len() > remaining_count
+            && let Some((timestamp, pending)) = self.reorder_buffer.pop_first()
+        {
+            if self.recent_timestamps.len() == RECENT_PICTURE_COUNT {
+                self.recent_timestamps.pop_front();
+            }
+            self.recent_timestamps.push_back(timestamp);
+            let outputs = pending.as_ref().map_or(&[][..], |pending| &pending.outputs);
+            self.encoders.retain(|rendition, _| outputs.iter().any(|it| it.rendition == *rendition));
+            if let Some(pending) = pending {
+                self.encode_outputs(timestamp, pending, pictures)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_outputs(
+        &mut self,
+        timestamp: SessionTimestamp,
+        PendingPicture { picture, signal_type, outputs }: PendingPicture,
+        pictures: &mut Vec<StagePicture>,
+    ) -> anyhow::Result<()> {
+        let frame_rate = self.estimate_frame_rate();
+        let mut scaled: Option<Picture> = None;
+        for output @ StageOutput { rendition, bitrate_bps, .. } in outputs {
+            let size = picture.compute_output_size(&output);
+            // The previous output is smaller than the source, and so is faster to scale.
+            let larger = scaled.take().filter(|previous| previous.size.width >= size.width);
+            if size != picture.size {
+                let source = larger.as_ref().unwrap_or(&picture);
+                scaled = Some(source.scale_to(size, &mut self.resizer)?);
+            }
+            let settings = EncoderSettings { size, bitrate_bps, signal_type: signal_type.clone() };
+            let mut encoder = match self.encoders.remove(&rendition) {
+                Some(encoder) if encoder.settings == settings => encoder,
+                _ => Encoder::new(settings, frame_rate)?,
+            };
+            let mut request = self
+                .keyframe_requests
+                .extract_if(rendition..=rendition, |_, first| *first <= timestamp);
+            let input = scaled.as_ref().unwrap_or(&picture);
+            let (payload, keyframe) =
+                encoder.encode_picture(input, timestamp, frame_rate, request.next().is_some())?;
+            self.encoders.insert(rendition, encoder);
+            pictures.push(StagePicture { rendition, timestamp, keyframe, payload });
+        }
+        Ok(())
+    }
+
+    fn estimate_frame_rate(&self) -> f32 {
+        let timestamps = &self.recent_timestamps;
+        match (timestamps.front(), timestamps.back()) {
+            (Some(first), Some(last)) if first < last => {
+                ((timestamps.len() - 1) as f32 * 1e6 / (last.0 - first.0) as f32).clamp(1.0, 60.0)
+            }
+            _ => DEFAULT_FRAME_RATE,
+        }
+    }
+}
