@@ -135,6 +135,7 @@ async fn serve_host(
         advertised_addresses: arguments.advertise,
         uplink_limit_bps,
         trace_file: arguments.trace_file,
+        stage_executable: Some(find_own_executable()?),
         clock_skew,
     };
     let host = Host::start(options).await?;
@@ -148,6 +149,14 @@ async fn serve_host(
         result = server => result.context("the local API failed"),
         result = host.run_until(shutdown) => result,
     }
+}
+
+/// On Linux, the path stays valid when an upgrade replaces the file.
+fn find_own_executable() -> anyhow::Result<PathBuf> {
+    if cfg!(target_os = "linux") {
+        return Ok("/proc/self/exe".into());
+    }
+    std::env::current_exe().context("cannot find the path of this executable")
 }
 
 async fn bind_ingest_listeners(

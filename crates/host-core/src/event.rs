@@ -9,6 +9,7 @@ use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::{FrameMetadata, TrackEdits};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::stage::StageJob;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::message::RepairCause;
@@ -23,6 +24,14 @@ pub enum HostEvent {
     },
     ManifestApplied(Arc<Manifest>),
     Frame(DeliveredFrame),
+    /// A full-quality frame of this host as its subscribers get it; see `HostCore::set_local_readers`.
+    FramePublished(DeliveredFrame),
+    /// The driver must pass `job` to the media stage of the stream `input`, and each job's result to
+    /// `HostCore::handle_stage_result`, in order.
+    StageJob {
+        input: StreamId,
+        job: Box<StageJob>,
+    },
     /// The edits in force on a published or subscribed track have changed. `Joined` resets all to none.
     EditsChanged(TrackEdits),
     /// A subscriber needs a keyframe of this host's `track`, named without the host prefix.

@@ -1,6 +1,7 @@
 //! The task that feeds the host core its inputs and carries out its outputs.
 
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use crate::handle::{EditsInForce, HostHandle};
 use crate::network::{Discovery, Traversal, TunnelEvent};
 use crate::publisher::PublisherRegistry;
 use crate::socket::MediaSocket;
+use crate::stage::StageSupervisor;
 use crate::trace::TraceWriter;
 
 const CALL_QUEUE_LENGTH: usize = 64;
@@ -74,6 +76,7 @@ pub struct Driver {
     director: DirectorLink,
     calls: mpsc::Receiver<Call>,
     edits: watch::Sender<EditsInForce>,
+    stages: StageSupervisor,
     trace: Option<TraceWriter>,
     transmit_buffer: Vec<u8>,
     version_warnings: WarningThrottle,
@@ -96,6 +99,7 @@ impl Driver {
         director: DirectorLink,
         trace: Option<TraceWriter>,
         clock: Clock,
+        stage_executable: Option<PathBuf>,
     ) -> (Self, HostHandle) {
         let traversal = Traversal::new(clock, &config, socket.local_address, discovery);
         let state = HostState {
@@ -119,6 +123,7 @@ impl Driver {
             director,
             calls,
             edits,
+            stages: StageSupervisor::new(stage_executable, sender.clone()),
             trace,
             transmit_buffer: vec![],
             version_warnings: WarningThrottle::default(),
@@ -235,10 +240,13 @@ impl Driver {
                 self.edits.send_modify(EditsInForce::clear);
             }
             HostEvent::ManifestApplied(manifest) => {
+                self.stages.retain_tracks(&manifest);
                 state.manifest = Some(manifest.clone());
                 state.manifests.send(manifest);
             }
             HostEvent::Frame(frame) => state.frames.send(Arc::new(frame)),
+            HostEvent::FramePublished(frame) => state.published_frames.send(Arc::new(frame)),
+            HostEvent::StageJob { input, job } => self.stages.submit_job(input, job),
             HostEvent::EditsChanged(TrackEdits { track, edits }) => {
                 self.edits.send_modify(|tracks| {
                     if edits.is_empty() {

@@ -85,7 +85,9 @@ impl FrameReader {
         let origin = self.origin;
         let call: Call = Box::new(move |state, now| match (origin, track.split_once('/')) {
             (FrameOrigin::Published, Some((_, name))) => {
-                state.publishers.request_keyframe(name.to_owned(), None)
+                if !state.core.request_stage_keyframe(name) {
+                    state.publishers.request_keyframe(name.to_owned(), None)
+                }
             }
             _ => state.core.request_keyframe(now, &track),
         });

@@ -18,6 +18,7 @@ pub mod network;
 mod output;
 mod publisher;
 mod socket;
+mod stage;
 mod trace;
 
 use std::net::SocketAddr;
@@ -66,6 +67,8 @@ pub struct HostOptions {
     pub uplink_limit_bps: u64,
     /// The file to which the host appends a [`TraceRecord`] per line.
     pub trace_file: Option<PathBuf>,
+    /// The `trackmesh` executable, which runs the media stage. Without it, edited H.264 is withheld.
+    pub stage_executable: Option<PathBuf>,
     /// `None` except in fault tests.
     pub clock_skew: Option<&'static dyn ClockSkew>,
 }
@@ -109,8 +112,15 @@ impl Host {
             trace: trace.is_some(),
         };
         let clock = Clock::start(options.clock_skew);
-        let (driver, handle) =
-            Driver::new(config, socket, discovery, DirectorLink::start(control_urls), trace, clock);
+        let (driver, handle) = Driver::new(
+            config,
+            socket,
+            discovery,
+            DirectorLink::start(control_urls),
+            trace,
+            clock,
+            options.stage_executable,
+        );
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use trackmesh_host_core::{FrameAnnotations, LocalFrame, PublishReceipt};
+use trackmesh_host_core::{FrameAnnotations, PublishReceipt};
 use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
 
@@ -105,6 +105,7 @@ impl Publisher {
             annotations.max_wait =
                 backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
             let StreamName { track, rendition } = &*stream;
+            state.core.set_local_readers(state.published_frames.has_receivers());
             let receipt = state.core.publish_annotated_frame(
                 now,
                 track,
@@ -113,14 +114,6 @@ impl Publisher {
                 &payload,
                 &annotations,
             )?;
-            let format = annotations.format;
-            let frame = LocalFrame { track, receipt, keyframe: metadata.keyframe, payload, format };
-            if rendition.is_none()
-                && state.published_frames.has_receivers()
-                && let Some(frame) = state.core.describe_local_frame(now, frame)
-            {
-                state.published_frames.send(Arc::new(frame));
-            }
             Ok(receipt)
         });
         result.await?

@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use crate::ids::{HostId, TrackId};
 use crate::layout::Layout;
+use crate::stage::PictureSize;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -96,6 +97,18 @@ pub enum TrackKind {
 pub struct Rendition {
     pub name: String,
     pub bitrate_bps: u64,
+}
+
+impl Rendition {
+    /// Returns the size that the media stage fits the source's pictures into.
+    pub fn get_max_size(&self) -> PictureSize {
+        let (width, height) = match self.bitrate_bps {
+            1_500_000.. => (1280, 720),
+            500_000.. => (640, 360),
+            _ => (320, 180),
+        };
+        PictureSize { width, height }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

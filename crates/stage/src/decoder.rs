@@ -37,7 +37,8 @@ impl Decoder {
             }
             let nal = RefNal::new(&unit[..length], &[], true);
             input.extend(START_CODE);
-            if nal.header().is_ok_and(|header| header.nal_unit_type() == UnitType::SeqParameterSet) {
+            if nal.header().is_ok_and(|header| header.nal_unit_type() == UnitType::SeqParameterSet)
+            {
                 self.convert_sequence_set(&nal, &mut input)?;
             } else {
                 input.extend(&unit[..length]);

@@ -96,8 +96,12 @@ impl Encoder {
             }
             call_codec!(self.EncodeFrame(&raw const source, &raw mut frame));
             for layer in &frame.sLayerInfo[..frame.iLayerNum as usize] {
-                let lengths = (0..layer.iNalCount as usize).map(|index| *layer.pNalLengthInByte.add(index));
-                payload.extend(std::slice::from_raw_parts(layer.pBsBuf, lengths.sum::<c_int>() as usize));
+                let lengths =
+                    (0..layer.iNalCount as usize).map(|index| *layer.pNalLengthInByte.add(index));
+                payload.extend(std::slice::from_raw_parts(
+                    layer.pBsBuf,
+                    lengths.sum::<c_int>() as usize,
+                ));
             }
         }
         ensure!(!payload.is_empty(), "the encoder skipped the picture at timestamp={timestamp}");

@@ -24,7 +24,8 @@ impl Picture {
     pub fn copy_from(source: &impl YUVSource) -> Self {
         let (width, height) = source.dimensions();
         let size = PictureSize { width: width as u32 & !1, height: height as u32 & !1 };
-        let (strides, data) = (<[_; 3]>::from(source.strides()), [source.y(), source.u(), source.v()]);
+        let (strides, data) =
+            (<[_; 3]>::from(source.strides()), [source.y(), source.u(), source.v()]);
         let planes = std::array::from_fn(|index| {
             let [width, height] =
                 [size.width, size.height].map(|pixels| (pixels / SUBSAMPLING[index]) as usize);

@@ -97,7 +97,8 @@ impl Transcoder {
             }
             self.recent_timestamps.push_back(timestamp);
             let outputs = pending.as_ref().map_or(&[][..], |pending| &pending.outputs);
-            self.encoders.retain(|rendition, _| outputs.iter().any(|it| it.rendition == *rendition));
+            self.encoders
+                .retain(|rendition, _| outputs.iter().any(|it| it.rendition == *rendition));
             if let Some(pending) = pending {
                 self.encode_outputs(timestamp, pending, pictures)?;
             }

@@ -11,7 +11,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use crate::publish::{PublishError, SubmittedFrame};
 
 /// Twice the frame interval of a screen capture that shows a still picture.
-const ENCODER_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const ENCODER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Identifies its stream by name, because a change of the manifest can renumber renditions.
 struct Encoder {

@@ -12,7 +12,7 @@ mod session_clock;
 
 pub(crate) use connection::{DirectorConnection, compute_acknowledgement_bytes};
 pub(crate) use decision_queue::DecisionQueue;
-pub(crate) use encoder_monitor::EncoderMonitor;
+pub(crate) use encoder_monitor::{ENCODER_TIMEOUT, EncoderMonitor};
 pub(crate) use observed_addresses::ObservedAddresses;
 pub(crate) use paths::DirectorPaths;
 pub(crate) use proxied_connection::ProxiedConnection;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use trackmesh_protocol::control::{Checkpoint, HostReport, Peer};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
 use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::measurement::{EncoderState, HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
 
@@ -97,7 +97,7 @@ impl Member {
             endpoint: Endpoint::new(endpoint_config, now),
             relay: Relay::new(now),
             restart_survey: RestartSurvey::new(incarnation, now),
-            publisher: Publisher::new(host, incarnation, timestamp),
+            publisher: Publisher::new(host, incarnation, timestamp, config.uplink_limit_bps),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
             decisions: DecisionQueue::new(now, config.uplink_limit_bps),
@@ -138,9 +138,8 @@ impl Member {
         now: MonotonicTime,
         frame: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
-        let uplink_limit_bps = self.uplink_limit_bps;
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
-        let result = publisher.publish_frame(&mut links, relay, frame, uplink_limit_bps);
+        let result = publisher.publish_frame(&mut links, relay, frame);
         self.encoder_monitor.record_frame(now, frame, result.as_ref().err());
         result
     }
@@ -344,11 +343,14 @@ impl Member {
     fn take_measurement(&self, now: MonotonicTime) -> HostMeasurement {
         let inbound_losses = (self.peers.keys())
             .filter_map(|&peer| Some((peer, self.endpoint.get_link_status(peer)?.inbound_loss)));
+        let mut encoders = self.encoder_monitor.list_states(now, &self.manifest, self.host);
+        let derived_streams = self.publisher.iter_derived_streams(now);
+        encoders.extend(derived_streams.map(|stream| (stream, EncoderState::Sending)));
         HostMeasurement {
             links: self.iter_links().collect(),
             inbound_losses: inbound_losses.filter(|(_, loss)| loss.lost_count > 0).collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
-            encoders: self.encoder_monitor.list_states(now, &self.manifest, self.host),
+            encoders,
             refused_input: self.encoder_monitor.refused_input.clone(),
             clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),

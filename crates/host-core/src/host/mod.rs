@@ -15,14 +15,15 @@ use trackmesh_protocol::control::{
 };
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
+use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
 pub use self::traversal::{Neighbor, Topology};
 use crate::control::{DirectorPaths, compute_acknowledgement_bytes};
-use crate::event::{DeliveredFrame, EventSink, HostEvent};
-use crate::publish::{FrameAnnotations, LocalFrame, PublishError, PublishReceipt, SubmittedFrame};
+use crate::event::{EventSink, HostEvent};
+use crate::publish::{FrameAnnotations, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
 
 /// A stalled replica can commit the join of a previous process after that of its successor. A
@@ -264,14 +265,31 @@ impl HostCore {
         }
     }
 
-    /// Returns the frame that was published last with its edits, as its subscribers receive it.
-    pub fn describe_local_frame(
-        &self,
+    /// Takes the result of the `HostEvent::StageJob` with `input` and `timestamp`.
+    pub fn handle_stage_result(
+        &mut self,
         now: MonotonicTime,
-        frame: LocalFrame,
-    ) -> Option<DeliveredFrame> {
-        let member = self.member.as_ref()?;
-        member.publisher.describe_local_frame(now, frame)
+        input: StreamId,
+        timestamp: SessionTimestamp,
+        result: StageResult,
+    ) {
+        if let Some(member) = &mut self.member {
+            let (mut links, relay, publisher) = member.split_media_path(&mut self.outputs, now);
+            publisher.handle_stage_result(&mut links, relay, input, timestamp, result);
+        }
+    }
+
+    /// Sets whether published frames cause `HostEvent::FramePublished`. Call it before each frame.
+    pub fn set_local_readers(&mut self, has_local_readers: bool) {
+        if let Some(member) = &mut self.member {
+            member.publisher.has_local_readers = has_local_readers;
+        }
+    }
+
+    /// Asks the media stage for a full-quality keyframe of this host's `track`, named without the
+    /// host prefix. Returns false if only the track's encoder can give one.
+    pub fn request_stage_keyframe(&mut self, track: &str) -> bool {
+        self.member.as_mut().is_some_and(|member| member.publisher.request_stage_keyframe(track))
     }
 
     /// Asks the publisher of the subscribed `track`, named `HOST/TRACK`, for a keyframe.

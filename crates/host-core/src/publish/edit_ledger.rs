@@ -28,6 +28,8 @@ pub(super) struct EditLedger {
     scheduled: BTreeSet<(SessionTimestamp, EditId)>,
     /// Each `clear` of `in_force` by target, with the edit that it ends.
     clears: BTreeMap<(SessionTimestamp, EditId), EditId>,
+    /// The greatest target of a `clear` that has left `clears`.
+    newest_removed_clear: Option<SessionTimestamp>,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
     /// Decisions whose verdict is not committed yet.
@@ -45,6 +47,7 @@ impl EditLedger {
             in_force: BTreeMap::new(),
             scheduled: BTreeSet::new(),
             clears: BTreeMap::new(),
+            newest_removed_clear: None,
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
@@ -116,10 +119,20 @@ impl EditLedger {
 
     fn remove_edit(&mut self, id: EditId) {
         let Some(edit) = self.in_force.remove(&id) else { return };
-        self.clears.remove(&(edit.target_timestamp_us, id));
+        if self.clears.remove(&(edit.target_timestamp_us, id)).is_some() {
+            self.newest_removed_clear =
+                self.newest_removed_clear.max(Some(edit.target_timestamp_us));
+        }
         if !self.scheduled.remove(&(edit.target_timestamp_us, id)) {
             self.removed.push(id);
         }
+    }
+
+    /// Returns whether an edit may have ended after `first` and at or before `last`.
+    pub fn has_clear_between(&self, first: SessionTimestamp, last: SessionTimestamp) -> bool {
+        let next_clear = self.clears.range((first, EditId(u64::MAX))..).next();
+        self.newest_removed_clear > Some(first)
+            || next_clear.is_some_and(|((target, _), _)| *target <= last)
     }
 
     fn is_committed(&self, id: EditId) -> bool {

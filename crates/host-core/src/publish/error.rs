@@ -4,6 +4,8 @@ use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::StageError;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PublishError {
     #[error("the host has not joined its session yet, or is verifying its clock after a pause")]
@@ -30,4 +32,6 @@ pub enum PublishError {
     UnknownFrameAge,
     #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
     EditUnsettled { edit: EditId },
+    #[error("frame withheld, because it may show what an edit hides, and {0}")]
+    StageUnavailable(StageError),
 }

@@ -3,7 +3,12 @@
 mod bitrate_meter;
 mod edit_ledger;
 mod error;
-mod local_frame;
+mod frame_input;
+mod frame_output;
+mod output_queue;
+mod source_gate;
+mod stage_output;
+mod stage_session;
 mod stream;
 mod track;
 
@@ -15,22 +20,21 @@ use bytes::Bytes;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
-use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::route::Route;
+use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use self::edit_ledger::{EditLedger, compute_min_timestamp};
 pub use self::error::PublishError;
-pub use self::local_frame::LocalFrame;
-use self::stream::OutgoingFrame;
+use self::frame_output::SendContext;
+pub use self::stage_session::{MAX_STAGE_JOBS, StageError};
 use self::track::PublishedTrack;
 use crate::event::HostEvent;
-use crate::links::{FRAME_LIFETIME, Links};
+use crate::links::Links;
 use crate::relay::Relay;
 
-/// How far a frame's timestamp may be ahead of the session clock.
-const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 /// How far the previous incarnation's session clock may have been ahead of this one's.
 const RESTART_CLOCK_MARGIN_US: u64 = 150_000;
 /// The longest time for which a restarted host holds back frames that repeat earlier timestamps.
@@ -77,6 +81,9 @@ pub(crate) struct SubmittedFrame<'a> {
 
 pub(crate) struct Publisher {
     host: HostId,
+    uplink_limit_bps: u64,
+    /// Whether this host's own readers take `HostEvent::FramePublished`.
+    pub has_local_readers: bool,
     pub incarnation: Incarnation,
     /// Bounds the timestamps that earlier incarnations and removed tracks sent.
     inherited_timestamp: Option<SessionTimestamp>,
@@ -92,11 +99,18 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(host: HostId, incarnation: Incarnation, joined_at: SessionTimestamp) -> Self {
+    pub fn new(
+        host: HostId,
+        incarnation: Incarnation,
+        joined_at: SessionTimestamp,
+        uplink_limit_bps: u64,
+    ) -> Self {
         let inherited_timestamp = (incarnation.0 > 1)
             .then_some(SessionTimestamp(joined_at.0.saturating_add(RESTART_CLOCK_MARGIN_US)));
         Self {
             host,
+            uplink_limit_bps,
+            has_local_readers: false,
             incarnation,
             inherited_timestamp,
             joined_at,
@@ -112,8 +126,25 @@ impl Publisher {
     pub fn renew(&mut self, incarnation: Incarnation, now: SessionTimestamp, manifest: &Manifest) {
         let sent_timestamps = self.tracks.values().map(|track| track.edits.newest_timestamp);
         let inherited_timestamp = sent_timestamps.fold(self.inherited_timestamp, Option::max);
-        *self = Self { inherited_timestamp, ..Self::new(self.host, incarnation, now) };
+        *self = Self {
+            inherited_timestamp,
+            ..Self::new(self.host, incarnation, now, self.uplink_limit_bps)
+        };
         self.apply_manifest(manifest);
+    }
+
+    fn build_context<'a, 'b>(
+        &self,
+        links: &'a mut Links<'b>,
+        relay: &'a mut Relay,
+    ) -> SendContext<'a, 'b> {
+        let &Self { incarnation, uplink_limit_bps, held_through, has_local_readers, .. } = self;
+        SendContext { links, relay, incarnation, uplink_limit_bps, held_through, has_local_readers }
+    }
+
+    /// `name` has no host prefix.
+    fn find_track(&mut self, name: &str) -> Option<&mut PublishedTrack> {
+        self.tracks.values_mut().find(|track| track.descriptor.local_name() == name)
     }
 
     pub fn publish_frame(
@@ -121,70 +152,43 @@ impl Publisher {
         links: &mut Links,
         relay: &mut Relay,
         frame: &SubmittedFrame,
-        uplink_limit_bps: u64,
     ) -> Result<PublishReceipt, PublishError> {
-        let track =
-            self.tracks.iter_mut().find(|(_, track)| track.descriptor.local_name() == frame.track);
-        let (&track_id, track) =
-            track.ok_or_else(|| PublishError::UnknownTrack { track: frame.track.to_owned() })?;
-        let (rendition, bitrate_bps) = track.find_rendition(frame.rendition).ok_or_else(|| {
+        let mut context = self.build_context(links, relay);
+        let track = self
+            .find_track(frame.track)
+            .ok_or_else(|| PublishError::UnknownTrack { track: frame.track.to_owned() })?;
+        let rendition = track.find_rendition(frame.rendition).ok_or_else(|| {
             PublishError::UnknownRendition {
                 track: frame.track.to_owned(),
                 rendition: frame.rendition.unwrap_or_default().to_owned(),
             }
         })?;
-        let timestamp = frame.metadata.timestamp_us.unwrap_or(frame.session_time);
-        if frame.annotations.follows_loss {
-            track.skip_sequence(rendition);
-        }
-        // A refused frame also takes a sequence number, so that subscribers see the gap.
-        let sequence = track.assign_sequence(rendition, timestamp);
-        validate_frame(frame, timestamp, &track.edits)?;
-        let captured_at = links.now - estimate_age(frame, timestamp)?;
-        let transfer_time =
-            track.streams[rendition].validate_size(frame.payload.len(), uplink_limit_bps)?;
+        track.publish_frame(&mut context, rendition, frame)
+    }
 
-        let edit_logs = &mut relay.delivery.edit_logs;
-        let min_timestamp = compute_min_timestamp(compute_oldest_timestamp(frame.session_time));
-        let changes = track.edits.record_frame(timestamp);
-        edit_logs.append_changes(track_id, self.incarnation, changes, min_timestamp);
-        let edit_version = edit_logs.get_version(track_id, self.incarnation);
-        track.latest_frame_edits = edit_logs
-            .select_edits(track_id, self.incarnation, edit_version, timestamp)
-            .ok_or(PublishError::NotJoined)?;
-        let payload = if track.latest_frame_edits.removes_payload() {
-            &frame.annotations.format
-        } else {
-            frame.payload
-        };
-        track.latest_frame_captured_at = captured_at;
-        let stream = &mut track.streams[rendition];
-        let is_excess = stream.meter.record_frame(links.now, payload.len(), bitrate_bps);
-        let outgoing = OutgoingFrame {
-            incarnation: self.incarnation,
-            sequence,
-            timestamp,
-            captured_at,
-            keyframe: frame.metadata.keyframe,
-            excess: is_excess,
-            edit_version,
-            payload,
-        };
-        if !frame.is_held && Some(timestamp) > self.held_through {
-            stream.send_frame(links, relay, &outgoing);
-            stream.needs_keyframe &= !frame.metadata.keyframe;
+    pub fn handle_stage_result(
+        &mut self,
+        links: &mut Links,
+        relay: &mut Relay,
+        input: StreamId,
+        timestamp: SessionTimestamp,
+        result: StageResult,
+    ) {
+        let mut context = self.build_context(links, relay);
+        if let Some(track) = self.tracks.get_mut(&input.track) {
+            track.handle_stage_result(context.links.now, input.rendition.into(), timestamp, result);
+            track.flush_queues(&mut context);
         }
-        // The new subscriber's own request would arrive a round trip later.
-        if stream.needs_keyframe && stream.admit_keyframe_request(links.now) {
-            links.events.push_event(HostEvent::KeyframeRequested {
-                track: frame.track.to_owned(),
-                rendition: frame.rendition.map(str::to_owned),
-            });
-        }
-        track.adopt_deferred_routes(links.now, frame.metadata.keyframe.then_some(rendition as u8));
-        links.events.counters.published_frames += 1;
-        let incarnation = self.incarnation;
-        Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
+    }
+
+    /// Returns the renditions that no encoder sends, and that the media stage can produce.
+    pub fn iter_derived_streams(&self, now: MonotonicTime) -> impl Iterator<Item = StreamId> {
+        let tracks = self.tracks.values().filter(|track| !track.streams[0].stage.is_broken);
+        tracks.flat_map(move |track| {
+            let indexes =
+                (0..track.streams.len()).filter(move |index| track.is_derived(now, *index));
+            indexes.map(|index| StreamId { track: track.id, rendition: index as u8 })
+        })
     }
 
     /// Advances the edit logs of this host's tracks, sends those whose encoder is silent, and reports
@@ -200,6 +204,8 @@ impl Publisher {
             return;
         }
         self.next_edit_update_at = links.now + EDIT_INTERVAL;
+        let mut context = self.build_context(links, relay);
+        self.tracks.values_mut().for_each(|track| track.flush_queues(&mut context));
         let oldest_timestamp = compute_oldest_timestamp(session_time);
         let min_timestamp = compute_min_timestamp(oldest_timestamp);
         for (id, track) in &mut self.tracks {
@@ -227,6 +233,7 @@ impl Publisher {
                 .and_modify(|track| track.update_descriptor(descriptor))
                 .or_insert_with(|| {
                     PublishedTrack::new(
+                        *id,
                         descriptor.clone(),
                         EditLedger::new(self.incarnation, self.inherited_timestamp),
                         self.first_sequence,
@@ -316,17 +323,17 @@ impl Publisher {
         now: MonotonicTime,
         stream: StreamId,
     ) -> Option<HostEvent> {
-        let track = self.tracks.get_mut(&stream.track)?;
-        let index = usize::from(stream.rendition);
-        let rendition = match index.checked_sub(1) {
-            Some(lower_index) => Some(track.descriptor.renditions.get(lower_index)?.name.clone()),
-            None => None,
-        };
-        let is_admitted = track.streams.get_mut(index)?.admit_keyframe_request(now);
-        is_admitted.then(|| HostEvent::KeyframeRequested {
-            track: track.descriptor.local_name().to_owned(),
-            rendition,
-        })
+        let (track, index) = (self.tracks.get_mut(&stream.track)?, usize::from(stream.rendition));
+        if track.streams.get_mut(index)?.request_stage_keyframe() {
+            return None;
+        }
+        track.request_encoder_keyframe(now, index)
+    }
+
+    /// Returns false unless the media stage encodes the full quality of `track`, named without the
+    /// host prefix.
+    pub fn request_stage_keyframe(&mut self, track: &str) -> bool {
+        self.find_track(track).is_some_and(|track| track.streams[0].request_stage_keyframe())
     }
 
     pub fn find_tracks_over_bitrate(&self, now: MonotonicTime) -> Vec<TrackId> {
@@ -337,37 +344,7 @@ impl Publisher {
     }
 }
 
-fn estimate_age(
-    frame: &SubmittedFrame,
-    timestamp: SessionTimestamp,
-) -> Result<Duration, PublishError> {
-    if timestamp < frame.session_time {
-        return Ok(Duration::from_micros(frame.session_time.0 - timestamp.0));
-    }
-    let max_wait = frame.annotations.max_wait;
-    (max_wait < FRAME_LIFETIME).then_some(max_wait).ok_or(PublishError::UnknownFrameAge)
-}
-
 /// Returns the earliest timestamp that a frame submitted at `session_time` may have.
 fn compute_oldest_timestamp(session_time: SessionTimestamp) -> SessionTimestamp {
     SessionTimestamp(session_time.0.saturating_sub(DELIVERY_DEADLINE.as_micros() as u64))
-}
-
-fn validate_frame(
-    frame: &SubmittedFrame,
-    timestamp: SessionTimestamp,
-    edits: &EditLedger,
-) -> Result<(), PublishError> {
-    if frame.payload.len() > MAX_FRAME_BYTES {
-        return Err(PublishError::FrameTooLarge { payload_bytes: frame.payload.len() });
-    }
-    let oldest = compute_oldest_timestamp(frame.session_time);
-    let newest = SessionTimestamp(frame.session_time.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
-    if !(oldest..=newest).contains(&timestamp) {
-        return Err(PublishError::TimestampOutOfRange { timestamp, oldest, newest });
-    }
-    if let Some(edit) = edits.find_unsettled_edit(timestamp) {
-        return Err(PublishError::EditUnsettled { edit });
-    }
-    Ok(())
 }

@@ -12,6 +12,10 @@ use trackmesh_transport::InboundMessage;
 
 use super::PublishError;
 use super::bitrate_meter::BitrateMeter;
+use super::output_queue::OutputQueue;
+use super::source_gate::SourceGate;
+use super::stage_output::StageOutputState;
+use super::stage_session::StageSession;
 use crate::event::TraceEvent;
 use crate::links::{FRAME_LIFETIME, Links};
 use crate::message::{FragmentHeader, FrameHeader, PeerMessage, encode_fragments, encode_segment};
@@ -52,7 +56,17 @@ pub(super) struct PublishedStream {
     pub meter: BitrateMeter,
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
+    /// The latest sequence number and frame of the stream's own encoder.
     pub last_sequence: Option<u64>,
+    pub last_input_at: Option<MonotonicTime>,
+    pub gate: SourceGate,
+    /// Decodes the frames of the stream's own encoder.
+    pub stage: StageSession,
+    pub stage_output: StageOutputState,
+    pub queue: OutputQueue,
+    pub last_sent_sequence: Option<u64>,
+    /// The greatest timestamp sent since the latest keyframe.
+    pub newest_sent_timestamp: Option<SessionTimestamp>,
     /// The newest segment, and the time of its latest frame or else of its start.
     segment: Option<(Segment, MonotonicTime)>,
     next_segment: u32,
@@ -172,6 +186,17 @@ impl PublishedStream {
         send_segment(links, relay, now, &segment);
         self.segment = Some((segment, now));
         relay.forward_edit_pages(links, links.local_host, route.stream.track, incarnation);
+    }
+
+    /// Returns false unless the media stage encodes the stream.
+    pub fn request_stage_keyframe(&mut self) -> bool {
+        self.stage_output.needs_keyframe |= self.stage_output.is_active;
+        self.stage_output.is_active
+    }
+
+    /// Discards what the media stage was to encode, because an encoder takes over the stream.
+    pub fn stop_stage_output(&mut self) {
+        (self.queue, self.stage_output) = Default::default();
     }
 
     /// Returns whether a keyframe request may be passed to the encoder now.

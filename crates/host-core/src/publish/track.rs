@@ -4,8 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::edit::EditSet;
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
 use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::route::Route;
@@ -13,6 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::edit_ledger::EditLedger;
 use super::stream::{DeferredRoute, PublishedStream};
+use crate::event::HostEvent;
 
 /// How many frames one rendition's encoder may run behind another's.
 const RECENT_FRAME_COUNT: usize = 64;
@@ -22,10 +22,9 @@ const UPGRADE_TIMEOUT: Duration = Duration::from_millis(2500);
 const DOWNGRADE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct PublishedTrack {
+    pub id: TrackId,
     pub descriptor: Track,
     pub edits: EditLedger,
-    pub latest_frame_edits: EditSet,
-    pub latest_frame_captured_at: MonotonicTime,
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
@@ -33,12 +32,11 @@ pub(super) struct PublishedTrack {
 }
 
 impl PublishedTrack {
-    pub fn new(descriptor: Track, edits: EditLedger, first_sequence: u64) -> Self {
+    pub fn new(id: TrackId, descriptor: Track, edits: EditLedger, first_sequence: u64) -> Self {
         Self {
+            id,
             descriptor,
             edits,
-            latest_frame_edits: EditSet::default(),
-            latest_frame_captured_at: MonotonicTime::MIN,
             streams: Default::default(),
             next_sequence: first_sequence,
             recent_frames: VecDeque::new(),
@@ -56,12 +54,32 @@ impl PublishedTrack {
         self.descriptor.clone_from(descriptor);
     }
 
-    /// Returns the index and declared bitrate of a rendition; `None` names the full quality.
-    pub fn find_rendition(&self, name: Option<&str>) -> Option<(usize, u64)> {
-        let Some(name) = name else { return Some((0, self.descriptor.bitrate_bps)) };
-        let index =
-            self.descriptor.renditions.iter().position(|rendition| rendition.name == name)?;
-        Some((index + 1, self.descriptor.renditions[index].bitrate_bps))
+    /// Returns the index of a rendition; `None` names the full quality.
+    pub fn find_rendition(&self, name: Option<&str>) -> Option<usize> {
+        let Some(name) = name else { return Some(0) };
+        Some(self.descriptor.renditions.iter().position(|rendition| rendition.name == name)? + 1)
+    }
+
+    pub fn get_bitrate_bps(&self, index: usize) -> u64 {
+        let rendition =
+            index.checked_sub(1).and_then(|lower| self.descriptor.renditions.get(lower));
+        rendition.map_or(self.descriptor.bitrate_bps, |rendition| rendition.bitrate_bps)
+    }
+
+    /// Returns the event for the encoder of the stream `index`, unless it was asked recently.
+    pub fn request_encoder_keyframe(
+        &mut self,
+        now: MonotonicTime,
+        index: usize,
+    ) -> Option<HostEvent> {
+        let rendition = match index.checked_sub(1) {
+            Some(lower_index) => Some(self.descriptor.renditions.get(lower_index)?.name.clone()),
+            None => None,
+        };
+        self.streams[index].admit_keyframe_request(now).then(|| HostEvent::KeyframeRequested {
+            track: self.descriptor.local_name().to_owned(),
+            rendition,
+        })
     }
 
     /// Leaves a sequence number unused, unless the rendition has already missed one.
@@ -117,6 +135,7 @@ impl PublishedTrack {
             |host| stream.route.as_ref().is_some_and(|current| has_subscriber(current, host));
         stream.needs_keyframe |= route.kind == TrackKind::Video
             && route.nodes.iter().any(|node| node.subscriber && !was_subscriber(node.host));
+        stream.stage_output.switch_sequence = None;
         let is_dropped = |host: HostId| was_subscriber(host) && !has_subscriber(route, host);
         let other_renditions = batch.iter().filter(|other| {
             other.stream.track == route.stream.track && other.stream != route.stream
@@ -151,6 +170,23 @@ impl PublishedTrack {
         let predecessor = (deferred.or(stream.route.as_mut()))
             .filter(|old| old.id < route.id && list_subscribers(old) == list_subscribers(route));
         predecessor.map(|old| *old = route.clone()).is_some()
+    }
+
+    /// Adopts the deferred route of the stream `index` before its frame `sequence`, if the stage is
+    /// making that frame the keyframe of each awaited rendition. Otherwise the subscribers would
+    /// get this frame first, and discard the keyframe as a duplicate.
+    pub fn complete_switches(&mut self, index: usize, sequence: u64) {
+        let Some(deferred) = &self.streams[index].deferred else { return };
+        let has_switched = deferred.awaited_renditions.iter().all(|rendition| {
+            let output = self.streams.get(usize::from(*rendition)).map(|it| &it.stage_output);
+            output.is_some_and(|it| {
+                it.is_active && it.switch_sequence.is_some_and(|first| first <= sequence)
+            })
+        });
+        let stream = &mut self.streams[index];
+        if let Some(deferred) = stream.deferred.take_if(|_| has_switched) {
+            stream.route = Some(deferred.route);
+        }
     }
 
     /// Adopts each deferred route whose wait has ended. `keyframe_rendition` has just sent a keyframe.

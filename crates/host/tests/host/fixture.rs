@@ -65,6 +65,7 @@ impl MockDirector {
             listen_address: "127.0.0.1:0".parse().unwrap(),
             advertised_addresses: vec![],
             uplink_limit_bps: 100_000_000,
+            stage_executable: None,
             clock_skew: None,
             trace_file: None,
         }

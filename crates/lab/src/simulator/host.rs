@@ -295,6 +295,8 @@ impl SimulatedHost {
         let name = &world.workload.hosts[host as usize].name;
         match event {
             HostEvent::Joined { .. } | HostEvent::EditsChanged(_) => {}
+            // The simulated host has no local readers, and its frames are not H.264.
+            HostEvent::FramePublished(_) | HostEvent::StageJob { .. } => {}
             HostEvent::ManifestApplied(manifest) => {
                 self.record_event(
                     world,

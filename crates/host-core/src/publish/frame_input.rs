@@ -1,0 +1,330 @@
+//! Takes an encoder's frame, and decides what each stream of its track carries for it.
+
+use std::time::Duration;
+
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::ids::StreamId;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::stage::{StageJob, StageOutput};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use super::edit_ledger::{EditLedger, compute_min_timestamp};
+use super::frame_output::SendContext;
+use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
+use super::source_gate::PayloadKind;
+use super::stage_output::SourcePosition;
+use super::track::PublishedTrack;
+use super::{PublishError, PublishReceipt, SubmittedFrame, compute_oldest_timestamp};
+use crate::control::ENCODER_TIMEOUT;
+use crate::event::HostEvent;
+use crate::links::FRAME_LIFETIME;
+
+/// How far a frame's timestamp may be ahead of the session clock.
+const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
+/// How far B-frames may put a frame's presentation ahead of its submission.
+const MAX_REORDER_TIME: Duration = Duration::from_secs(2);
+
+impl PublishedTrack {
+    /// Publishes `submitted`, a frame of the encoder that feeds the stream `input`.
+    pub fn publish_frame(
+        &mut self,
+        context: &mut SendContext,
+        input: usize,
+        submitted: &SubmittedFrame,
+    ) -> Result<PublishReceipt, PublishError> {
+        let timestamp = submitted.metadata.timestamp_us.unwrap_or(submitted.session_time);
+        if submitted.annotations.follows_loss {
+            self.skip_sequence(input);
+        }
+        // A refused frame also takes a sequence number, so that subscribers see the gap.
+        let sequence = self.assign_sequence(input, timestamp);
+        let now = context.links.now;
+        let is_derived = self.is_derived(now, input);
+        let stream = &mut self.streams[input];
+        if is_derived {
+            stream.stop_stage_output();
+        }
+        stream.last_input_at = Some(now);
+        let kind = match self.descriptor.kind {
+            TrackKind::Video => {
+                stream.gate.classify_payload(submitted.payload, submitted.metadata.keyframe)
+            }
+            TrackKind::Audio => PayloadKind::Opaque,
+        };
+        let captured_at = validate_frame(submitted, timestamp, &self.edits)
+            .and_then(|()| estimate_capture_time(now, submitted, timestamp))
+            .inspect_err(|_| self.refuse_frame(context, input, submitted, kind, timestamp))?;
+        let size_check =
+            self.streams[input].validate_size(submitted.payload.len(), context.uplink_limit_bps);
+        // The stage may still make smaller pictures of an H.264 frame.
+        if kind == PayloadKind::Opaque {
+            size_check.clone()?;
+        }
+        let frame = self.admit_frame(context, submitted, timestamp, captured_at)?;
+        let content = self.distribute_frame(context, input, submitted, kind, &frame, sequence)?;
+        let (payload, transfer_time) = match content {
+            Content::Source => (Some(submitted.payload), size_check?),
+            Content::Format => (Some(&submitted.annotations.format[..]), Duration::ZERO),
+            _ => (None, Duration::ZERO),
+        };
+        let mut is_excess = false;
+        if let Some(payload) = payload {
+            let (queue, keyframe) = (&mut self.streams[input].queue, submitted.metadata.keyframe);
+            if queue.is_empty() && (content == Content::Source || kind == PayloadKind::Opaque) {
+                is_excess = self.send_frame(context, input, sequence, &frame, keyframe, payload);
+            } else {
+                let queued = QueuedFrame { frame, content, keyframe, payload: payload.to_vec() };
+                queue.push_frame(now, sequence, queued);
+            }
+            self.flush_queues(context);
+            // The new subscriber's own request would arrive a round trip later.
+            if self.streams[input].needs_keyframe {
+                context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
+            }
+        }
+        context.links.events.counters.published_frames += 1;
+        let incarnation = context.incarnation;
+        Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
+    }
+
+    /// Returns whether the stage produces the stream `index` from the source.
+    pub fn is_derived(&self, now: MonotonicTime, index: usize) -> bool {
+        let has_encoder = |index: usize| {
+            self.streams[index].last_input_at.is_some_and(|time| now - time < ENCODER_TIMEOUT)
+        };
+        (1..=self.descriptor.renditions.len()).contains(&index)
+            && self.streams[0].gate.is_h264
+            && has_encoder(0)
+            && !has_encoder(index)
+    }
+
+    /// The stage still decodes the frame, and encodes those that refer to it.
+    fn refuse_frame(
+        &mut self,
+        context: &mut SendContext,
+        input: usize,
+        submitted: &SubmittedFrame,
+        kind: PayloadKind,
+        timestamp: SessionTimestamp,
+    ) {
+        if kind == PayloadKind::Opaque {
+            return;
+        }
+        self.streams[input].gate.close();
+        if submitted.payload.len() <= MAX_FRAME_BYTES
+            && let Some(job) = self.start_job(context, input, submitted, kind, timestamp)
+        {
+            self.submit_job(context, input, job);
+        }
+    }
+
+    /// Decides the frame's edits. From now on, an edit with a target up to `timestamp` is too late.
+    fn admit_frame(
+        &mut self,
+        context: &mut SendContext,
+        submitted: &SubmittedFrame,
+        timestamp: SessionTimestamp,
+        captured_at: MonotonicTime,
+    ) -> Result<AdmittedFrame, PublishError> {
+        let (edit_logs, incarnation) = (&mut context.relay.delivery.edit_logs, context.incarnation);
+        let min_timestamp = compute_min_timestamp(compute_oldest_timestamp(submitted.session_time));
+        let changes = self.edits.record_frame(timestamp);
+        edit_logs.append_changes(self.id, incarnation, changes, min_timestamp);
+        let edit_version = edit_logs.get_version(self.id, incarnation);
+        let edits = edit_logs
+            .select_edits(self.id, incarnation, edit_version, timestamp)
+            .ok_or(PublishError::NotJoined)?;
+        let is_held = submitted.is_held || Some(timestamp) <= context.held_through;
+        Ok(AdmittedFrame { timestamp, captured_at, edit_version, edits, is_held })
+    }
+
+    /// Queues the frame in the streams that the stage encodes, and gives the stage its job.
+    /// Returns what the stream `input` carries; the caller sends a `Source` or a `Format`.
+    fn distribute_frame(
+        &mut self,
+        context: &mut SendContext,
+        input: usize,
+        submitted: &SubmittedFrame,
+        kind: PayloadKind,
+        frame: &AdmittedFrame,
+        sequence: u64,
+    ) -> Result<Content, PublishError> {
+        let (now, timestamp, is_idr) =
+            (context.links.now, frame.timestamp, kind == PayloadKind::Idr);
+        let stream = &mut self.streams[input];
+        let newest = stream.gate.newest_timestamp;
+        let is_unedited =
+            stream.gate.admit_frame(kind, timestamp, !frame.edits.is_empty(), &self.edits);
+        let removes_payload = frame.edits.removes_payload();
+        if kind == PayloadKind::Opaque {
+            return Ok(if removes_payload { Content::Format } else { Content::Source });
+        }
+        // An encoder that takes over from the stage may start at a picture that was already sent.
+        let is_repeated = Some(sequence) <= stream.last_sent_sequence;
+        if is_repeated {
+            stream.gate.close();
+        }
+        let boundary = match newest {
+            Some(newest) if !is_idr => (newest < timestamp).then(|| SessionTimestamp(newest.0 + 1)),
+            _ => Some(timestamp),
+        };
+        let position = SourcePosition { sequence, is_idr, boundary };
+        let mut job = self.start_job(context, input, submitted, kind, timestamp);
+        let stage_error = self.streams[input].stage.find_error();
+        let mut own_content = Content::Lost;
+        let mut lacks_stage = false;
+        for index in self.list_outputs(now, input) {
+            let has_readers = self.has_readers(context, index);
+            let stream = &mut self.streams[index];
+            stream.queue.has_reordering |= boundary.is_none();
+            let is_own = index == input;
+            let content = if is_own && is_repeated {
+                Content::Lost
+            } else if removes_payload {
+                Content::Format
+            } else if is_own && is_unedited {
+                Content::Source
+            } else if !has_readers || frame.is_held || boundary.is_none() && stream.queue.is_empty()
+            {
+                Content::Lost
+            } else if let (Some(job), None) = (&mut job, &stage_error) {
+                job.outputs.push(self.plan_output(now, input, index, position));
+                Content::Awaited
+            } else {
+                lacks_stage = true;
+                Content::Lost
+            };
+            let stream = &mut self.streams[index];
+            stream.stage_output.is_active = content == Content::Awaited;
+            if is_own {
+                own_content = content;
+            } else {
+                stream.gate.close();
+            }
+            let is_format = content == Content::Format;
+            if content == Content::Awaited || !is_own && is_format {
+                let payload =
+                    if is_format { submitted.annotations.format.to_vec() } else { Vec::new() };
+                let queued =
+                    QueuedFrame { frame: frame.clone(), content, keyframe: is_idr, payload };
+                stream.queue.push_frame(now, sequence, queued);
+            }
+        }
+        let awaits_idr = job.is_none() && lacks_stage || !is_unedited && frame.edits.is_empty();
+        if awaits_idr {
+            context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
+        }
+        if let Some(mut job) = job {
+            for edit in frame.edits.iter() {
+                match edit.operation {
+                    EditOperation::Mask(region) => job.masks.push(region),
+                    EditOperation::Crop(region) => job.crops.push(region),
+                    _ => {}
+                }
+            }
+            self.submit_job(context, input, job);
+        }
+        match stage_error {
+            Some(error) if own_content == Content::Lost && self.has_readers(context, input) => {
+                Err(PublishError::StageUnavailable(error))
+            }
+            _ => Ok(own_content),
+        }
+    }
+
+    /// Returns the streams that carry the frames of the stream `input`.
+    pub fn list_outputs(&self, now: MonotonicTime, input: usize) -> Vec<usize> {
+        let is_output =
+            |index: &usize| *index == input || input == 0 && self.is_derived(now, *index);
+        (0..self.streams.len()).filter(is_output).collect()
+    }
+
+    fn has_readers(&self, context: &SendContext, index: usize) -> bool {
+        self.streams[index].route.is_some() || index == 0 && context.has_local_readers
+    }
+
+    /// Returns a job without outputs, if the stage decodes the frame.
+    fn start_job(
+        &mut self,
+        context: &SendContext,
+        input: usize,
+        submitted: &SubmittedFrame,
+        kind: PayloadKind,
+        timestamp: SessionTimestamp,
+    ) -> Option<StageJob> {
+        let (now, is_idr) = (context.links.now, kind == PayloadKind::Idr);
+        // A subscriber of any rendition may change to this one.
+        let has_readers = (0..self.streams.len()).any(|index| self.has_readers(context, index));
+        self.streams[input].stage.admit_job(now, timestamp, is_idr, has_readers).then(|| StageJob {
+            timestamp,
+            is_idr,
+            payload: submitted.payload.to_vec(),
+            masks: Vec::new(),
+            crops: Vec::new(),
+            outputs: Vec::new(),
+        })
+    }
+
+    fn submit_job(&self, context: &mut SendContext, input: usize, job: StageJob) {
+        let input = StreamId { track: self.id, rendition: input as u8 };
+        context.links.events.push_event(HostEvent::StageJob { input, job: Box::new(job) });
+    }
+
+    fn plan_output(
+        &mut self,
+        now: MonotonicTime,
+        input: usize,
+        index: usize,
+        position: SourcePosition,
+    ) -> StageOutput {
+        let rendition = index as u8;
+        let mut deferrals = self.streams.iter().filter_map(|stream| stream.deferred.as_ref());
+        let is_switch_pending = deferrals.any(|it| it.awaited_renditions.contains(&rendition));
+        let stream = &mut self.streams[index];
+        stream.stage_output.needs_keyframe |= std::mem::take(&mut stream.needs_keyframe);
+        StageOutput {
+            rendition,
+            keyframe_from: stream.stage_output.schedule_keyframe(now, position, is_switch_pending),
+            max_size: (index != input)
+                .then(|| self.descriptor.renditions[index - 1].get_max_size()),
+            size_divisor: self.streams[input].stage.get_size_divisor(),
+            bitrate_bps: self.get_bitrate_bps(index),
+        }
+    }
+}
+
+fn estimate_capture_time(
+    now: MonotonicTime,
+    frame: &SubmittedFrame,
+    timestamp: SessionTimestamp,
+) -> Result<MonotonicTime, PublishError> {
+    let offset = Duration::from_micros(frame.session_time.0.abs_diff(timestamp.0));
+    if timestamp < frame.session_time {
+        return Ok(now - offset);
+    }
+    match frame.annotations.max_wait {
+        Duration::ZERO => Ok(now + offset.min(MAX_REORDER_TIME)),
+        max_wait if max_wait < FRAME_LIFETIME => Ok(now - max_wait),
+        _ => Err(PublishError::UnknownFrameAge),
+    }
+}
+
+fn validate_frame(
+    frame: &SubmittedFrame,
+    timestamp: SessionTimestamp,
+    edits: &EditLedger,
+) -> Result<(), PublishError> {
+    if frame.payload.len() > MAX_FRAME_BYTES {
+        return Err(PublishError::FrameTooLarge { payload_bytes: frame.payload.len() });
+    }
+    let oldest = compute_oldest_timestamp(frame.session_time);
+    let newest = SessionTimestamp(frame.session_time.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
+    if !(oldest..=newest).contains(&timestamp) {
+        return Err(PublishError::TimestampOutOfRange { timestamp, oldest, newest });
+    }
+    if let Some(edit) = edits.find_unsettled_edit(timestamp) {
+        return Err(PublishError::EditUnsettled { edit });
+    }
+    Ok(())
+}

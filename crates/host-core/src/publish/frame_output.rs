@@ -1,0 +1,171 @@
+//! Sends a track's frames to subscribers and local readers, and takes the media stage's pictures.
+
+use bytes::Bytes;
+use trackmesh_protocol::frame::FrameMetadata;
+use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::stage::StageResult;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
+use super::stream::OutgoingFrame;
+use super::track::PublishedTrack;
+use crate::event::{DeliveredFrame, HostEvent};
+use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
+use crate::relay::Relay;
+
+/// What a track needs from its host to send a frame.
+pub(super) struct SendContext<'a, 'b> {
+    pub links: &'a mut Links<'b>,
+    pub relay: &'a mut Relay,
+    pub incarnation: Incarnation,
+    pub uplink_limit_bps: u64,
+    pub held_through: Option<SessionTimestamp>,
+    pub has_local_readers: bool,
+}
+
+impl PublishedTrack {
+    /// Takes the result of the job with `timestamp` of the stage that decodes the stream `input`.
+    pub fn handle_stage_result(
+        &mut self,
+        now: MonotonicTime,
+        input: usize,
+        timestamp: SessionTimestamp,
+        result: StageResult,
+    ) {
+        let Some(stream) = self.streams.get_mut(input) else { return };
+        if !stream.stage.finish_job(timestamp, result.as_ref().err()) {
+            return;
+        }
+        let (restart_timestamp, outputs) =
+            (stream.stage.find_pending_idr(), self.list_outputs(now, input));
+        let Ok(pictures) = result else {
+            for index in outputs {
+                self.streams[index].queue.cancel_pictures(restart_timestamp);
+            }
+            return;
+        };
+        for picture in pictures {
+            let index = usize::from(picture.rendition);
+            if outputs.contains(&index) {
+                self.streams[index].queue.insert_picture(picture);
+            }
+        }
+    }
+
+    /// Sends the queued frames that wait for nothing.
+    pub fn flush_queues(&mut self, context: &mut SendContext) {
+        for index in 0..self.streams.len() {
+            while let Some((sequence, mut queued)) =
+                self.streams[index].queue.pop_frame(context.links.now)
+            {
+                if self.admit_queued_frame(context, index, &mut queued) {
+                    let QueuedFrame { frame, keyframe, payload, .. } = &queued;
+                    self.send_frame(context, index, sequence, frame, *keyframe, payload);
+                    self.streams[index].stage_output.is_decodable =
+                        queued.content == Content::Encoded;
+                } else {
+                    self.streams[index].stage_output.is_decodable = false;
+                }
+            }
+        }
+    }
+
+    fn admit_queued_frame(
+        &mut self,
+        context: &mut SendContext,
+        index: usize,
+        QueuedFrame { frame, content, keyframe, payload }: &mut QueuedFrame,
+    ) -> bool {
+        let (edit_logs, incarnation) = (&mut context.relay.delivery.edit_logs, context.incarnation);
+        let edit_version = edit_logs.get_version(self.id, incarnation);
+        // Only an `indeterminate` verdict can add an edit to a frame that was admitted.
+        let has_same_edits = std::mem::replace(&mut frame.edit_version, edit_version)
+            == edit_version
+            || edit_logs.select_edits(self.id, incarnation, edit_version, frame.timestamp).as_ref()
+                == Some(&frame.edits);
+        let stream = &mut self.streams[index];
+        let is_valid = has_same_edits && context.links.now < frame.captured_at + FRAME_LIFETIME;
+        match content {
+            Content::Source if !is_valid => {
+                stream.gate.close();
+                stream.queue.cancel_source_frames();
+                false
+            }
+            Content::Source | Content::Format => is_valid,
+            Content::Encoded => {
+                is_valid
+                    && Some(frame.timestamp) > stream.newest_sent_timestamp
+                    && payload.len() <= MAX_FRAME_BYTES
+                    && stream.validate_size(payload.len(), context.uplink_limit_bps).is_ok()
+                    && stream.stage_output.admit_picture(*keyframe)
+            }
+            Content::Awaited | Content::Lost => false,
+        }
+    }
+
+    /// Returns whether the frame exceeds the bitrate of the stream `index`.
+    pub fn send_frame(
+        &mut self,
+        context: &mut SendContext,
+        index: usize,
+        sequence: u64,
+        frame: &AdmittedFrame,
+        keyframe: bool,
+        payload: &[u8],
+    ) -> bool {
+        let now = context.links.now;
+        let captured_at = frame.captured_at.min(now);
+        self.complete_switches(index, sequence);
+        let bitrate_bps = self.get_bitrate_bps(index);
+        let stream = &mut self.streams[index];
+        let is_excess = stream.meter.record_frame(now, payload.len(), bitrate_bps);
+        if Some(sequence) <= stream.last_sent_sequence {
+            return is_excess;
+        }
+        stream.last_sent_sequence = Some(sequence);
+        stream.newest_sent_timestamp =
+            stream.newest_sent_timestamp.filter(|_| !keyframe).max(Some(frame.timestamp));
+        stream.stage_output.is_decodable = false;
+        if !frame.is_held {
+            let outgoing = OutgoingFrame {
+                incarnation: context.incarnation,
+                sequence,
+                timestamp: frame.timestamp,
+                captured_at,
+                keyframe,
+                excess: is_excess,
+                edit_version: frame.edit_version,
+                payload,
+            };
+            stream.send_frame(context.links, context.relay, &outgoing);
+            stream.needs_keyframe &= !keyframe;
+        }
+        self.adopt_deferred_routes(now, keyframe.then_some(index as u8));
+        if index == 0 && context.has_local_readers {
+            let payload = Bytes::copy_from_slice(payload);
+            let (payload, format) = match frame.edits.removes_payload() {
+                true => (Bytes::new(), payload),
+                false => (payload, Bytes::new()),
+            };
+            context.links.events.push_event(HostEvent::FramePublished(DeliveredFrame {
+                metadata: FrameMetadata {
+                    track: self.descriptor.name.as_str().into(),
+                    incarnation: context.incarnation,
+                    sequence,
+                    timestamp_us: frame.timestamp,
+                    keyframe,
+                    edits: frame.edits.clone(),
+                    rendition: 0,
+                    gap: false,
+                    delay_us: to_microseconds_u32(now - captured_at),
+                },
+                kind: self.descriptor.kind,
+                payload,
+                format,
+                expires_at: captured_at + FRAME_LIFETIME,
+            }));
+        }
+        is_excess
+    }
+}

@@ -1,0 +1,126 @@
+//! Keeps one stream's frames in order while some of them wait for the media stage.
+//!
+//! Sequence numbers follow the source's decode order, but the stage encodes in presentation order.
+//! So the queue sorts its pictures by timestamp, and gives each the least unused sequence number.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trackmesh_protocol::edit::EditSet;
+use trackmesh_protocol::stage::StagePicture;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use crate::links::FRAME_LIFETIME;
+
+/// Beyond this many frames, the first one stops waiting.
+const MAX_QUEUE_LENGTH: usize = 256;
+/// The longest that a frame which needs no stage waits for earlier ones.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(150);
+
+/// A frame whose edits are decided.
+#[derive(Clone)]
+pub(super) struct AdmittedFrame {
+    pub timestamp: SessionTimestamp,
+    /// With B-frames, this can be ahead of the time of submission.
+    pub captured_at: MonotonicTime,
+    pub edit_version: u64,
+    pub edits: EditSet,
+    /// Whether only local readers may get it.
+    pub is_held: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Content {
+    /// The encoder's own bytes.
+    Source,
+    /// The format, in place of a payload that `blank` removes.
+    Format,
+    /// Waits for the stage.
+    Awaited,
+    Encoded,
+    Lost,
+}
+
+pub(super) struct QueuedFrame {
+    pub frame: AdmittedFrame,
+    pub content: Content,
+    pub keyframe: bool,
+    pub payload: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct OutputQueue {
+    /// Each frame with the time at which it stops waiting.
+    frames: VecDeque<(QueuedFrame, MonotonicTime)>,
+    sequences: VecDeque<u64>,
+    /// Whether the source has had a frame that precedes an earlier one in presentation order.
+    pub has_reordering: bool,
+}
+
+impl OutputQueue {
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    pub fn push_frame(&mut self, now: MonotonicTime, sequence: u64, queued: QueuedFrame) {
+        let wait_time =
+            if queued.content == Content::Awaited { FRAME_LIFETIME } else { MAX_HOLD_TIME };
+        let mut index = self.frames.len();
+        if queued.content == Content::Source {
+            for (_, deadline) in &mut self.frames {
+                *deadline = (*deadline).min(now + MAX_HOLD_TIME);
+            }
+        } else {
+            let later = self.frames.iter().rev().take_while(|(other, _)| {
+                other.content != Content::Source && other.frame.timestamp > queued.frame.timestamp
+            });
+            index -= later.count();
+        }
+        let deadline = queued.frame.captured_at + wait_time;
+        self.frames.insert(index, (queued, deadline));
+        self.sequences.push_back(sequence);
+    }
+
+    pub fn insert_picture(&mut self, picture: StagePicture) {
+        self.cancel_pictures(Some(picture.timestamp));
+        let mut frames = self.frames.iter_mut().map(|(queued, _)| queued);
+        if let Some(queued) = frames.find(|queued| {
+            queued.content == Content::Awaited && queued.frame.timestamp == picture.timestamp
+        }) {
+            queued.content = Content::Encoded;
+            (queued.keyframe, queued.payload) = (picture.keyframe, picture.payload);
+        }
+    }
+
+    /// Stops waiting for the pictures before `end`, or for all.
+    pub fn cancel_pictures(&mut self, end: Option<SessionTimestamp>) {
+        for (queued, _) in &mut self.frames {
+            if queued.content == Content::Awaited
+                && end.is_none_or(|end| queued.frame.timestamp < end)
+            {
+                queued.content = Content::Lost;
+            }
+        }
+    }
+
+    pub fn cancel_source_frames(&mut self) {
+        for (queued, _) in self.frames.iter_mut().filter(|(it, _)| it.content == Content::Source) {
+            queued.content = Content::Lost;
+        }
+    }
+
+    /// Returns the next frame and its sequence number, unless it must wait.
+    pub fn pop_frame(&mut self, now: MonotonicTime) -> Option<(u64, QueuedFrame)> {
+        let (first, deadline) = self.frames.front()?;
+        let must_wait = match first.content {
+            Content::Awaited => true,
+            // B-frames from before the edit's target may follow.
+            Content::Format => self.has_reordering && self.frames.len() == 1,
+            Content::Source | Content::Encoded | Content::Lost => false,
+        };
+        if must_wait && now < *deadline && self.frames.len() <= MAX_QUEUE_LENGTH {
+            return None;
+        }
+        Some((self.sequences.pop_front()?, self.frames.pop_front()?.0))
+    }
+}

@@ -1,0 +1,126 @@
+//! The state of the media stage that decodes one encoder's stream, and the limits on its work.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+/// The most jobs of one stream that await a result.
+pub const MAX_STAGE_JOBS: usize = 128;
+/// Further behind than this, the stage only decodes, because its pictures would be too late.
+const MAX_ENCODING_BACKLOG: Duration = Duration::from_millis(200);
+/// A job that has no result after this long counts as lost.
+const JOB_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least time from a start that failed to the next one.
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// A second overload within this time halves the outputs' size. This long without one doubles it.
+const OVERLOAD_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_SIZE_DIVISOR: u32 = 4;
+
+/// Why the media stage cannot encode a frame.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StageError {
+    #[error("the media stage waits for the encoder's next keyframe")]
+    AwaitingKeyframe,
+    #[error("the media stage lacks CPU time or hangs")]
+    Overloaded,
+    #[error("the media stage failed: {0}")]
+    Failed(String),
+}
+
+struct PendingJob {
+    timestamp: SessionTimestamp,
+    is_idr: bool,
+    submitted_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct StageSession {
+    jobs: VecDeque<PendingJob>,
+    /// Whether the stage got every frame since an IDR picture.
+    is_decoding: bool,
+    /// The first error since the latest success.
+    failure: Option<String>,
+    /// Whether the latest IDR picture failed, so that waiting for the next one may not help.
+    pub is_broken: bool,
+    started_at: Option<MonotonicTime>,
+    is_overloaded: bool,
+    /// The time of the latest overload, or of the latest increase of the size.
+    size_reviewed_at: Option<MonotonicTime>,
+    size_halving_count: u32,
+}
+
+impl StageSession {
+    /// Returns whether the stage must decode the frame. If so, the caller submits a job.
+    pub fn admit_job(
+        &mut self,
+        now: MonotonicTime,
+        timestamp: SessionTimestamp,
+        is_idr: bool,
+        has_readers: bool,
+    ) -> bool {
+        self.jobs.retain(|job| now - job.submitted_at < JOB_TIMEOUT);
+        self.review_load(now);
+        let may_restart = !self.is_broken
+            || self.started_at.is_none_or(|started_at| now - started_at >= RESTART_INTERVAL);
+        if is_idr && may_restart && !self.is_decoding {
+            (self.is_decoding, self.started_at) = (true, Some(now));
+        }
+        // A broken stage keeps trying, because its renditions get no subscribers until it works.
+        self.is_decoding &= (has_readers || self.is_broken) && self.jobs.len() < MAX_STAGE_JOBS;
+        if self.is_decoding {
+            self.jobs.push_back(PendingJob { timestamp, is_idr, submitted_at: now });
+        }
+        self.is_decoding
+    }
+
+    fn review_load(&mut self, now: MonotonicTime) {
+        let was_overloaded = self.is_overloaded;
+        self.is_overloaded =
+            self.jobs.front().is_some_and(|job| now - job.submitted_at > MAX_ENCODING_BACKLOG);
+        let is_recent = self.size_reviewed_at.is_some_and(|time| now - time < OVERLOAD_INTERVAL);
+        if self.is_overloaded {
+            let is_repeated = is_recent && !was_overloaded;
+            self.size_halving_count +=
+                u32::from(is_repeated && self.get_size_divisor() < MAX_SIZE_DIVISOR);
+            self.size_reviewed_at = Some(now);
+        } else if !is_recent && self.size_halving_count > 0 {
+            self.size_halving_count -= 1;
+            self.size_reviewed_at = Some(now);
+        }
+    }
+
+    pub fn get_size_divisor(&self) -> u32 {
+        1 << self.size_halving_count
+    }
+
+    /// Returns why the frame of the latest `admit_job` can have no outputs.
+    pub fn find_error(&self) -> Option<StageError> {
+        if self.is_overloaded {
+            return Some(StageError::Overloaded);
+        }
+        let failure =
+            || self.failure.clone().map_or(StageError::AwaitingKeyframe, StageError::Failed);
+        (!self.is_decoding).then(failure)
+    }
+
+    /// Returns false unless a job with `timestamp` awaits its result.
+    pub fn finish_job(&mut self, timestamp: SessionTimestamp, error: Option<&String>) -> bool {
+        let Some(index) = self.jobs.iter().position(|job| job.timestamp == timestamp) else {
+            return false;
+        };
+        if self.jobs.drain(..=index).next_back().is_some_and(|job| job.is_idr) {
+            (self.is_broken, self.failure) = (error.is_some(), None);
+        }
+        if let Some(error) = error {
+            self.failure.get_or_insert_with(|| error.clone());
+            self.is_decoding &= self.jobs.iter().any(|job| job.is_idr);
+        }
+        true
+    }
+
+    /// Returns the timestamp of the first IDR picture that awaits its result.
+    pub fn find_pending_idr(&self) -> Option<SessionTimestamp> {
+        self.jobs.iter().find(|job| job.is_idr).map(|job| job.timestamp)
+    }
+}
