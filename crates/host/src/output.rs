@@ -5,6 +5,7 @@ use tokio::time::timeout;
 use trackmesh_host_core::DeliveredFrame;
 use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, WithholdReason};
 use trackmesh_protocol::api::Problem;
+use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::time::SessionTimestamp;
@@ -19,6 +20,8 @@ pub struct SourceOutput {
     reader: FrameReader,
     /// `HOST/TRACK`, by stream index.
     track_names: Vec<String>,
+    /// By stream index, the edits that the publisher applied to the latest picture in the output.
+    picture_edits: Vec<EditSet>,
     output: MpegTsOutput,
     record: ConnectionRecord,
 }
@@ -58,7 +61,8 @@ impl SourceOutput {
         let describe =
             |track: &&Track| StreamStatus::new(track.kind, None, Some(track.name.clone()));
         record.set_streams(tracks.iter().map(describe).collect());
-        Ok(Self { host: host.clone(), host_id, reader, track_names, output, record })
+        let picture_edits = vec![EditSet::default(); kinds.len()];
+        Ok(Self { host: host.clone(), host_id, reader, track_names, picture_edits, output, record })
     }
 
     /// Returns the next packets, or `None` once the host has stopped.
@@ -92,6 +96,7 @@ impl SourceOutput {
         for (index, name) in self.track_names.iter().enumerate() {
             let edits =
                 edits_by_track.get(name.as_str()).into_iter().flat_map(|edits| edits.iter());
+            let edits = edits.filter(|edit| !self.picture_edits[index].contains(edit.id));
             if let Some(target) = edits.map(|edit| edit.target_timestamp_us).min() {
                 self.output.handle_edit(index, target);
             }
@@ -117,6 +122,9 @@ impl SourceOutput {
         };
         let payload = if frame.format.is_empty() { &frame.payload } else { &frame.format };
         let result = self.output.handle_frame(now, index, metadata, payload);
+        if result.is_ok() {
+            self.picture_edits[index] = metadata.edits.clone();
+        }
         if frame.kind == TrackKind::Video
             && matches!(
                 result,

@@ -10,6 +10,8 @@ pub const MAX_HOSTS_PER_SESSION: usize = 250;
 pub const MAX_TRACKS_PER_HOST: usize = 64;
 /// Lower renditions of one track, not counting the full-quality encoding.
 pub const MAX_RENDITIONS_PER_TRACK: usize = 3;
+/// The width and the height of a rendition's size.
+pub const RENDITION_PIXEL_RANGE: std::ops::RangeInclusive<u32> = 16..=3840;
 /// Edits of one track that are pending, scheduled or applied and not yet cleared. A `blank`, a
 /// `mute` and a `clear` are admitted beyond it.
 pub const MAX_EDITS_PER_TRACK: usize = 32_768;

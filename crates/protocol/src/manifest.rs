@@ -97,17 +97,20 @@ pub enum TrackKind {
 pub struct Rendition {
     pub name: String,
     pub bitrate_bps: u64,
+    /// The size that the media stage fits the source's pictures into; by bitrate if absent.
+    // The wire form can omit only the last field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size: Option<PictureSize>,
 }
 
 impl Rendition {
-    /// Returns the size that the media stage fits the source's pictures into.
     pub fn get_max_size(&self) -> PictureSize {
         let (width, height) = match self.bitrate_bps {
             1_500_000.. => (1280, 720),
             500_000.. => (640, 360),
             _ => (320, 180),
         };
-        PictureSize { width, height }
+        self.size.unwrap_or(PictureSize { width, height })
     }
 }
 

@@ -12,8 +12,18 @@ use crate::time::SessionTimestamp;
 /// Exceeds the encodings of all pictures that one job can release.
 pub const MAX_STAGE_MESSAGE_BYTES: usize = 64 << 20;
 
+/// Returns whether a video payload counts as H.264: it starts with a start code and a NAL header.
+pub fn is_annex_b(payload: &[u8]) -> bool {
+    let zero_count = payload.iter().take_while(|byte| **byte == 0).count();
+    zero_count >= 2
+        && matches!(payload[zero_count..], [1, header, ..] if (1..=23).contains(&(header & 0x9f)))
+}
+
 /// In pixels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display,
+)]
+#[display("{width}x{height}")]
 #[serde(deny_unknown_fields)]
 pub struct PictureSize {
     pub width: u32,

@@ -43,7 +43,7 @@ macro_rules! call_codec {
         let method = (**$encoder.codec).$method.expect("OpenH264 defines every method");
         let status = method($encoder.codec, $($argument),*);
         let size = $encoder.settings.size;
-        ensure!(status == 0, "{} failed with status={status} for {size:?}", stringify!($method));
+        ensure!(status == 0, "{} failed with status={status} for size={size}", stringify!($method));
     }};
 }
 

@@ -62,24 +62,18 @@ function selectWithheldFrames(frames, endsPrediction) {
   });
 }
 
-test("the output withholds edited frames and their dependents, and says so", async (context) => {
+test("the output withholds frames under blank or gain and their dependents, and says so", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
   await session.startFfmpeg(`${ENCODER_OPTIONS} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
   await session.waitForFrames(FIRST_TRACKS, 35);
-  const maskId = await session.submitEdit("camera", {
-    type: "mask",
-    x: 0,
-    y: 0,
-    width: 1,
-    height: 1,
-  });
+  const blankId = await session.submitEdit("camera", { type: "blank" });
   const gainId = await session.submitEdit("voice", { type: "gain", gain_db: -20 });
   await session.waitForFrames(FIRST_TRACKS, 25);
   const [{ streams }] = await session.listConnections(session.subscriber);
-  assert.match(streams[0].warning, new RegExp(`withheld while edit_id=${maskId} applies`));
+  assert.match(streams[0].warning, new RegExp(`withheld while edit_id=${blankId} applies`));
   assert.match(streams[1].warning, new RegExp(`withheld while edit_id=${gainId} applies`));
-  await session.submitEdit("camera", { type: "clear", edit_id: maskId });
+  await session.submitEdit("camera", { type: "clear", edit_id: blankId });
   await session.submitEdit("voice", { type: "clear", edit_id: gainId });
   await session.waitForFrames(FIRST_TRACKS, 60);
 

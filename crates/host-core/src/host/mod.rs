@@ -14,6 +14,7 @@ use trackmesh_protocol::control::{
     DirectorMessage, Hello, HelloIntent, HostMessage, InstanceId, Rejection,
 };
 use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::ids::StreamId;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};

@@ -177,7 +177,7 @@ impl PublishedTrack {
         for index in self.list_outputs(now, input) {
             let has_readers = self.has_readers(context, index);
             let stream = &mut self.streams[index];
-            stream.queue.has_reordering |= boundary.is_none();
+            stream.queue.record_boundary(boundary);
             let is_own = index == input;
             let content = if is_own && is_repeated {
                 Content::Lost

@@ -141,7 +141,10 @@ impl PublishedTrack {
             stream.send_frame(context.links, context.relay, &outgoing);
             stream.needs_keyframe &= !keyframe;
         }
-        self.adopt_deferred_routes(now, keyframe.then_some(index as u8));
+        let output = &stream.stage_output;
+        // Subscribers of other renditions are already past an earlier keyframe of the stage.
+        let allows_switch = keyframe && (!output.is_active || output.has_switched_at(sequence));
+        self.adopt_deferred_routes(now, allows_switch.then_some(index as u8));
         if index == 0 && context.has_local_readers {
             let payload = Bytes::copy_from_slice(payload);
             let (payload, format) = match frame.edits.removes_payload() {

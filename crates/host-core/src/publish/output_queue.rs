@@ -54,12 +54,20 @@ pub(super) struct OutputQueue {
     frames: VecDeque<(QueuedFrame, MonotonicTime)>,
     sequences: VecDeque<u64>,
     /// Whether the source has had a frame that precedes an earlier one in presentation order.
-    pub has_reordering: bool,
+    has_reordering: bool,
+    /// The latest `SourcePosition::boundary`.
+    boundary: SessionTimestamp,
 }
 
 impl OutputQueue {
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
+    }
+
+    /// Takes the `SourcePosition::boundary` of each source frame, queued or not.
+    pub fn record_boundary(&mut self, boundary: Option<SessionTimestamp>) {
+        self.has_reordering |= boundary.is_none();
+        self.boundary = boundary.unwrap_or(self.boundary);
     }
 
     pub fn push_frame(&mut self, now: MonotonicTime, sequence: u64, queued: QueuedFrame) {
@@ -115,7 +123,7 @@ impl OutputQueue {
         let must_wait = match first.content {
             Content::Awaited => true,
             // B-frames from before the edit's target may follow.
-            Content::Format => self.has_reordering && self.frames.len() == 1,
+            Content::Format => self.has_reordering && first.frame.timestamp >= self.boundary,
             Content::Source | Content::Encoded | Content::Lost => false,
         };
         if must_wait && now < *deadline && self.frames.len() <= MAX_QUEUE_LENGTH {

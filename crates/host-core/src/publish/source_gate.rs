@@ -3,6 +3,7 @@
 //! An H.264 picture that is predicted from a hidden one shows what changed there. So once an edit
 //! touches a group of pictures, none of its remaining source frames passes.
 
+use trackmesh_protocol::stage::is_annex_b;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::edit_ledger::EditLedger;
@@ -34,10 +35,7 @@ pub(super) struct SourceGate {
 
 impl SourceGate {
     pub fn classify_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
-        let zero_count = payload.iter().take_while(|byte| **byte == 0).count();
-        let is_annex_b = zero_count >= 2
-            && matches!(payload[zero_count..], [1, header, ..] if (1..=23).contains(&(header & UNIT_TYPE_MASK)));
-        if !is_annex_b {
+        if !is_annex_b(payload) {
             self.is_h264 &= !keyframe;
             return if self.is_h264 { PayloadKind::Dependent } else { PayloadKind::Opaque };
         }

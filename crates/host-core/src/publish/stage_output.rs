@@ -57,6 +57,11 @@ impl StageOutputState {
         Some(first_timestamp)
     }
 
+    /// Returns whether `switch_sequence` is at or before `sequence`.
+    pub fn has_switched_at(&self, sequence: u64) -> bool {
+        self.is_active && self.switch_sequence.is_some_and(|first| first <= sequence)
+    }
+
     /// Returns whether subscribers can decode the stage's next picture.
     pub fn admit_picture(&mut self, keyframe: bool) -> bool {
         self.is_decodable |= keyframe;

@@ -179,9 +179,7 @@ impl PublishedTrack {
         let Some(deferred) = &self.streams[index].deferred else { return };
         let has_switched = deferred.awaited_renditions.iter().all(|rendition| {
             let output = self.streams.get(usize::from(*rendition)).map(|it| &it.stage_output);
-            output.is_some_and(|it| {
-                it.is_active && it.switch_sequence.is_some_and(|first| first <= sequence)
-            })
+            output.is_some_and(|output| output.has_switched_at(sequence))
         });
         let stream = &mut self.streams[index];
         if let Some(deferred) = stream.deferred.take_if(|_| has_switched) {

@@ -248,7 +248,7 @@ fn replacing_a_rendition_flags_a_gap() {
     network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
     network.publish_frame(Some("low"), true, &[0]).unwrap();
     network.advance_time(33);
-    let renditions = vec![Rendition { name: "medium".into(), bitrate_bps: 900_000 }];
+    let renditions = vec![Rendition { name: "medium".into(), bitrate_bps: 900_000, size: None }];
     let operation =
         Operation::UpdateTrack { track: "h0/camera".into(), bitrate_bps: 1_500_000, renditions };
     network.send_update(

@@ -14,4 +14,5 @@ mod reconnect_policy;
 mod repair;
 mod scheduling;
 mod session;
+mod stage;
 mod uplink_limit;

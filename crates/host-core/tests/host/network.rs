@@ -77,7 +77,7 @@ impl Network {
             track: "h0/camera".into(),
             kind: TrackKind::Video,
             bitrate_bps: 1_500_000,
-            renditions: vec![Rendition { name: "low".into(), bitrate_bps: 500_000 }],
+            renditions: vec![Rendition { name: "low".into(), bitrate_bps: 500_000, size: None }],
         });
         let mut network = Self {
             now: MonotonicTime(0),

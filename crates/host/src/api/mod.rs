@@ -97,7 +97,9 @@ impl From<HostError> for Problem {
                 (422, INVALID_TIMESTAMP_CODE)
             }
             HostError::Publish(
-                PublishError::EditUnsettled { .. } | PublishError::UnknownFrameAge,
+                PublishError::EditUnsettled { .. }
+                | PublishError::StageUnavailable(_)
+                | PublishError::UnknownFrameAge,
             ) => (503, "frame_withheld"),
         };
         Self::new(status, code, error)

@@ -1,10 +1,7 @@
 //! Black and silence, as a player decodes them.
 
-use trackmesh_protocol::layout::Region;
-
 use super::*;
 
-const MASK: EditOperation = EditOperation::Mask(Region { x: 0.0, y: 0.0, width: 0.1, height: 0.1 });
 const GAIN: EditOperation = EditOperation::Gain { gain_db: -20.0 };
 
 /// Returns the codec, size, sample rate and channels of each stream.
@@ -27,7 +24,7 @@ fn a_recording_that_starts_under_an_edit_has_black_and_silence_in_the_format_of_
     for (options, operations) in [
         ("-ar 44100", [EditOperation::Blank, EditOperation::Mute]),
         ("-c:a libopus -ac 2 -s 16x40", [EditOperation::Blank, EditOperation::Mute]),
-        ("-af aformat=channel_layouts=5.1", [MASK, GAIN]),
+        ("-af aformat=channel_layouts=5.1", [EditOperation::Blank, GAIN]),
         ("-af aformat=channel_layouts=2.1 -bf 0", [EditOperation::Blank, EditOperation::Mute]),
     ] {
         eprintln!("options={options:?}");

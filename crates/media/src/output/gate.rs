@@ -37,7 +37,8 @@ impl EditGate {
     }
 
     fn check_edits(&mut self, metadata: &FrameMetadata) -> Result<(), WithholdReason> {
-        let Some(edit) = metadata.edits.first() else { return Ok(()) };
+        let removal = metadata.edits.iter().find(|edit| edit.operation.removes_payload());
+        let Some(edit) = removal.or(metadata.edits.first()) else { return Ok(()) };
         self.dependent_reason = Some(WithholdReason::PredictedFromEdited(edit.id));
         Err(WithholdReason::Edited(edit.id))
     }
@@ -49,15 +50,17 @@ impl EditGate {
         self.dependent_reason.take().map_or(Ok(()), Err)
     }
 
-    /// After a frame that was edited, or lost and so possibly edited, withholds all frames up to an
-    /// unedited IDR picture: their residuals show what changed in the hidden region.
+    /// The publisher has applied `mask` and `crop` to a valid frame. After any frame that is missing
+    /// from the output, withholds all frames up to an IDR picture.
     pub fn admit_video_frame(
         &mut self,
         metadata: &FrameMetadata,
         is_idr_picture: bool,
         is_valid: bool,
     ) -> Result<(), WithholdReason> {
-        self.check_edits(metadata)?;
+        if metadata.edits.removes_payload() || !is_valid {
+            self.check_edits(metadata)?;
+        }
         if is_idr_picture {
             self.dependent_reason = None;
         } else if !is_valid {

@@ -76,7 +76,7 @@ impl MpegTsOutput {
         result
     }
 
-    /// Reports an edit that is in force from `target` on, whether or not the track has frames.
+    /// Reports an edit that is in force from `target` on, unless the latest picture shows it.
     /// Call it before each `take_output` while that lasts. It does not start the output, which
     /// would fix the formats of a recording before the encoder has connected.
     pub fn handle_edit(&mut self, stream_index: usize, target: SessionTimestamp) {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::stage::is_annex_b;
 
 use super::PRESENTATION_DELAY_US;
 use super::decode_time::{DecodeTimeGenerator, MIN_INTERVAL_US};
@@ -87,7 +88,8 @@ impl OutputStream {
         if let Err(WithholdReason::Edited(_)) = result {
             self.hide_content(timestamp_us);
         }
-        if result.is_err() && (self.is_filling || !metadata.edits.is_empty()) {
+        if result.is_err() && (self.is_filling || matches!(result, Err(WithholdReason::Edited(_))))
+        {
             self.fill_until(timestamp_us);
         }
         result
@@ -132,7 +134,9 @@ impl OutputStream {
         }
         // The publisher's keyframe flag may also mark a picture that does not end prediction.
         let format = format.filter(|_| access_unit.is_keyframe());
-        self.gate.admit_video_frame(metadata, format.is_some(), access_unit.has_picture())?;
+        // A publisher takes any other payload as opaque, and does not edit it.
+        let is_valid = access_unit.has_picture() && is_annex_b(payload);
+        self.gate.admit_video_frame(metadata, format.is_some() && is_valid, is_valid)?;
         if let Some(format) = format {
             self.decode_times.handle_keyframe(format.reorder_depth);
         }

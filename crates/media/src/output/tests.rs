@@ -39,7 +39,10 @@ fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<S
             _ => join_units(&[PREDICTED_SLICE]),
         };
         let result = output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload);
-        assert_eq!(result == Err(WithholdReason::Edited(edit.id)), frame.ends_with('*'));
+        let is_applied = matches!(operation, EditOperation::Mask(_) | EditOperation::Crop(_))
+            && !payload.is_empty();
+        let is_withheld = frame.ends_with('*') && !is_applied;
+        assert_eq!(result == Err(WithholdReason::Edited(edit.id)), is_withheld);
     }
     select_frames(demux_output(&mut output, 0))
 }
@@ -57,18 +60,24 @@ fn list_indices(frames: &[SourceFrame]) -> Vec<i64> {
 }
 
 #[test]
-fn edited_video_and_frames_predicted_from_it_are_withheld() {
+fn blanked_video_and_frames_predicted_from_it_are_withheld() {
+    for (frames, expected) in [
+        ("P0 I1 P2 P3* I4* P5 P6 I7 P8", vec![1, 2, 7, 8]),
+        ("I0 P3* B1 B2* P4 I5", vec![0, 5]),
+        ("I0 P3 B1* B2 P4 I5", vec![0, 3, 5]),
+        ("I0 P1 P3? P4 I6? P7", vec![0, 1, 6, 7]),
+        ("I0 X1 P2 I3", vec![0, 3]),
+    ] {
+        let output = send_frames(TrackKind::Video, EditOperation::Blank, frames);
+        assert_eq!(list_indices(&output), expected, "frames={frames:?}");
+    }
+}
+
+#[test]
+fn pictures_that_the_publisher_masked_or_cropped_pass() {
     for operation in [EditOperation::Mask(REGION), EditOperation::Crop(REGION)] {
-        for (frames, expected) in [
-            ("P0 I1 P2 P3* I4* P5 P6 I7 P8", vec![1, 2, 7, 8]),
-            ("I0 P3* B1 B2* P4 I5", vec![0, 5]),
-            ("I0 P3 B1* B2 P4 I5", vec![0, 3, 5]),
-            ("I0 P1 P3? P4 I6? P7", vec![0, 1, 6, 7]),
-            ("I0 X1 P2 I3", vec![0, 3]),
-        ] {
-            let output = send_frames(TrackKind::Video, operation, frames);
-            assert_eq!(list_indices(&output), expected, "frames={frames:?}");
-        }
+        let output = send_frames(TrackKind::Video, operation, "I0 P1 I2* P3* P4 X5* P6* I7");
+        assert_eq!(list_indices(&output), [0, 1, 2, 3, 4, 7]);
     }
 }
 

@@ -149,7 +149,7 @@ fn publisher_with_room_for_one_copy_serves_all_subscribers() {
 #[test]
 fn downgraded_subscription_without_a_backup_has_both_states() {
     let mut session = create_session_with_route(0, &[]);
-    let rendition = Rendition { name: "low".into(), bitrate_bps: 400_000 };
+    let rendition = Rendition { name: "low".into(), bitrate_bps: 400_000, size: None };
     session.get_track_mut(TrackId(0)).renditions.push(rendition);
     limit_uplink(&mut session, HostId(0), 0);
     session.get_measurement_mut(HostId(2)).links.remove(&HostId(0));

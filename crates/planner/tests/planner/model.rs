@@ -116,8 +116,11 @@ impl Session {
                 }
                 _ => (TrackKind::Audio, 64_000, None),
             };
-            let rendition =
-                rendition_bps.map(|bitrate_bps| Rendition { name: "low".into(), bitrate_bps });
+            let rendition = rendition_bps.map(|bitrate_bps| Rendition {
+                name: "low".into(),
+                bitrate_bps,
+                size: None,
+            });
             let track = Track {
                 name: format!("host{id}/track{index}"),
                 publisher: id,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::ids::{HostId, TrackId};
 use crate::layout::Layout;
-use crate::limits::{MAX_HOSTS_PER_SESSION, MAX_RENDITIONS_PER_TRACK, MAX_TRACKS_PER_HOST};
+use crate::limits::{
+    MAX_HOSTS_PER_SESSION, MAX_RENDITIONS_PER_TRACK, MAX_TRACKS_PER_HOST, RENDITION_PIXEL_RANGE,
+};
 use crate::manifest::{Host, HostRole, Manifest, Rendition, Subscription, Track, TrackKind};
 use crate::operation::Operation;
 use crate::validation::{InvalidValue, validate_name, validate_range};
@@ -249,6 +251,10 @@ fn validate_rendition(
     validate_name("name", &rendition.name)?;
     if earlier.iter().any(|other| other.name == rendition.name) {
         return Err(InvalidValue::new("name", &rendition.name, "must be unique in the track"));
+    }
+    if let Some(size) = rendition.size {
+        validate_range("size.width", size.width, RENDITION_PIXEL_RANGE)?;
+        validate_range("size.height", size.height, RENDITION_PIXEL_RANGE)?;
     }
     validate_range("bitrate_bps", rendition.bitrate_bps, 1..=full_bitrate_bps - 1)
 }

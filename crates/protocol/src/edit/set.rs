@@ -28,6 +28,10 @@ impl EditSet {
         self.edits.get_min().map(|(_, edit)| edit)
     }
 
+    pub fn contains(&self, id: EditId) -> bool {
+        self.edits.contains_key(&id)
+    }
+
     pub fn len(&self) -> usize {
         self.edits.len()
     }

@@ -152,6 +152,7 @@ fn format_subscription(track: &str, priority: i32, standby: bool) -> String {
 
 fn format_bitrates(bitrate_bps: u64, renditions: &[Rendition]) -> String {
     renditions.iter().fold(Bitrate(bitrate_bps).to_string(), |text, rendition| {
-        format!("{text}, {} {}", rendition.name, Bitrate(rendition.bitrate_bps))
+        let size = rendition.size.map(|size| format!(" {size}")).unwrap_or_default();
+        format!("{text}, {} {}{size}", rendition.name, Bitrate(rendition.bitrate_bps))
     })
 }

@@ -196,7 +196,11 @@ impl Diff {
             let (track, kind, bitrate_bps) =
                 (format!("{host}/{name}"), target_track.kind, target_track.bitrate.0);
             let renditions = (target_track.renditions.iter())
-                .map(|(name, bitrate)| Rendition { name: name.clone(), bitrate_bps: bitrate.0 })
+                .map(|(name, rendition)| Rendition {
+                    name: name.clone(),
+                    bitrate_bps: rendition.bitrate_bps,
+                    size: rendition.size,
+                })
                 .collect();
             self.operations.push(match current.tracks.get(name) {
                 Some(current_track) if current_track == target_track => continue,

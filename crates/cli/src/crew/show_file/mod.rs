@@ -1,6 +1,7 @@
 //! The TOML show file: a declarative description of a manifest.
 
 mod diff;
+mod rendition;
 mod spelling;
 #[cfg(test)]
 mod tests;
@@ -13,12 +14,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use trackmesh_protocol::api::ManifestView;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::layout::Layout;
-use trackmesh_protocol::manifest::{HostRole, SceneSubscription, TrackKind};
+use trackmesh_protocol::manifest::{HostRole, Rendition, SceneSubscription, TrackKind};
 use trackmesh_protocol::parse_error::describe_data_error;
 use trackmesh_protocol::units::Bitrate;
 use trackmesh_support::read_text_file;
 
 pub use self::diff::{DiffOptions, ShowDiff};
+use self::rendition::ShowRendition;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -58,7 +60,7 @@ struct ShowTrack {
     kind: TrackKind,
     bitrate: ShowBitrate,
     #[serde(default, skip_serializing_if = "is_default")]
-    renditions: BTreeMap<String, ShowBitrate>,
+    renditions: BTreeMap<String, ShowRendition>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,7 +118,9 @@ impl From<ManifestView> for ShowFile {
         for view in manifest.tracks {
             let (host, name) = view.track.split_once('/').unwrap_or_default();
             let renditions = (view.renditions.into_iter())
-                .map(|rendition| (rendition.name, ShowBitrate(rendition.bitrate_bps)))
+                .map(|Rendition { name, bitrate_bps, size }| {
+                    (name, ShowRendition { bitrate_bps, size })
+                })
                 .collect();
             let track =
                 ShowTrack { kind: view.kind, bitrate: ShowBitrate(view.bitrate_bps), renditions };

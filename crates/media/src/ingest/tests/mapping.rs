@@ -13,9 +13,11 @@ fn assign_tracks(query: &str, streams: &[StreamDescription]) -> Result<String, I
             publisher: HostId::default(),
             kind,
             bitrate_bps: 1_000_000,
-            renditions: Vec::from_iter(
-                (name == "camera").then(|| Rendition { name: "low".into(), bitrate_bps: 100_000 }),
-            ),
+            renditions: Vec::from_iter((name == "camera").then(|| Rendition {
+                name: "low".into(),
+                bitrate_bps: 100_000,
+                size: None,
+            })),
             subscriptions: Default::default(),
         });
     let pairs = query.split('&').filter_map(|pair| pair.split_once('='));

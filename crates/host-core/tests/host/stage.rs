@@ -1,0 +1,282 @@
+//! H.264 through a model of the media stage. A payload's last byte says who encoded it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use trackmesh_host_core::{DeliveredFrame, HostEvent, PublishError, StageError};
+use trackmesh_protocol::control::{HostReport, SessionUpdate};
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::ids::{EditId, StreamId};
+use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::stage::{StageJob, StagePicture, StageResult};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::edits::build_edit;
+use crate::network::Network;
+
+const MASK: EditOperation = EditOperation::Mask(Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 });
+const INTERVAL_MS: u64 = 40;
+/// Pictures from one IDR picture to the next.
+const GROUP_LENGTH: u64 = 13;
+/// The presentation indexes of a group in decode order.
+const B_FRAME_ORDER: [u64; GROUP_LENGTH as usize] = [0, 4, 2, 1, 3, 8, 6, 5, 7, 12, 10, 9, 11];
+
+#[derive(Default)]
+struct StageModel {
+    is_decoding: bool,
+    reorder_buffer: BTreeMap<SessionTimestamp, StageJob>,
+    keyframe_requests: BTreeMap<u8, SessionTimestamp>,
+}
+
+impl StageModel {
+    fn process_job(&mut self, job: StageJob, reorder_depth: usize) -> StageResult {
+        self.is_decoding |= job.is_idr;
+        if !self.is_decoding {
+            return Err("its process has ended".into());
+        }
+        let remaining_count = if job.is_idr { reorder_depth.min(1) } else { reorder_depth };
+        let requests = job.outputs.iter().filter_map(|it| Some((it.rendition, it.keyframe_from?)));
+        self.keyframe_requests.extend(requests);
+        self.reorder_buffer.insert(job.timestamp, job);
+        let mut pictures = Vec::new();
+        while self.reorder_buffer.len() > remaining_count {
+            let (timestamp, job) = self.reorder_buffer.pop_first().unwrap();
+            for rendition in job.outputs.iter().map(|output| output.rendition) {
+                let requests = &mut self.keyframe_requests;
+                let keyframe =
+                    requests.extract_if(rendition..=rendition, |_, it| *it <= timestamp).count()
+                        > 0;
+                let payload = vec![if job.masks.is_empty() { b'e' } else { b'm' }];
+                pictures.push(StagePicture { rendition, timestamp, keyframe, payload });
+            }
+        }
+        Ok(pictures)
+    }
+}
+
+struct Show {
+    network: Network,
+    has_b_frames: bool,
+    /// The renditions that an encoder sends.
+    inputs: Vec<Option<&'static str>>,
+    first_timestamp: SessionTimestamp,
+    frame_count: u64,
+    stages: BTreeMap<StreamId, StageModel>,
+    jobs: VecDeque<(StreamId, StageJob)>,
+    is_stage_hung: bool,
+    last_job: Option<StageJob>,
+    errors: Vec<PublishError>,
+}
+
+impl Show {
+    /// Host 1 subscribes to the source, and host 2 to the rendition `low`.
+    fn start(has_b_frames: bool) -> Self {
+        let mut network = Network::new(3);
+        let routes =
+            [0, 1].map(|index| network.build_route(index, &[(1 + index as usize, 0, None)]));
+        network.send_update(
+            0,
+            SessionUpdate::RoutesChanged { routes: routes.into(), removed: vec![] },
+        );
+        let lead_us = if has_b_frames { 2 * INTERVAL_MS * 1000 } else { 0 };
+        Self {
+            first_timestamp: SessionTimestamp(network.get_timestamp().0 + lead_us),
+            network,
+            has_b_frames,
+            inputs: vec![None],
+            frame_count: 0,
+            stages: BTreeMap::new(),
+            jobs: VecDeque::new(),
+            is_stage_hung: false,
+            last_job: None,
+            errors: Vec::new(),
+        }
+    }
+
+    fn get_timestamp(&self, index: u64) -> SessionTimestamp {
+        SessionTimestamp(self.first_timestamp.0 + index * INTERVAL_MS * 1000)
+    }
+
+    /// Applies `operation` to the pictures from `first` to before `end`.
+    fn schedule_edit(&mut self, operation: EditOperation, first: u64, end: u64) {
+        let clear = EditOperation::Clear { edit_id: EditId(1) };
+        for (id, index, operation) in [(1, first, operation), (2, end, clear)] {
+            let mut edit = build_edit(&self.network, id, None, operation);
+            edit.target = Some(self.get_timestamp(index));
+            self.network.send_update(0, SessionUpdate::EditChanged(edit));
+        }
+    }
+
+    fn publish_until(&mut self, frame_count: u64) {
+        while self.frame_count < frame_count {
+            let position = self.frame_count % GROUP_LENGTH;
+            let offset =
+                if self.has_b_frames { B_FRAME_ORDER[position as usize] } else { position };
+            let timestamp_us = Some(self.get_timestamp(self.frame_count - position + offset));
+            let metadata = PublishMetadata { keyframe: position == 0, timestamp_us };
+            let payload = [0, 0, 1, if position == 0 { 0x65 } else { 0x41 }, b's'];
+            for input in self.inputs.clone() {
+                let (now, core) = (self.network.now, &mut self.network.hosts[0].core);
+                self.errors
+                    .extend(core.publish_frame(now, "camera", input, metadata, &payload).err());
+                self.network.advance_time(5);
+                self.run_stages();
+            }
+            self.network.advance_time(INTERVAL_MS - 5 * self.inputs.len() as u64);
+            self.frame_count += 1;
+        }
+    }
+
+    fn run_stages(&mut self) {
+        let host = &mut self.network.hosts[0];
+        for event in host.events.extract_if(.., |it| matches!(it, HostEvent::StageJob { .. })) {
+            let HostEvent::StageJob { input, job } = event else { unreachable!() };
+            self.jobs.push_back((input, *job));
+        }
+        while let Some((input, job)) = self.jobs.pop_front_if(|_| !self.is_stage_hung) {
+            self.last_job = Some(job.clone());
+            let (timestamp, stage) = (job.timestamp, self.stages.entry(input).or_default());
+            let result = stage.process_job(job, 2 * usize::from(self.has_b_frames));
+            host.core.handle_stage_result(self.network.now, input, timestamp, result);
+        }
+    }
+
+    fn get_index(&self, frame: &DeliveredFrame) -> u64 {
+        (frame.metadata.timestamp_us.0 - self.first_timestamp.0) / (INTERVAL_MS * 1000)
+    }
+
+    /// Returns a letter for each of the first `count` pictures: `s` from the source, `e` encoded by
+    /// the stage, `m` masked by it, `_` blank or `.` missing. A keyframe's letter is a capital.
+    fn describe_pictures(&self, host_index: usize, count: u64) -> String {
+        let mut letters = vec![b'.'; count as usize];
+        let frames = self.network.hosts[host_index].frames.iter();
+        for frame in frames.filter(|frame| self.get_index(frame) < count) {
+            let letter = *frame.payload.last().unwrap_or(&b'_');
+            let letter = if frame.metadata.keyframe { letter.to_ascii_uppercase() } else { letter };
+            let previous = std::mem::replace(&mut letters[self.get_index(frame) as usize], letter);
+            assert_eq!(previous, b'.', "repeated frame={frame:?}");
+        }
+        String::from_utf8(letters).unwrap()
+    }
+
+    fn assert_no_gaps(&self, host_index: usize) {
+        assert!(self.network.hosts[host_index].frames[1..].iter().all(|frame| !frame.metadata.gap));
+    }
+}
+
+#[test]
+fn an_edit_replaces_the_source_from_its_group_of_b_frames_to_the_next_idr_picture() {
+    for (has_b_frames, operation, [first, end], expected) in [
+        (false, MASK, [7, 15], "SssssssMmmmmmmmeeeeeeeeeeeSss"),
+        (true, MASK, [7, 15], "SssssEemmmmmmmmeeeeeeeeeeeSss"),
+        (true, MASK, [5, 7], "SssssMmeeeeeeSssssssssssssSss"),
+        (false, EditOperation::Blank, [7, 15], "Sssssss________EeeeeeeeeeeSss"),
+        (true, EditOperation::Blank, [7, 14], "SssssEe_______EeeeeeeeeeeeSss"),
+    ] {
+        let mut show = Show::start(has_b_frames);
+        show.schedule_edit(operation, first, end);
+        show.publish_until(40);
+        assert_eq!(show.describe_pictures(1, 29), expected);
+        let rendition = show.describe_pictures(2, 29).to_lowercase();
+        assert_eq!(rendition, expected.to_lowercase().replace('s', "e"));
+        [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
+        assert!(show.network.hosts[2].frames.is_sorted_by_key(|it| it.metadata.timestamp_us));
+        assert_eq!(show.errors, []);
+    }
+}
+
+#[test]
+fn a_mask_covers_the_rendition_of_a_second_encoder_that_takes_over_from_the_stage() {
+    let mut show = Show::start(false);
+    show.schedule_edit(MASK, 30, 33);
+    show.publish_until(13);
+    show.inputs.push(Some("low"));
+    show.publish_until(45);
+    assert_eq!(show.describe_pictures(2, 41), "EeeeeeeeeeeeeeEeeeeeeeeeeeSsssMmmeeeeeeSs");
+    [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
+}
+
+#[test]
+fn a_masked_track_is_withheld_while_the_stage_has_crashed_or_hangs() {
+    let mut show = Show::start(false);
+    show.schedule_edit(MASK, 2, 38);
+    show.publish_until(5);
+    show.stages.clear();
+    show.publish_until(15);
+    let expected = StageError::Failed("its process has ended".into());
+    assert_eq!(show.errors.pop(), Some(PublishError::StageUnavailable(expected)));
+    show.is_stage_hung = true;
+    show.publish_until(45);
+    assert_eq!(show.errors.pop(), Some(PublishError::StageUnavailable(StageError::Overloaded)));
+    assert_eq!(show.describe_pictures(1, 42), "SsMmm........Mm........................Sss");
+}
+
+#[test]
+fn repeated_overload_reduces_the_size_until_the_stage_keeps_up() {
+    let mut show = Show::start(false);
+    for (end, expected_divisor) in [(20, 1), (40, 2), (60, 4), (80, 4), (350, 2), (620, 1)] {
+        show.is_stage_hung = end <= 80;
+        show.publish_until(end - 10);
+        show.is_stage_hung = false;
+        show.publish_until(end);
+        assert_eq!(show.last_job.as_ref().unwrap().outputs[0].size_divisor, expected_divisor);
+    }
+    assert_eq!(show.describe_pictures(1, 600).to_lowercase(), "s".repeat(600));
+}
+
+#[test]
+fn a_restarted_publisher_sends_no_source_frame_before_an_idr_picture() {
+    let mut show = Show::start(false);
+    show.frame_count = 9;
+    show.network.advance_time(9 * INTERVAL_MS);
+    show.publish_until(20);
+    assert_eq!(show.describe_pictures(1, 16), ".............Sss");
+}
+
+#[test]
+fn the_stage_answers_a_keyframe_request_for_a_rendition_on_the_next_frame() {
+    let mut show = Show::start(false);
+    show.publish_until(8);
+    show.network.hosts[2].core.request_keyframe(show.network.now, "h0/camera");
+    show.publish_until(15);
+    // The subscriber asks with its next frame, and the request takes 20 ms.
+    assert_eq!(show.describe_pictures(2, 13), "EeeeeeeeeeEee");
+}
+
+#[test]
+fn a_change_to_a_rendition_of_the_stage_repeats_and_skips_no_picture() {
+    for (has_b_frames, change_at) in (14..30).flat_map(|index| [(false, index), (true, index)]) {
+        let mut show = Show::start(has_b_frames);
+        show.publish_until(change_at);
+        let network = &mut show.network;
+        let routes = vec![
+            network.build_route(0, &[]),
+            network.build_route(1, &[(1, 0, None), (2, 0, None)]),
+        ];
+        network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+        show.publish_until(50);
+        let pictures = show.describe_pictures(1, 40);
+        let (source, rendition) = pictures.split_once('E').expect(&pictures);
+        assert!(source.len() as u64 <= change_at + 4, "pictures={pictures}");
+        assert!(!source.contains(['.', 'e']) && !rendition.contains(['.', 's']), "{pictures}");
+        [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
+    }
+}
+
+#[test]
+fn a_rendition_counts_as_sent_while_the_stage_can_produce_it_and_costs_nothing_without_readers() {
+    let mut show = Show::start(false);
+    let low = StreamId { track: show.network.get_track_id(), rendition: 1 };
+    let removed = vec![low, StreamId { rendition: 0, ..low }];
+    show.network.send_update(0, SessionUpdate::RoutesChanged { routes: Vec::new(), removed });
+    show.publish_until(60);
+    assert_eq!(show.last_job, None);
+    let measurement = show.network.hosts[0].reports.iter().rev().find_map(|report| match report {
+        HostReport::Measurement(measurement) => Some(measurement),
+        _ => None,
+    });
+    assert!(measurement.unwrap().is_sending(low));
+    show.network.set_route(&[(1, 0, None)]);
+    show.publish_until(70);
+    assert_eq!(show.last_job.unwrap().outputs, []);
+}

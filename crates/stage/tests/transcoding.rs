@@ -1,0 +1,171 @@
+//! Transcodes streams of x264, and compares what ffmpeg decodes from the input and the outputs.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use trackmesh_media::ingest::SourceEvent;
+use trackmesh_media::mpegts::{Demuxer, Framing};
+use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::stage::{PictureSize, StageJob, StageOutput, StagePicture};
+use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_stage::Transcoder;
+
+const SIZE: PictureSize = PictureSize { width: 328, height: 184 };
+const FRAME_COUNT: usize = 100;
+const OUTPUT: StageOutput = StageOutput {
+    rendition: 0,
+    max_size: None,
+    size_divisor: 1,
+    bitrate_bps: 3_000_000,
+    keyframe_from: None,
+};
+
+/// `options` is split at whitespace.
+fn run_ffmpeg(options: &str, input: &[u8]) -> Vec<u8> {
+    let mut command = Command::new("ffmpeg");
+    command.args(["-v", "error", "-xerror"]).args(options.split_whitespace());
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = command.spawn().expect("ffmpeg is missing; run scripts/install-test-tools");
+    let mut stdin = child.stdin.take().unwrap();
+    let output = std::thread::scope(|scope| {
+        scope.spawn(move || stdin.write_all(input));
+        child.wait_with_output().unwrap()
+    });
+    assert!(output.status.success(), "{command:?} failed");
+    output.stdout
+}
+
+/// Returns a job for each picture, with a keyframe every 40. `options` override the defaults.
+fn build_jobs(options: &str, outputs: &[StageOutput]) -> Vec<StageJob> {
+    let PictureSize { width, height } = SIZE;
+    let command = format!(
+        "-f lavfi -i testsrc2=s={width}x{height}:r=25 -frames {FRAME_COUNT} -c:v libx264 -threads 1
+        -preset veryfast -pix_fmt yuv420p -g 40 -sc_threshold 0 {options} -f mpegts -"
+    );
+    let mut demuxer = Demuxer::new(Framing::ByteStream);
+    let events =
+        [demuxer.handle_input(&run_ffmpeg(&command, &[])).unwrap(), demuxer.finish_input()];
+    let frames = events.into_iter().flatten().filter_map(|event| match event {
+        SourceEvent::Frame(frame) => Some(frame),
+        _ => None,
+    });
+    let jobs = frames.enumerate().map(|(index, frame)| StageJob {
+        timestamp: SessionTimestamp(frame.presentation_time_us.cast_unsigned()),
+        is_idr: index % 40 == 0,
+        payload: frame.payload.into(),
+        masks: Vec::new(),
+        crops: Vec::new(),
+        outputs: outputs.to_vec(),
+    });
+    jobs.collect()
+}
+
+fn transcode_jobs(jobs: &[StageJob]) -> Vec<StagePicture> {
+    let mut transcoder = Transcoder::default();
+    jobs.iter().flat_map(|job| transcoder.process_job(job.clone()).unwrap()).collect()
+}
+
+/// Returns the luma of each picture.
+fn decode_luma<'a>(payloads: impl Iterator<Item = &'a Vec<u8>>, size: PictureSize) -> Vec<Vec<u8>> {
+    let stream = Vec::from_iter(payloads.flatten().copied());
+    let luma =
+        run_ffmpeg("-f h264 -i - -fps_mode passthrough -vf extractplanes=y -f rawvideo -", &stream);
+    luma.chunks((size.width * size.height) as usize).map(Vec::from).collect()
+}
+
+#[test]
+fn each_kind_of_stream_keeps_its_pictures_and_their_order() {
+    for (options, reorder_depth) in [
+        ("-profile:v baseline", 0),
+        ("-profile:v main", 2),
+        ("-tune zerolatency -slices 4", 0),
+        ("-bf 1", 1),
+        ("-preset medium -bf 3 -b_strategy 0", 2),
+        ("-preset slow -x264-params cqm=jvt:nal-hrd=cbr -b:v 1M -maxrate 1M -bufsize 1M", 2),
+        ("-coder cavlc -color_range pc", 2),
+    ] {
+        let jobs = build_jobs(options, &[OUTPUT]);
+        let pictures = transcode_jobs(&jobs);
+        assert_eq!(pictures.len(), FRAME_COUNT - reorder_depth, "options={options:?}");
+        assert!(pictures.is_sorted_by_key(|picture| picture.timestamp));
+        let expected = decode_luma(jobs.iter().map(|job| &job.payload), SIZE);
+        let actual = decode_luma(pictures.iter().map(|picture| &picture.payload), SIZE);
+        assert_eq!(actual.len(), pictures.len());
+        for (index, (actual, expected)) in actual.iter().zip(expected).enumerate() {
+            let errors =
+                actual.iter().zip(&expected).map(|(a, b)| f64::from(a.abs_diff(*b)).powi(2));
+            let psnr_db =
+                10.0 * (255.0 * 255.0 * actual.len() as f64 / errors.sum::<f64>()).log10();
+            assert!(psnr_db > 35.0, "options={options:?} index={index} psnr_db={psnr_db}");
+        }
+    }
+}
+
+#[test]
+fn masks_and_crops_make_the_outputs_independent_of_what_they_hide() {
+    let small = StageOutput { rendition: 1, size_divisor: 3, ..OUTPUT };
+    let transcode_clip = |color: &str| {
+        // The boxes touch the edges of the hidden regions. Without the deblocking filter and at this
+        // quantizer, the source's visible pixels do not depend on them.
+        let options = format!(
+            "-vf drawbox=32:16:64:32:{color}:fill,drawbox=256:0:72:184:{color}:fill -g 1 -qp 1
+            -x264-params no-deblock=1"
+        );
+        let mut jobs = build_jobs(&options, &[OUTPUT, small]);
+        for job in &mut jobs {
+            job.masks = vec![Region {
+                x: 33. / 328.,
+                y: 17. / 184.,
+                width: 62. / 328.,
+                height: 30. / 184.,
+            }];
+            job.crops = vec![Region { width: 257. / 328., ..Region::default() }, Region::default()];
+        }
+        let pictures = transcode_jobs(&jobs[..5]);
+        let payloads = pictures.iter().filter(|it| it.rendition == 0).map(|it| &it.payload);
+        decode_luma(payloads, SIZE)
+    };
+    for (white, black) in transcode_clip("white").iter().zip(transcode_clip("black")) {
+        let difference = white.iter().zip(&black).map(|(a, b)| a.abs_diff(*b)).max().unwrap();
+        assert!(difference < 48, "difference={difference}");
+        assert!(white.iter().any(|luma| *luma > 128));
+    }
+}
+
+#[test]
+fn a_rendition_fits_its_size_holds_its_bitrate_and_has_keyframes_on_request() {
+    let max_size = Some(PictureSize { width: 164, height: 164 });
+    let output = StageOutput { rendition: 1, max_size, bitrate_bps: 100_000, ..OUTPUT };
+    let mut jobs = build_jobs("-bf 3 -b_strategy 0", &[output]);
+    let requested = jobs[21].timestamp;
+    jobs[21].outputs[0].keyframe_from = Some(requested);
+    let pictures = transcode_jobs(&jobs);
+    let keyframes = pictures.iter().filter(|it| it.keyframe).map(|it| it.timestamp);
+    assert_eq!(Vec::from_iter(keyframes), [jobs[0].timestamp, requested]);
+    let size = PictureSize { width: 164, height: 92 };
+    assert_eq!(decode_luma(pictures.iter().map(|it| &it.payload), size).len(), pictures.len());
+    for second in pictures.windows(25) {
+        let bit_count = 8 * second.iter().map(|it| it.payload.len()).sum::<usize>();
+        assert!((50_000..140_000).contains(&bit_count), "bit_count={bit_count}");
+    }
+    let bit_count = 8 * pictures.iter().map(|it| it.payload.len()).sum::<usize>();
+    assert!(bit_count <= 420_000, "bit_count={bit_count}");
+}
+
+#[test]
+fn a_lost_reference_fails_each_job_until_the_next_idr_picture() {
+    let mut jobs = build_jobs("-tune zerolatency", &[OUTPUT]);
+    jobs.remove(10);
+    let mut transcoder = Transcoder::default();
+    let failed = (0..).zip(jobs).filter(|(_, job)| transcoder.process_job(job.clone()).is_err());
+    assert_eq!(Vec::from_iter(failed.map(|(index, _)| index)), Vec::from_iter(10..39));
+}
+
+#[test]
+fn an_unsupported_format_is_named() {
+    for options in ["-pix_fmt yuv444p", "-flags +ildct"] {
+        let job = build_jobs(options, &[OUTPUT]).remove(0);
+        let error = Transcoder::default().process_job(job).unwrap_err().to_string();
+        assert!(error.contains("not progressive 8-bit 4:2:0"), "error={error}");
+    }
+}

@@ -1,0 +1,176 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { getPriority } from "node:os";
+import { test } from "node:test";
+
+import WebSocket from "ws";
+
+import { buildBarcodeFilter } from "../support/encoder.js";
+import { retryAssertion, waitUntil } from "../support/wait.js";
+import { H264_OPTIONS, runTool, startRecording } from "./ffmpeg.js";
+import { EncoderSession, buildApiUrl } from "./session.js";
+
+const [WIDTH, HEIGHT] = [320, 180];
+/** The top half shows the picture's index. The bottom half is white, and the edits hide it. */
+const PICTURES =
+  `color=white:size=${WIDTH}x${HEIGHT}:rate=25,split[base][counter];` +
+  `[counter]${buildBarcodeFilter("N", WIDTH, HEIGHT / 2)}[barcode];[base][barcode]overlay`;
+const MASK = { type: "mask", x: 0, y: 0.5, width: 1, height: 0.5 };
+const CROP = { type: "crop", x: 0, y: 0, width: 1, height: 0.5 };
+const B_FRAME_OPTIONS = "-bf 3 -b_strategy 0 -sc_threshold 0 -rc-lookahead 0";
+const [COLUMN_COUNT, ROW_COUNT] = [16, 10];
+const MAX_BLACK_LUMA = 24;
+
+function startEncoder(session, options, query = "") {
+  const url = buildApiUrl(session.publisher, `/v1/ingest?video=camera${query}`);
+  return session.startFfmpeg(`-filter_complex_threads 1 -filter_complex ${PICTURES},realtime
+    ${H264_OPTIONS} ${options} -flush_packets 1 -f mpegts ${url}`);
+}
+
+/** Returns the `index` of each picture in presentation order, and whether its bottom `isBlack`. */
+function decodePictures(bytes, format) {
+  const { stdout } = runTool(
+    `ffmpeg -v error -xerror -threads 1 -f ${format} -i - -fps_mode passthrough -pix_fmt gray
+    -s ${COLUMN_COUNT}x${ROW_COUNT} -sws_flags area -f rawvideo -`,
+    bytes,
+  );
+  const size = COLUMN_COUNT * ROW_COUNT;
+  return Array.from({ length: stdout.length / size }, (_, position) => {
+    const luma = [...stdout.subarray(position * size, (position + 1) * size)];
+    const bits = luma.slice(COLUMN_COUNT, 2 * COLUMN_COUNT);
+    return {
+      index: bits.reduce((sum, value, bit) => sum + (value > 128 ? 2 ** bit : 0), 0),
+      isBlack: Math.max(...luma.slice(size / 2)) <= MAX_BLACK_LUMA,
+    };
+  });
+}
+
+/** The encoder's own frames start with a delimiter, and those of the stage do not. */
+function isFromEncoder({ payload }) {
+  return (payload[4] & 0x1f) === 9;
+}
+
+/**
+ * Decodes `frames` as a player does, which waits for a keyframe after a gap, and checks that
+ * exactly the edited ones are black. Returns them in presentation order with their pictures.
+ */
+function checkFrames(frames) {
+  let [isDecodable, isTainted] = [false, false];
+  const decodable = frames.filter((frame) => {
+    isTainted = frame.edits.length > 0 || (isTainted && !(frame.keyframe && isFromEncoder(frame)));
+    assert(!(isTainted && isFromEncoder(frame)), `sequence=${frame.sequence} is the source's`);
+    isDecodable = frame.payload.length > 0 && (frame.keyframe || (isDecodable && !frame.gap));
+    return isDecodable;
+  });
+  const pictures = decodePictures(Buffer.concat(decodable.map(({ payload }) => payload)), "h264");
+  assert.equal(pictures.length, decodable.length);
+  decodable.sort((first, second) => first.timestamp_us - second.timestamp_us);
+  return decodable.map((frame, position) => {
+    const picture = pictures[position];
+    assert.equal(picture.isBlack, frame.edits.length > 0, `index=${picture.index}`);
+    assert(!(picture.index <= pictures[position - 1]?.index), `index=${picture.index} is late`);
+    return { ...frame, ...picture };
+  });
+}
+
+/** Waits for `count` more frames of the camera that satisfy `predicate`. */
+async function waitForMatches(session, count, predicate) {
+  const start = session.frames.camera.length;
+  await retryAssertion(async () => {
+    const matchCount = session.frames.camera.slice(start).filter(predicate).length;
+    assert(matchCount >= count, JSON.stringify(await session.listConnections()));
+  });
+}
+
+const isEdited = (frame) => frame.edits.length > 0;
+
+async function clearEdit(session, editId) {
+  await session.submitEdit("camera", { type: "clear", edit_id: editId });
+}
+
+for (const [name, options] of [
+  ["without B-frames", "-tune zerolatency"],
+  ["with B-frames", B_FRAME_OPTIONS],
+]) {
+  test(`a mask, a crop and a blank hide exactly their pictures, ${name}`, async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const localUrl = buildApiUrl(session.publisher, `/v1/output/${session.publisher.name}`);
+    const urls = [session.buildOutputUrl("track=camera"), `${localUrl}&track=camera`];
+    const recordings = await Promise.all(urls.map(startRecording));
+    await startEncoder(session, options);
+    await waitForMatches(session, 10, isFromEncoder);
+    for (const operation of [MASK, CROP, { type: "blank" }]) {
+      const editId = await session.submitEdit("camera", operation);
+      await waitForMatches(session, 30, isEdited);
+      await clearEdit(session, editId);
+      await waitForMatches(session, 10, isFromEncoder);
+    }
+    const pictures = checkFrames(session.frames.camera);
+    context.diagnostic(`${pictures.length} of ${pictures.at(-1).index + 1} pictures are decodable`);
+    for (const recording of recordings) {
+      const recorded = decodePictures(recording.stop(), "mpegts").filter(({ index }) => index > 0);
+      for (const { index, isBlack } of recorded) {
+        const picture = pictures.find((other) => other.index === index);
+        assert(!picture || picture.isBlack === isBlack, `index=${index}`);
+      }
+      assert(recorded.some(({ isBlack }) => isBlack));
+    }
+  });
+}
+
+function listStagePids({ pid }) {
+  return readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").match(/\d+/g)?.map(Number) ?? [];
+}
+
+test("a mask holds through a crash and a hang of the stage, and a restart of its host", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  await session.submitEdit("camera", MASK);
+  await startEncoder(session, B_FRAME_OPTIONS);
+  await waitForMatches(session, 10, isEdited);
+  for (const signal of ["SIGKILL", "SIGSTOP"]) {
+    const [pid] = listStagePids(session.publisher);
+    assert(getPriority(pid) > getPriority(session.publisher.pid));
+    process.kill(pid, signal);
+    await waitUntil("a new stage runs", () =>
+      listStagePids(session.publisher).some((other) => other !== pid),
+    );
+    await waitForMatches(session, 10, isEdited);
+  }
+  const [{ streams }] = await session.listConnections();
+  assert.match(streams[0].warning, /withheld.*the media stage/);
+  checkFrames(session.frames.camera.splice(0));
+
+  const [, tcpUrl] = await session.enableIngestListeners("video=camera");
+  session.frames.camera.length = 0;
+  await session.startFfmpeg(`-filter_complex ${PICTURES},realtime ${H264_OPTIONS} -f mpegts
+    -flush_packets 1 ${tcpUrl}`);
+  await waitForMatches(session, 30, isEdited);
+  assert(checkFrames(session.frames.camera).every(({ isBlack }) => isBlack));
+});
+
+test("a mask hides H.264 that a client publishes, and a reader gets a keyframe on request", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const command = `ffmpeg -v error -filter_complex ${PICTURES} -frames 1500 ${H264_OPTIONS}
+    -tune zerolatency -g 1500 -sc_threshold 0 -x264-params aud=1 -f h264 -`;
+  const delimiter = "\0\0\0\x01\x09";
+  const units = runTool(command).stdout.toString("latin1").split(delimiter).slice(1);
+  await session.submitEdit("camera", MASK);
+  const socket = new WebSocket(buildApiUrl(session.publisher, "/v1/publish/camera"));
+  await waitUntil("the socket is open", () => socket.readyState === WebSocket.OPEN);
+  let index = 0;
+  const timer = setInterval(() => {
+    const metadata = JSON.stringify({ keyframe: index === 0 });
+    const prefix = Buffer.from([0, 0, 0, metadata.length]);
+    const unit = units[index++] ?? "";
+    socket.send(Buffer.concat([prefix, Buffer.from(metadata + delimiter + unit, "latin1")]));
+  }, 40);
+  session.addCleanup(() => (clearInterval(timer), socket.terminate()));
+  await waitForMatches(session, 20, isEdited);
+  // The source has no second keyframe, so the output starts at one that it requests from the stage.
+  const recording = await startRecording(session.buildOutputUrl("track=camera"));
+  await waitForMatches(session, 1, (frame) => frame.keyframe);
+  await waitForMatches(session, 20, isEdited);
+  assert(checkFrames(session.frames.camera).every(({ isBlack }) => isBlack));
+  const recorded = decodePictures(recording.stop(), "mpegts");
+  assert(recorded.some(({ index }) => index > 20) && recorded.every(({ isBlack }) => isBlack));
+});
