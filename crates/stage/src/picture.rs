@@ -12,6 +12,8 @@ use trackmesh_protocol::stage::{PictureSize, StageOutput};
 const MIN_PIXELS: u32 = 16;
 /// By plane, how many luma pixels one sample spans in each direction.
 pub const SUBSAMPLING: [u32; 3] = [1, 2, 2];
+/// In samples. An edge this close to a sample boundary is on it.
+const ROUNDING_ERROR: f64 = 1e-6;
 const NEUTRAL_CHROMA: u8 = 128;
 
 /// Rows have no padding, and the width and the height are even.
@@ -99,5 +101,7 @@ fn find_covering_pixels(fractions: Range<f64>, pixel_count: u32) -> Range<usize>
         return 0..0;
     }
     let to_samples = |fraction: f64| fraction.clamp(0.0, 1.0) * f64::from(pixel_count / 2);
-    to_samples(fractions.start).floor() as usize * 2..to_samples(fractions.end).ceil() as usize * 2
+    let first = (to_samples(fractions.start) + ROUNDING_ERROR).floor() as usize;
+    let end = (to_samples(fractions.end) - ROUNDING_ERROR).ceil() as usize;
+    2 * first..2 * end.max(first)
 }

@@ -7,8 +7,9 @@ import WebSocket from "ws";
 
 import { buildBarcodeFilter } from "../support/encoder.js";
 import { retryAssertion, waitUntil } from "../support/wait.js";
-import { H264_OPTIONS, runTool, startRecording } from "./ffmpeg.js";
+import { H264_OPTIONS, probeRecording, runTool, startRecording } from "./ffmpeg.js";
 import { EncoderSession, buildApiUrl } from "./session.js";
+import { openWhipPage } from "./whip-page.js";
 
 const [WIDTH, HEIGHT] = [320, 180];
 /** The top half shows the picture's index. The bottom half is white, and the edits hide it. */
@@ -21,8 +22,8 @@ const B_FRAME_OPTIONS = "-bf 3 -b_strategy 0 -sc_threshold 0 -rc-lookahead 0";
 const [COLUMN_COUNT, ROW_COUNT] = [16, 10];
 const MAX_BLACK_LUMA = 24;
 
-function startEncoder(session, options, query = "") {
-  const url = buildApiUrl(session.publisher, `/v1/ingest?video=camera${query}`);
+function startEncoder(session, options) {
+  const url = buildApiUrl(session.publisher, "/v1/ingest?video=camera");
   return session.startFfmpeg(`-filter_complex_threads 1 -filter_complex ${PICTURES},realtime
     ${H264_OPTIONS} ${options} -flush_packets 1 -f mpegts ${url}`);
 }
@@ -68,9 +69,16 @@ function checkFrames(frames) {
   return decodable.map((frame, position) => {
     const picture = pictures[position];
     assert.equal(picture.isBlack, frame.edits.length > 0, `index=${picture.index}`);
-    assert(!(picture.index <= pictures[position - 1]?.index), `index=${picture.index} is late`);
     return { ...frame, ...picture };
   });
+}
+
+function assertIndexesIncrease(pictures) {
+  const indexes = pictures.map(({ index }) => index);
+  assert.deepEqual(
+    indexes,
+    [...new Set(indexes)].sort((first, second) => first - second),
+  );
 }
 
 /** Waits for `count` more frames of the camera that satisfy `predicate`. */
@@ -106,7 +114,7 @@ for (const [name, options] of [
       await waitForMatches(session, 10, isFromEncoder);
     }
     const pictures = checkFrames(session.frames.camera);
-    context.diagnostic(`${pictures.length} of ${pictures.at(-1).index + 1} pictures are decodable`);
+    assertIndexesIncrease(pictures);
     for (const recording of recordings) {
       const recorded = decodePictures(recording.stop(), "mpegts").filter(({ index }) => index > 0);
       for (const { index, isBlack } of recorded) {
@@ -138,7 +146,7 @@ test("a mask holds through a crash and a hang of the stage, and a restart of its
   }
   const [{ streams }] = await session.listConnections();
   assert.match(streams[0].warning, /withheld.*the media stage/);
-  checkFrames(session.frames.camera.splice(0));
+  assertIndexesIncrease(checkFrames(session.frames.camera.splice(0)));
 
   const [, tcpUrl] = await session.enableIngestListeners("video=camera");
   session.frames.camera.length = 0;
@@ -173,4 +181,39 @@ test("a mask hides H.264 that a client publishes, and a reader gets a keyframe o
   assert(checkFrames(session.frames.camera).every(({ isBlack }) => isBlack));
   const recorded = decodePictures(recording.stop(), "mpegts");
   assert(recorded.some(({ index }) => index > 20) && recorded.every(({ isBlack }) => isBlack));
+});
+
+test("a mask hides Chromium's camera, whose own frames resume after the clear", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const { sendOffer } = await openWhipPage(session);
+  await sendOffer();
+  await waitForMatches(session, 20, isFromEncoder);
+  const editId = await session.submitEdit("camera", MASK);
+  await waitForMatches(session, 20, isEdited);
+  await clearEdit(session, editId);
+  await waitForMatches(session, 10, isFromEncoder);
+  checkFrames(session.frames.camera);
+});
+
+test("a subscriber whose source does not fit gets a masked rendition from the stage", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const track = `${session.publisher.name}/camera`;
+  const declareBitrate = (bitrate_bps) => {
+    const renditions = [{ name: "low", bitrate_bps: 200_000, size: { width: 160, height: 160 } }];
+    return session.cluster.submitChange([{ op: "update_track", track, bitrate_bps, renditions }]);
+  };
+  const isRendition = (frame) => frame.rendition === 1;
+  await declareBitrate(1_500_000);
+  await startEncoder(session, B_FRAME_OPTIONS);
+  await waitForMatches(session, 10, isFromEncoder);
+  await declareBitrate(50_000_000);
+  await waitForMatches(session, 20, isRendition);
+  const recording = await startRecording(session.buildOutputUrl("track=camera"));
+  const editId = await session.submitEdit("camera", MASK);
+  await waitForMatches(session, 30, (frame) => isRendition(frame) && isEdited(frame));
+  assert.equal(probeRecording(recording.stop()).streams[0].width, 160);
+  await clearEdit(session, editId);
+  await declareBitrate(1_500_000);
+  await waitForMatches(session, 10, isFromEncoder);
+  assertIndexesIncrease(checkFrames(session.frames.camera));
 });

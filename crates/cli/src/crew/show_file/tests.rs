@@ -46,6 +46,10 @@ fn one_change_turns_any_show_into_any_other() {
         DUET.replace("[hosts.aoi]", "[hosts.aoi]\nprivate = true"),
         DUET.replace("[hosts.\"さくら\"]", "[hosts.\"さくら\"]\nprivate = true"),
         DUET.replace("\"1.5 Mbps\"", "\"3 Mbps\", renditions = { low = \"1 Mbps\" }"),
+        DUET.replace(
+            "\"1.5 Mbps\"",
+            "\"3 Mbps\", renditions.low = { bitrate = \"1 Mbps\", size = \"640 × 360\" }",
+        ),
         DUET.replace("priority = 1", "standby = true"),
         DUET.replace("main", "camera").replace("solo", "finale"),
         DUET.replace("[\"aoi/main\", ", "["),
@@ -137,11 +141,17 @@ fn spelling_of_keywords_and_units_makes_no_diff() {
 
 #[test]
 fn an_invalid_file_is_reported_with_its_value() {
+    let with_size = |size: &str| {
+        let rendition = format!("renditions.low = {{ bitrate = \"1 Mbps\", size = {size:?} }}");
+        DUET.replace("\"1.5 Mbps\"", &format!("\"1.5 Mbps\", {rendition}"))
+    };
     for (text, expected) in [
         ("[hosts.さくら]".to_owned(), "Put quotes around the name"),
         (String::new(), "has no hosts and no scenes"),
         (format!("format_version = 2\n{DUET}"), "format_version=2"),
         (DUET.replace("\"1.5 Mbps\"", "1500"), "bitrate=1500 must be a string with a unit"),
+        (with_size("360p"), "size=\"360p\" must be in pixels"),
+        (with_size("640x0"), "size.height=0"),
         (DUET.replace("1.5 Mbps", "1,5 Mbps"), "comma is ambiguous"),
         (
             DUET.replace("\"audio\"", "\"sound\""),
