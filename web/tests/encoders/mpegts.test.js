@@ -65,7 +65,9 @@ function selectWithheldFrames(frames, endsPrediction) {
 test("the output withholds frames under blank or gain and their dependents, and says so", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
-  await session.startFfmpeg(`${ENCODER_OPTIONS} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  // A silent frame of the source would be the same as the output's own silence.
+  const options = ENCODER_OPTIONS.replace("*gte(mod(t,1),0.6)", "");
+  await session.startFfmpeg(`${options} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
   await session.waitForFrames(FIRST_TRACKS, 35);
   const blankId = await session.submitEdit("camera", { type: "blank" });
   const gainId = await session.submitEdit("voice", { type: "gain", gain_db: -20 });

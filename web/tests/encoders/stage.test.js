@@ -165,11 +165,11 @@ test("a mask hides H.264 that a client publishes, and a reader gets a keyframe o
   await session.submitEdit("camera", MASK);
   const socket = new WebSocket(buildApiUrl(session.publisher, "/v1/publish/camera"));
   await waitUntil("the socket is open", () => socket.readyState === WebSocket.OPEN);
-  let index = 0;
+  let sentCount = 0;
   const timer = setInterval(() => {
-    const metadata = JSON.stringify({ keyframe: index === 0 });
+    const metadata = JSON.stringify({ keyframe: sentCount === 0 });
     const prefix = Buffer.from([0, 0, 0, metadata.length]);
-    const unit = units[index++] ?? "";
+    const unit = units[sentCount++] ?? "";
     socket.send(Buffer.concat([prefix, Buffer.from(metadata + delimiter + unit, "latin1")]));
   }, 40);
   session.addCleanup(() => (clearInterval(timer), socket.terminate()));
