@@ -100,8 +100,8 @@ fn check_replies(run: &Run, result: &EditResult, findings: &mut Findings) {
     }
 }
 
-/// Returns whether the verdict is `indeterminate`, and the delivering process had failed by then and
-/// cannot have learned of it at `delivery`. That verdict binds only the other processes.
+/// Returns whether the verdict is `indeterminate`, and the delivering process was removed by then, or
+/// had failed and cannot have learned of it at `delivery`. That verdict binds only the other processes.
 fn is_exposed(
     analysis: &Analysis,
     delivery: &Delivery,
@@ -113,6 +113,7 @@ fn is_exposed(
     let reply = replies.find(|reply| matches!(reply.verdict, EditVerdict::Indeterminate { .. }));
     reply.is_some_and(|reply| {
         is_superseded
+            || analysis.run.removal_times.get(&host).is_some_and(|time_us| *time_us < reply.time_us)
             || propagation.find_absences(host).any(|absence| {
                 absence.start_us < reply.time_us
                     && delivery.time_us < propagation.compute_deadline_us(host, absence.end_us)
