@@ -14,7 +14,10 @@ use trackmesh_host::api::{AccessPolicy, serve_api};
 use trackmesh_host::network::{
     DEFAULT_BROADCAST_BPS, find_default_listen_address, measure_uplink_limit,
 };
-use trackmesh_host::{ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock};
+use trackmesh_host::{
+    ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock,
+    close_orphaned_whip_connections,
+};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::units::{Bitrate, BitrateError, parse_bitrate};
@@ -118,6 +121,8 @@ async fn serve_host(
     };
     let private_key = load_or_create_key(&arguments.key_file)?;
     let instance_lock = InstanceLock::try_acquire(&arguments.key_file);
+    let whip_state_directory = arguments.key_file.with_added_extension("whip");
+    close_orphaned_whip_connections(&whip_state_directory);
     let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
     let broadcast_bps = arguments.network.broadcast_bitrate.0;
     let uplink_limit_bps = match arguments.uplink_limit {
@@ -136,6 +141,7 @@ async fn serve_host(
         uplink_limit_bps,
         trace_file: arguments.trace_file,
         stage_executable: Some(find_own_executable()?),
+        whip_state_directory: Some(whip_state_directory),
         clock_skew,
     };
     let host = Host::start(options).await?;

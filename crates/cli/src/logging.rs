@@ -16,10 +16,10 @@ const MAX_QUEUED_BYTES: usize = 1 << 20;
 static BACKGROUND_STDERR: OnceLock<BackgroundWriter> = OnceLock::new();
 
 /// Omits openraft's warnings for each retry to an unreachable replica, which its heartbeat log
-/// summarizes, and its errors for requests that a shutdown interrupts. Also omits the media
-/// and STUN parsers' messages for each corrupt packet, whose rate has no limit.
+/// summarizes, and its errors for requests that a shutdown interrupts. Also omits the media,
+/// STUN and DTLS parsers' messages for each corrupt packet, whose rate has no limit.
 const DEFAULT_FILTER: &str = "warn,trackmesh=info,mpeg2ts_reader=off,h264_reader=off,is::stun=off,\
-    openraft::replication=error,\
+    rtc_dtls=off,openraft::replication=error,\
     openraft::engine::handler::replication_handler=error,openraft::raft::raft_inner=off";
 
 #[derive(Args)]

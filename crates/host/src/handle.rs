@@ -1,6 +1,7 @@
 //! The interface through which the local API, ingest and output use a running host.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -40,6 +41,7 @@ pub struct HostHandle {
     /// Frames that local readers lost by reading too slowly.
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
     pub(crate) media: Arc<MediaRegistry>,
+    pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
 }
 
 impl HostHandle {
@@ -48,7 +50,14 @@ impl HostHandle {
         edits: watch::Receiver<EditsInForce>,
         clock: Clock,
     ) -> Self {
-        Self { calls, edits, clock, reader_dropped_frames: Arc::default(), media: Arc::default() }
+        Self {
+            calls,
+            edits,
+            clock,
+            reader_dropped_frames: Arc::default(),
+            media: Arc::default(),
+            whip_state_directory: None,
+        }
     }
 
     /// Runs `function` on the driver's task.

@@ -36,7 +36,7 @@ use trackmesh_protocol::validation::validate_range;
 pub use clock::ClockSkew;
 pub use frame_reader::FrameReader;
 pub use handle::{EditsInForce, HostError, HostHandle};
-pub use ingest::{IngestAddress, IngestListener};
+pub use ingest::{IngestAddress, IngestListener, close_orphaned_whip_connections};
 pub use publisher::Publisher;
 pub use trace::TraceRecord;
 
@@ -69,6 +69,8 @@ pub struct HostOptions {
     pub trace_file: Option<PathBuf>,
     /// The `trackmesh` executable, which runs the media stage. Without it, edited H.264 is withheld.
     pub stage_executable: Option<PathBuf>,
+    /// Where WHIP connections leave what [`close_orphaned_whip_connections`] needs after a crash.
+    pub whip_state_directory: Option<PathBuf>,
     /// `None` except in fault tests.
     pub clock_skew: Option<&'static dyn ClockSkew>,
 }
@@ -112,7 +114,7 @@ impl Host {
             trace: trace.is_some(),
         };
         let clock = Clock::start(options.clock_skew);
-        let (driver, handle) = Driver::new(
+        let (driver, mut handle) = Driver::new(
             config,
             socket,
             discovery,
@@ -121,6 +123,7 @@ impl Host {
             clock,
             options.stage_executable,
         );
+        handle.whip_state_directory = options.whip_state_directory.map(Into::into);
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
     }
 

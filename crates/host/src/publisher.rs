@@ -2,16 +2,22 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use trackmesh_host_core::{FrameAnnotations, PublishReceipt};
+use trackmesh_media::ingest::TrackTarget;
 use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::time::MonotonicTime;
 
 use crate::backlog::SocketBacklog;
 use crate::handle::{HostError, HostHandle};
+
+/// Exceeds the frame interval of a screen capture that shows a still picture.
+pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(PartialEq, Eq, Hash)]
 struct StreamName {
@@ -19,24 +25,68 @@ struct StreamName {
     rendition: Option<String>,
 }
 
-/// Sends keyframe requests to the current [`Publisher`] of each stream.
+struct Registration {
+    keyframe_requests: watch::Sender<()>,
+    /// `None` unless the previous publisher was still sending.
+    reservation: Option<Reservation>,
+}
+
+/// Keeps a replaced encoder from taking its stream back when it reconnects. Only its protocol
+/// identifies it then.
+struct Reservation {
+    replaced_protocol: String,
+    last_frame_at: MonotonicTime,
+}
+
+/// Holds the current [`Publisher`] of each stream.
 #[derive(Default)]
 pub struct PublisherRegistry {
-    keyframe_requests: HashMap<Arc<StreamName>, watch::Sender<()>>,
+    registrations: HashMap<Arc<StreamName>, Registration>,
 }
 
 impl PublisherRegistry {
     /// Closes the channel of the stream's previous publisher.
     fn register_publisher(&mut self, stream: Arc<StreamName>) -> watch::Receiver<()> {
-        let (sender, receiver) = watch::channel(());
-        self.keyframe_requests.retain(|_, sender| !sender.is_closed());
-        self.keyframe_requests.insert(stream, sender);
+        let (keyframe_requests, receiver) = watch::channel(());
+        self.registrations.retain(|_, registration| !registration.keyframe_requests.is_closed());
+        self.registrations.insert(stream, Registration { keyframe_requests, reservation: None });
         receiver
     }
 
+    fn reserve_stream(
+        &mut self,
+        now: MonotonicTime,
+        stream: &StreamName,
+        replaced_protocol: String,
+    ) {
+        if let Some(registration) = self.registrations.get_mut(stream) {
+            registration.reservation = Some(Reservation { replaced_protocol, last_frame_at: now });
+        }
+    }
+
+    fn record_frame(&mut self, now: MonotonicTime, stream: &StreamName) {
+        if let Some(Registration { reservation: Some(reservation), .. }) =
+            self.registrations.get_mut(stream)
+        {
+            reservation.last_frame_at = now;
+        }
+    }
+
+    /// Returns whether the publisher of `target` replaced one of `protocol` that was still
+    /// sending, and has not stopped.
+    pub fn is_reserved(&self, now: MonotonicTime, target: TrackTarget, protocol: &str) -> bool {
+        let stream = StreamName { track: target.track, rendition: target.rendition };
+        (self.registrations.get(&stream))
+            .filter(|registration| !registration.keyframe_requests.is_closed())
+            .and_then(|registration| registration.reservation.as_ref())
+            .is_some_and(|Reservation { replaced_protocol, last_frame_at }| {
+                replaced_protocol == protocol && now - *last_frame_at < RESERVATION_TIMEOUT
+            })
+    }
+
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
-        if let Some(sender) = self.keyframe_requests.get(&StreamName { track, rendition }) {
-            sender.send_replace(());
+        if let Some(registration) = self.registrations.get(&StreamName { track, rendition }) {
+            registration.keyframe_requests.send_replace(());
         }
     }
 }
@@ -48,6 +98,8 @@ pub struct Publisher {
     /// Those of the next frame.
     annotations: Mutex<FrameAnnotations>,
     backlog: Option<SocketBacklog>,
+    /// That of the encoder, such as `whip`. Empty for other sources.
+    protocol: String,
 }
 
 impl Publisher {
@@ -68,6 +120,7 @@ impl Publisher {
             keyframe_requests,
             annotations: Mutex::default(),
             backlog: None,
+            protocol: String::new(),
         })
     }
 
@@ -75,6 +128,10 @@ impl Publisher {
     pub(crate) async fn register_socket(&mut self) -> Result<SocketBacklog, HostError> {
         let backlog = self.host.call(|state, _| state.stalls.register_socket()).await?;
         Ok(self.backlog.insert(backlog).clone())
+    }
+
+    pub(crate) fn with_protocol(self, protocol: String) -> Self {
+        Self { protocol, ..self }
     }
 
     /// Makes the next frame carry `gap`.
@@ -97,11 +154,18 @@ impl Publisher {
         metadata: PublishMetadata,
         payload: Bytes,
     ) -> Result<PublishReceipt, HostError> {
-        self.keyframe_requests.has_changed().map_err(|_| self.get_close_reason())?;
         let stream = self.stream.clone();
+        if self.keyframe_requests.has_changed().is_err() {
+            let protocol = self.protocol.clone();
+            self.host
+                .call(move |state, now| state.publishers.reserve_stream(now, &stream, protocol))
+                .await?;
+            return Err(self.get_close_reason());
+        }
         let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
         let backlog = self.backlog.clone();
         let result = self.host.call(move |state, now| {
+            state.publishers.record_frame(now, &stream);
             annotations.max_wait =
                 backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
             let StreamName { track, rendition } = &*stream;

@@ -86,19 +86,26 @@ export class EncoderSession {
     return this.startProcess(executable, `-nostdin -y -loglevel error ${options}`.split(/\s+/));
   }
 
+  /** Ends the publisher with `signal`, and runs `command` until it has joined. */
+  async restartPublisher(signal, [executable, ...args] = this.publisher.argv) {
+    const { pid } = this.publisher;
+    process.kill(pid, signal);
+    await waitUntil("the publisher has exited", () => !isRunning(pid));
+    const host = await this.startProcess(executable, args);
+    this.publisher.pid = host.pid;
+    await waitUntil("the publisher has joined", () => host.getLog().includes("joined the session"));
+    return host;
+  }
+
   /** Restarts the publisher with `--ingest`. Returns its UDP URL, TCP URL and standard input path. */
   async enableIngestListeners(query = "") {
     const directory = await mkdtemp(path.join(tmpdir(), "trackmesh-pipe-"));
     this.addCleanup(() => rm(directory, { recursive: true }));
     const pipePath = path.join(directory, "pipe");
     execFileSync("mkfifo", [pipePath]);
-    const { pid, argv } = this.publisher;
-    process.kill(pid);
-    await waitUntil("the publisher has exited", () => !isRunning(pid));
     const options = ["udp://:0", "tcp://:0", "pipe:"].map((url) => `--ingest=${url}?${query}`);
-    const command = ["-c", 'exec "$@" <> "$0"', pipePath, ...argv, ...options];
-    const host = await this.startProcess("sh", command);
-    await waitUntil("the publisher has joined", () => host.getLog().includes("joined the session"));
+    const command = ["sh", "-c", 'exec "$@" <> "$0"', pipePath, ...this.publisher.argv, ...options];
+    const host = await this.restartPublisher("SIGTERM", command);
     const [[, udp], [, tcp]] = host.getLog().matchAll(/waiting for MPEG-TS address=(\S+)/g);
     return [`udp://${udp}`, `tcp://${tcp}`, pipePath];
   }

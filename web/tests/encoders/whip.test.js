@@ -18,6 +18,8 @@ import { openWhipPage } from "./whip-page.js";
 const INSTALLED_FFMPEG = `${import.meta.dirname}/../../../target/whip-ffmpeg/bin/ffmpeg`;
 const WHIP_FFMPEG =
   process.env.WHIP_FFMPEG ?? (existsSync(INSTALLED_FFMPEG) ? INSTALLED_FFMPEG : "ffmpeg");
+const ENCODER_OPTIONS = `${buildSourceOptions()} ${H264_OPTIONS} -tune zerolatency -c:a libopus -ac 2`;
+const GSTREAMER_PYTHON = process.env.GSTREAMER_PYTHON ?? "/usr/bin/python3";
 const MISSING_MUXER_MESSAGE = `WHIP_FFMPEG=${WHIP_FFMPEG} has no WHIP muxer; see scripts/install-test-tools`;
 const hasWhipMuxer = runTool(`${WHIP_FFMPEG} -muxers`).stdout.includes(" whip ");
 
@@ -85,6 +87,42 @@ test(
     Object.values(session.frames).forEach(assertIncreasingTimestamps);
   },
 );
+
+async function checkRecovery(session) {
+  await session.waitForFrames(["camera", "voice"], 10);
+  await session.restartPublisher("SIGKILL");
+  await session.waitForFrames(["camera", "voice"], 30);
+}
+
+test("ffmpeg's fifo muxer resumes over HTTP after the host crashes", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  await session.startFfmpeg(`${ENCODER_OPTIONS} -f fifo -fifo_format mpegts -attempt_recovery 1
+    -recover_any_error 1 -recovery_wait_time 1 -drop_pkts_on_overflow 1 -restart_with_keyframe 1
+    -format_opts pes_payload_size=0:flush_packets=1 ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  await checkRecovery(session);
+});
+
+test("ffmpeg in a loop resumes over WHIP after the host crashes", { skip }, async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const { api_url: apiUrl, token } = session.publisher;
+  const command = `${WHIP_FFMPEG} -nostdin ${ENCODER_OPTIONS} -f whip -authorization ${token} ${apiUrl}/v1/whip`;
+  const script = 'until "$@"; do sleep 1; done';
+  await session.startProcess("sh", ["-c", script, "sh", ...command.split(/\s+/)]);
+  await checkRecovery(session);
+});
+
+for (const options of ["tune=zerolatency", "speed-preset=veryfast bframes=2 rc-lookahead=0"]) {
+  test(`GStreamer publishes with its own certificate and ${options}`, async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const recording = await startRecording(session.buildOutputUrl("track=camera"));
+    const script = `${import.meta.dirname}/gstreamer-whip.py`;
+    const url = buildApiUrl(session.publisher, "/v1/whip");
+    await session.startProcess(GSTREAMER_PYTHON, [script, url, options]);
+    await session.waitForFrames(["camera", "voice"], 75);
+    const command = "ffmpeg -loglevel error -i - -enc_time_base -1 -f null -";
+    assert.equal(String(runTool(command, recording.stop()).stderr), "");
+  });
+}
 
 test("invalid WHIP requests are refused", async (context) => {
   const { publisher } = await EncoderSession.startForTest(context);

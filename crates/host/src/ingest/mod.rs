@@ -5,8 +5,10 @@ mod mpegts;
 mod session;
 mod udp;
 mod whip;
+mod whip_recovery;
 mod whip_sockets;
 
 pub use listener::{IngestAddress, IngestListener};
 pub(crate) use mpegts::receive_byte_stream;
 pub(crate) use whip::start_whip_connection;
+pub use whip_recovery::close_orphaned_whip_connections;

@@ -13,7 +13,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::handle::{HostError, HostHandle};
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
-use crate::publisher::Publisher;
+use crate::publisher::{Publisher, RESERVATION_TIMEOUT};
 
 /// Headers, other tracks, relays and retransmissions may need the rest of the delivery deadline.
 const LARGE_FRAME_TRANSFER_TIME: Duration = Duration::from_millis(200);
@@ -31,6 +31,8 @@ pub fn convert_ingest_error(error: IngestError) -> Problem {
 
 pub struct IngestSession {
     host: HostHandle,
+    /// The transport without the encoder's address.
+    protocol: String,
     mapping: TrackMapping,
     pipeline: IngestPipeline,
     /// By stream index; `None` if the stream has no track or a newer encoder has replaced it.
@@ -45,9 +47,10 @@ impl IngestSession {
         transport: String,
         mapping: TrackMapping,
     ) -> Result<Self, Problem> {
+        let protocol = transport.split(' ').next().unwrap_or_default().to_owned();
         let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
         let pipeline = IngestPipeline::default();
-        Ok(Self { host: host.clone(), mapping, pipeline, publishers: Vec::new(), record })
+        Ok(Self { host: host.clone(), protocol, mapping, pipeline, publishers: Vec::new(), record })
     }
 
     /// An error ends the connection.
@@ -80,7 +83,9 @@ impl IngestSession {
     pub fn record_error(&self, problem: &Problem) {
         self.record.record_error(problem);
         let reason = match problem.code.as_str() {
-            "unsupported_codec" | "invalid_mapping" | "invalid_media" => &problem.detail,
+            "unsupported_codec" | "invalid_mapping" | "invalid_media" | "track_in_use" => {
+                &problem.detail
+            }
             // The detail may quote an address, which the crew's viewers must not learn.
             "invalid_offer" => &problem.title,
             _ => return,
@@ -116,9 +121,38 @@ impl IngestSession {
         Ok((targets, video_bitrate_bps))
     }
 
+    /// Fails if another encoder has reserved one of `targets`.
+    async fn check_reservations(&self, targets: &[Option<TrackTarget>]) -> Result<(), Problem> {
+        let own_streams = self.record.list_streams();
+        for target in targets.iter().flatten() {
+            let name = Some(target.to_string());
+            let (stream, protocol) = (target.clone(), self.protocol.clone());
+            let is_reserved = self
+                .host
+                .call(move |state, now| state.publishers.is_reserved(now, stream, &protocol));
+            if own_streams.iter().all(|stream| stream.track != name) && is_reserved.await? {
+                let detail = format!(
+                    "two encoders send track={target}; stop one of them. The encoder that took \
+                     the track over keeps it while it sends"
+                );
+                return Err(Problem::new(409, "track_in_use", detail));
+            }
+        }
+        Ok(())
+    }
+
+    /// Like `check_reservations`, but outlasts the reservation of an encoder that has just crashed.
+    pub async fn wait_for_tracks(&self, targets: &[Option<TrackTarget>]) -> Result<(), Problem> {
+        if self.check_reservations(targets).await.is_err() {
+            tokio::time::sleep(RESERVATION_TIMEOUT).await;
+        }
+        self.check_reservations(targets).await
+    }
+
     /// A stream that keeps its codec and its target keeps its publisher and its status.
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
         let (targets, _) = self.assign_tracks(streams).await?;
+        self.check_reservations(&targets).await?;
         let mut statuses = Vec::new();
         let mut previous =
             self.record.list_streams().into_iter().zip(std::mem::take(&mut self.publishers));
@@ -132,7 +166,8 @@ impl IngestSession {
             match (unchanged, target) {
                 (Some(unchanged), _) => (status, publisher) = unchanged,
                 (None, Some(TrackTarget { track, rendition })) => {
-                    publisher = Some(Publisher::open(&self.host, track, rendition).await?);
+                    let opened = Publisher::open(&self.host, track, rendition).await?;
+                    publisher = Some(opened.with_protocol(self.protocol.clone()));
                 }
                 (None, None) => {
                     status.record_warning("the stream maps to no track and is not published")

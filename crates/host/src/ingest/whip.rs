@@ -4,13 +4,14 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use tokio::time::sleep_until;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use trackmesh_media::ingest::{SourceEvent, TrackMapping};
-use trackmesh_media::whip::{WhipError, WhipOutput, WhipReceiver};
+use trackmesh_media::whip::{WhipDatagram, WhipError, WhipOutput, WhipReceiver};
 use trackmesh_protocol::api::Problem;
 
 use super::session::IngestSession;
 use super::udp::MAX_DATAGRAM_BYTES;
+use super::whip_recovery::{ALERT_COPY_COUNT, store_notification};
 use super::whip_sockets::{CandidateSockets, ReceivedDatagram};
 use crate::handle::HostHandle;
 
@@ -40,16 +41,18 @@ pub async fn start_whip_connection(
         let (mut receiver, answer) =
             WhipReceiver::accept_offer(Instant::now(), offer, &addresses, rand::random())
                 .map_err(convert_whip_error)?;
-        let (_, video_bitrate_bps) = session.assign_tracks(&receiver.list_streams()).await?;
+        let (targets, video_bitrate_bps) = session.assign_tracks(&receiver.list_streams()).await?;
+        session.wait_for_tracks(&targets).await?;
         receiver.set_bitrate_limit(video_bitrate_bps);
         Ok((sockets, receiver, answer))
     };
     let (sockets, receiver, answer) =
         negotiate.await.inspect_err(|problem| session.record_error(problem))?;
     let (id, close_request) = session.record.enable_close_request();
-    tokio::spawn(
-        WhipConnection { host: host.clone(), sockets, receiver, session, close_request }.run(),
-    );
+    let (host, close_notification) = (host.clone(), None);
+    let connection =
+        WhipConnection { host, sockets, receiver, session, close_request, close_notification };
+    tokio::spawn(connection.run());
     Ok((id, answer))
 }
 
@@ -59,6 +62,8 @@ struct WhipConnection {
     receiver: WhipReceiver,
     session: IngestSession,
     close_request: CancellationToken,
+    /// With the guard of its stored copy.
+    close_notification: Option<(WhipDatagram, Option<DropGuard>)>,
 }
 
 impl WhipConnection {
@@ -66,8 +71,16 @@ impl WhipConnection {
         if let Err(problem) = self.receive_media().await {
             self.session.record_error(&problem);
         }
-        if self.receiver.close().is_err() || self.flush_outputs().await.is_err() {
-            tracing::debug!("cannot notify the WHIP encoder of the close");
+        if let Some((notification, _)) = &self.close_notification {
+            for _ in 0..ALERT_COPY_COUNT {
+                self.send_datagram(notification).await;
+            }
+        }
+    }
+
+    async fn send_datagram(&self, WhipDatagram { source, destination, contents }: &WhipDatagram) {
+        if let Err(error) = self.sockets.send_datagram(*source, *destination, contents).await {
+            tracing::debug!(%error, "cannot send to the WHIP encoder");
         }
     }
 
@@ -96,12 +109,12 @@ impl WhipConnection {
     async fn flush_outputs(&mut self) -> Result<Option<Instant>, Problem> {
         loop {
             match self.receiver.poll_output().map_err(convert_whip_error)? {
-                WhipOutput::Transmit { source, destination, datagram } => {
-                    if let Err(error) =
-                        self.sockets.send_datagram(source, destination, &datagram).await
-                    {
-                        tracing::debug!(%error, "cannot send to the WHIP encoder");
-                    }
+                WhipOutput::Transmit(datagram) => self.send_datagram(&datagram).await,
+                WhipOutput::CloseNotification(notification) => {
+                    let directory = self.host.whip_state_directory.as_deref().cloned();
+                    let guard =
+                        directory.map(|directory| store_notification(directory, &notification));
+                    self.close_notification = Some((notification, guard));
                 }
                 WhipOutput::Event(SourceEvent::Frame(frame)) => {
                     let stream_index = frame.stream_index;

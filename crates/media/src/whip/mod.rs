@@ -1,26 +1,34 @@
-//! The WebRTC side of a WHIP (RFC 9725) connection: ICE-lite, DTLS and SRTP, by str0m.
+//! The WebRTC side of a WHIP (RFC 9725) connection: ICE-lite, DTLS and SRTP, by str0m and `rtc-dtls`.
 
+mod dtls;
 mod offer;
+mod repair_window;
 mod synchronizer;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use str0m::change::SdpOffer;
 use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid};
 use str0m::net::{Protocol, Receive, Transmit};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::to_microseconds;
 
-use self::offer::{list_offered_streams, parse_offer};
+use self::dtls::{create_crypto_provider, is_close_notification};
+use self::offer::{OfferedStream, add_offered_h264_formats, list_offered_streams, parse_offer};
+use self::repair_window::{RepairWindow, parse_rtp_header};
 use self::synchronizer::{RtpFrameTime, SenderReport, Synchronizer};
 use crate::codec::Codec;
+use crate::codec::h264::UnitPosition;
 use crate::ingest::{LossCause, SourceEvent, SourceFrame, StreamDescription};
 
-/// A lost audio packet delays its successors by this much of their delivery deadline.
-const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(40);
+/// A lost audio packet delays its successors by this much of their delivery deadline. str0m
+/// sends its NACK within 33 ms.
+const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(70);
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const REMB_INTERVAL: Duration = Duration::from_secs(1);
 /// An encoder that sends nothing for this long, not even a consent check, has disconnected.
@@ -32,24 +40,29 @@ pub enum WhipError {
     InvalidOffer(String),
     #[error("WebRTC failed: {0}")]
     Rtc(RtcError),
-    #[error("WebRTC failed: {0}; check that the encoder's certificate is ECDSA, not RSA")]
-    Dtls(RtcError),
+    #[error("the DTLS handshake failed; the host's log has the cause")]
+    Dtls,
     #[error("the encoder sent nothing for {IDLE_TIMEOUT:?}")]
     IdleTimeout,
 }
 
 impl From<RtcError> for WhipError {
     fn from(error: RtcError) -> Self {
-        if matches!(error, RtcError::Dtls(_)) { Self::Dtls(error) } else { Self::Rtc(error) }
+        if matches!(error, RtcError::Dtls(_)) { Self::Dtls } else { Self::Rtc(error) }
     }
 }
 
+pub struct WhipDatagram {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub contents: Vec<u8>,
+}
+
 pub enum WhipOutput {
-    Transmit {
-        source: SocketAddr,
-        destination: SocketAddr,
-        datagram: Vec<u8>,
-    },
+    Transmit(WhipDatagram),
+    /// The datagram that tells the encoder that the connection has ended. It stays valid without
+    /// this receiver. The caller keeps it, and sends it at the end.
+    CloseNotification(WhipDatagram),
     Event(SourceEvent),
     /// Nothing is pending. Call `handle_timeout` at this time.
     Timeout(Instant),
@@ -60,6 +73,9 @@ struct WhipStream {
     mid: Mid,
     description: StreamDescription,
     has_frames: bool,
+    offers_nack: bool,
+    /// With the SSRC. Present once the stream is known to retransmit without RTX.
+    repair_window: Option<(u32, RepairWindow<WhipDatagram>)>,
     next_keyframe_request_at: Instant,
 }
 
@@ -71,6 +87,7 @@ pub struct WhipReceiver {
     events: VecDeque<SourceEvent>,
     bitrate_limit_bps: Option<u64>,
     next_remb_at: Instant,
+    now: Instant,
     created_at: Instant,
     expires_at: Instant,
 }
@@ -86,20 +103,27 @@ impl WhipReceiver {
     ) -> Result<(Self, String), WhipError> {
         let offer = parse_offer(offer).map_err(WhipError::InvalidOffer)?;
         let offered_streams = list_offered_streams(&offer);
-        let mut rtc = build_rtc(now, ice_secrets);
+        let mut rtc = build_rtc(now, &offer, ice_secrets);
         for address in local_addresses {
             rtc.add_local_candidate(Candidate::host(*address, "udp").map_err(RtcError::from)?);
         }
         let answer = rtc.sdp_api().accept_offer(offer);
         let answer = answer.map_err(|error| WhipError::InvalidOffer(error.to_string()))?;
-        let build_stream = |(mid, codec_names)| {
+        let build_stream = |OfferedStream { mid, codec_names, offers_nack }| {
             let media = rtc.media(mid)?;
             let codec = if media.kind() == MediaKind::Video { Codec::H264 } else { Codec::Opus };
             let description = StreamDescription {
                 kind: codec.kind(),
                 codec: if media.remote_pts().is_empty() { Err(codec_names) } else { Ok(codec) },
             };
-            Some(WhipStream { mid, description, has_frames: false, next_keyframe_request_at: now })
+            Some(WhipStream {
+                mid,
+                description,
+                has_frames: false,
+                offers_nack,
+                repair_window: None,
+                next_keyframe_request_at: now,
+            })
         };
         let receiver = Self {
             streams: offered_streams.into_iter().filter_map(build_stream).collect(),
@@ -108,6 +132,7 @@ impl WhipReceiver {
             events: VecDeque::new(),
             bitrate_limit_bps: None,
             next_remb_at: now,
+            now,
             created_at: now,
             expires_at: now + IDLE_TIMEOUT,
         };
@@ -136,16 +161,58 @@ impl WhipReceiver {
         if let Ok(input) = receive.map(|receive| Input::Receive(now, receive))
             && self.rtc.accepts(&input)
         {
-            self.expires_at = now + IDLE_TIMEOUT;
-            self.rtc.handle_input(input)?;
+            (self.now, self.expires_at) = (now, now + IDLE_TIMEOUT);
+            let mut windows = self.streams.iter_mut().flat_map(|stream| &mut stream.repair_window);
+            if let Some((ssrc, sequence)) = parse_rtp_header(datagram)
+                && let Some((_, window)) = windows.find(|(known_ssrc, _)| *known_ssrc == ssrc)
+            {
+                let contents = datagram.to_vec();
+                window.push_packet(sequence, WhipDatagram { source, destination, contents });
+            } else {
+                self.rtc.handle_input(input)?;
+                self.enable_nacks_without_rtx();
+            }
         }
         Ok(())
+    }
+
+    /// str0m sends NACKs only to a stream with RTX. OBS has none, and resends the original packet,
+    /// also for audio, for which it offers no NACKs.
+    fn enable_nacks_without_rtx(&mut self) {
+        for stream in self.streams.iter_mut().filter(|stream| stream.repair_window.is_none()) {
+            if (stream.offers_nack || stream.description.kind == TrackKind::Audio)
+                && let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(stream.mid, None)
+                && rtp_stream.rtx().is_none()
+            {
+                rtp_stream.suppress_nack(false);
+                stream.repair_window = Some((*rtp_stream.ssrc(), RepairWindow::default()));
+            }
+        }
+    }
+
+    /// Passes one packet from a repair window to str0m. Returns false if none is due.
+    fn release_packet(&mut self) -> Result<bool, WhipError> {
+        let mut windows = self.streams.iter_mut().flat_map(|stream| &mut stream.repair_window);
+        let Some(packet) = windows.find_map(|(_, window)| window.poll_packet(self.now)) else {
+            return Ok(false);
+        };
+        let WhipDatagram { source, destination, contents } = packet;
+        let receive = Receive::new(Protocol::Udp, source, destination, &contents);
+        self.rtc.handle_input(Input::Receive(self.now, receive.map_err(RtcError::from)?))?;
+        Ok(true)
+    }
+
+    fn find_earliest_timeout(&self, rtc_timeout: Instant) -> Instant {
+        let windows = self.streams.iter().flat_map(|stream| &stream.repair_window);
+        let timeouts = windows.filter_map(|(_, window)| window.poll_timeout());
+        timeouts.fold(rtc_timeout.min(self.expires_at), Instant::min)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) -> Result<(), WhipError> {
         if now >= self.expires_at {
             return Err(WhipError::IdleTimeout);
         }
+        self.now = now;
         Ok(self.rtc.handle_input(Input::Timeout(now))?)
     }
 
@@ -160,21 +227,24 @@ impl WhipReceiver {
         }
     }
 
-    /// Tells the encoder that the connection ends.
-    pub fn close(&mut self) -> Result<(), WhipError> {
-        Ok(self.rtc.close()?)
-    }
-
     pub fn poll_output(&mut self) -> Result<WhipOutput, WhipError> {
         while self.rtc.is_alive() {
             if let Some(event) = self.events.pop_front() {
                 return Ok(WhipOutput::Event(event));
             }
             match self.rtc.poll_output() {
-                Ok(Output::Timeout(at)) => return Ok(WhipOutput::Timeout(at.min(self.expires_at))),
+                Ok(Output::Timeout(at)) => {
+                    if !self.release_packet()? {
+                        return Ok(WhipOutput::Timeout(self.find_earliest_timeout(at)));
+                    }
+                }
                 Ok(Output::Transmit(Transmit { source, destination, contents, .. })) => {
-                    let datagram = contents.into();
-                    return Ok(WhipOutput::Transmit { source, destination, datagram });
+                    let datagram = WhipDatagram { source, destination, contents: contents.into() };
+                    return Ok(if is_close_notification(&datagram.contents) {
+                        WhipOutput::CloseNotification(datagram)
+                    } else {
+                        WhipOutput::Transmit(datagram)
+                    });
                 }
                 Ok(Output::Event(Event::Closed)) => break,
                 Ok(Output::Event(Event::MediaData(data))) => self.handle_media(data),
@@ -201,15 +271,18 @@ impl WhipReceiver {
         if !self.streams.iter().any(|stream| stream.has_frames) {
             self.events.push_back(SourceEvent::Streams(self.list_streams()));
         }
-        if !data.contiguous {
+        let is_video = self.streams[stream_index].description.kind == TrackKind::Video;
+        let is_truncated = is_video && lacks_first_slice(&data.data);
+        self.streams[stream_index].has_frames |= is_truncated;
+        if !data.contiguous || is_truncated {
             self.report_data_loss(data.mid);
         }
         self.streams[stream_index].has_frames = true;
-        if self.streams[stream_index].description.kind == TrackKind::Video {
+        if is_video {
             self.announce_bitrate_limit(data.network_time, data.mid);
         }
         // Chromium probes its bandwidth with padding packets, which str0m emits as empty frames.
-        if !data.data.is_empty() {
+        if !data.data.is_empty() && !is_truncated {
             self.emit_frame(stream_index, data);
         }
     }
@@ -246,17 +319,27 @@ impl WhipReceiver {
     }
 }
 
-fn build_rtc(now: Instant, (username, password): (u64, u128)) -> Rtc {
+/// str0m takes any NAL unit for the start of a frame, so it emits the rest of a damaged picture.
+fn lacks_first_slice(annex_b: &[u8]) -> bool {
+    let units = annex_b.windows(5).filter_map(|bytes| bytes.strip_prefix(&[0, 0, 1]));
+    let mut positions = units.map(UnitPosition::from_unit);
+    positions
+        .find(|position| [UnitPosition::FirstSlice, UnitPosition::LaterSlice].contains(position))
+        == Some(UnitPosition::LaterSlice)
+}
+
+fn build_rtc(now: Instant, offer: &SdpOffer, (username, password): (u64, u128)) -> Rtc {
     let credentials =
         IceCreds { ufrag: format!("{username:016x}"), pass: format!("{password:032x}") };
-    Rtc::builder()
+    let mut config = Rtc::builder()
+        .set_crypto_provider(Arc::new(create_crypto_provider()))
         .set_ice_lite(true)
         .set_local_ice_credentials(credentials)
         .clear_codecs()
-        .enable_h264(true)
         .enable_opus(true, false)
-        .set_reordering_timeout_audio(Some(AUDIO_REORDERING_TIMEOUT))
-        .build(now)
+        .set_reordering_timeout_audio(Some(AUDIO_REORDERING_TIMEOUT));
+    add_offered_h264_formats(config.codec_config(), offer);
+    config.build(now)
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Checks an encoder's SDP offer and lists what it sends.
 
 use str0m::change::SdpOffer;
-use str0m::format::CodecSpec;
+use str0m::format::{Codec, CodecConfig, CodecSpec};
 use str0m::media::Mid;
 use trackmesh_protocol::limits::MAX_TRACKS_PER_HOST;
 
@@ -24,8 +24,14 @@ pub(super) fn parse_offer(text: &str) -> Result<SdpOffer, String> {
     Ok(offer)
 }
 
-/// Returns the ID and the codec names of each media line on which the encoder sends.
-pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<(Mid, String)> {
+/// A media line on which the encoder sends.
+pub(super) struct OfferedStream {
+    pub mid: Mid,
+    pub codec_names: String,
+    pub offers_nack: bool,
+}
+
+pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
     let lines = offer.media_lines.iter().filter(|line| line.typ.is_media());
     lines
         .filter(|line| line.direction().is_sending())
@@ -34,9 +40,24 @@ pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<(Mid, String)> {
             let mut names: Vec<_> =
                 parameters.iter().map(|entry| describe_codec(entry.spec())).collect();
             names.dedup();
-            (line.mid(), names.join(", "))
+            let offers_nack = parameters.iter().any(|entry| entry.fb_nack());
+            OfferedStream { mid: line.mid(), codec_names: names.join(", "), offers_nack }
         })
         .collect()
+}
+
+/// Accepts each offered H.264 format, whatever its profile and level, because the host does not
+/// decode. The exception is the interleaved packetization mode, which str0m cannot reassemble.
+pub(super) fn add_offered_h264_formats(codecs: &mut CodecConfig, offer: &SdpOffer) {
+    const INTERLEAVED_MODE: u8 = 2;
+    for entry in offer.media_lines.iter().flat_map(|line| line.rtp_params()) {
+        let CodecSpec { codec, clock_rate, channels, format } = entry.spec();
+        let is_known = codecs.params().iter().any(|known| known.spec() == entry.spec());
+        if codec == Codec::H264 && format.packetization_mode != Some(INTERLEAVED_MODE) && !is_known
+        {
+            codecs.add_config(entry.pt(), entry.resend(), codec, clock_rate, channels, format);
+        }
+    }
 }
 
 fn describe_codec(specification: CodecSpec) -> String {

@@ -114,3 +114,44 @@ fn a_bundled_media_line_may_have_port_0() {
     assert!(offer.contains("m=video 0 "));
     assert_eq!(accept_offer(&offer).unwrap().list_streams()[1], Codec::H264.into());
 }
+
+#[test]
+fn every_h264_profile_and_level_is_accepted_and_answered() {
+    let offer = create_offer({
+        let mut config = Rtc::builder().clear_codecs().enable_opus(true, false);
+        config.codec_config().add_h264(96.into(), None, true, 0x64001f);
+        config
+    });
+    for id in ["640c1f", "64081f", "42c00c", "42f00b", "4d4028", "58a01e", "64003e", "6e0033"] {
+        let address = "127.0.0.1:5000".parse().unwrap();
+        let (receiver, answer) = WhipReceiver::accept_offer(
+            Instant::now(),
+            &offer.replace("id=64001f", &format!("id={id}")),
+            &[address],
+            (1, 2),
+        )
+        .unwrap();
+        assert_eq!(receiver.list_streams()[1], Codec::H264.into(), "id={id}");
+        assert!(answer.contains(&format!("profile-level-id={id}")), "{answer}");
+    }
+}
+
+#[test]
+fn a_missing_packet_holds_those_beyond_the_window_until_its_repair_or_its_timeout() {
+    for is_repaired in [true, false] {
+        let (mut window, mut now) = (RepairWindow::default(), Instant::now());
+        let to_sequence = |index: u16| index.wrapping_sub(50);
+        for index in (0..300).filter(|index| *index != 10) {
+            window.push_packet(to_sequence(index), index);
+        }
+        assert_eq!(std::iter::from_fn(|| window.poll_packet(now)).last(), Some(109));
+        if is_repaired {
+            window.push_packet(to_sequence(10), 10);
+            assert_eq!(window.poll_packet(now), Some(10));
+        } else {
+            now = window.poll_timeout().unwrap();
+        }
+        assert!(std::iter::from_fn(|| window.poll_packet(now)).eq(110..300));
+        assert_eq!(window.poll_timeout(), None);
+    }
+}

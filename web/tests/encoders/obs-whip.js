@@ -1,0 +1,150 @@
+import { randomInt } from "node:crypto";
+import dgram from "node:dgram";
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import * as rtc from "node-datachannel";
+
+import { H264_OPTIONS, runTool } from "./ffmpeg.js";
+
+export const VIDEO_PAYLOAD_TYPE = 96;
+export const AUDIO_PAYLOAD_TYPE = 111;
+const TICK_MS = 20;
+const MAX_FRAGMENT_BYTES = 1200;
+const RECONNECT_DELAY_MS = 500;
+/** The host writes the same delimiter. */
+const DELIMITER = Buffer.from([0, 0, 0, 1, 9]);
+
+/** Returns the access units of one keyframe interval of 1 s. */
+export function encodePictures(source = "testsrc2=size=320x180", options = "") {
+  const { stdout } = runTool(`ffmpeg -f lavfi -i ${source} -frames:v 25 ${H264_OPTIONS}
+    -tune zerolatency -aud 1 ${options} -f h264 -`);
+  const parts = stdout.toString("latin1").split(DELIMITER.toString("latin1")).slice(1);
+  return parts.map((part) => Buffer.concat([DELIMITER, Buffer.from(part, "latin1")]));
+}
+
+/**
+ * A stand-in for the WHIP output of OBS, on the same library, libdatachannel. As in its
+ * `whip-output.cpp` and `obs-output.c`, it has no RTX, answers NACKs, ignores keyframe requests,
+ * retries after the state `disconnected` until it connects, and stops after `failed`.
+ */
+export class ObsWhipOutput {
+  /** The status of each response to an offer. */
+  statuses = [];
+  states = [];
+  #options;
+  #isStopped = false;
+  #close = () => {};
+
+  /** `dropPacket` gets each datagram to the host. `editOffer` may change the SDP. */
+  constructor(session, options = {}) {
+    this.#options = { host: session.publisher, pictures: encodePictures(), ...options };
+    session.addCleanup(() => this.stop());
+    this.#connect(false);
+  }
+
+  stop() {
+    this.#isStopped = true;
+    this.#close();
+  }
+
+  async #connect(isReconnecting) {
+    if (this.#isStopped) return;
+    const connection = new rtc.PeerConnection("obs", { iceServers: [], bindAddress: "127.0.0.1" });
+    const timer = this.#startMedia(connection);
+    const proxy = dgram.createSocket({ type: "udp4", recvBufferSize: 4 << 20 });
+    let isClosed = false;
+    const close = (this.#close = () => {
+      if (isClosed) return;
+      isClosed = true;
+      clearInterval(timer);
+      connection.close();
+      proxy.close();
+    });
+    const reconnect = async () => {
+      close();
+      await sleep(RECONNECT_DELAY_MS);
+      this.#connect(true);
+    };
+    connection.onStateChange((state) => {
+      this.states.push(state);
+      if (state === "disconnected") reconnect();
+      if (state === "failed") this.stop();
+    });
+    await once(proxy.bind(0, "127.0.0.1"), "listening");
+    connection.setLocalDescription();
+    const answer = await this.#sendOffer(connection.localDescription().sdp);
+    if (isClosed) return;
+    if (answer) connection.setRemoteDescription(this.#insertProxy(proxy, answer), "answer");
+    else if (isReconnecting) reconnect();
+    else this.stop();
+  }
+
+  async #sendOffer(offer) {
+    const { host, editOffer = String } = this.#options;
+    const response = await fetch(`${host.api_url}/v1/whip`, {
+      method: "POST",
+      headers: { "content-type": "application/sdp", authorization: `Bearer ${host.token}` },
+      body: editOffer(offer),
+    }).catch(() => undefined);
+    this.statuses.push(response?.status);
+    return response?.status === 201 && response.text();
+  }
+
+  /** Returns `answer` with `proxy` as its only candidate. */
+  #insertProxy(proxy, answer) {
+    const hostPort = Number(answer.match(/127\.0\.0\.1 (\d+) typ host/)[1]);
+    let encoderPort;
+    proxy.on("message", (datagram, { port }) => {
+      if (port === hostPort) return proxy.send(datagram, encoderPort, "127.0.0.1");
+      encoderPort = port;
+      if (!this.#options.dropPacket?.(datagram)) proxy.send(datagram, hostPort, "127.0.0.1");
+    });
+    return answer
+      .replace(/a=candidate:(?!.* 127\.0\.0\.1 ).*\r\n/g, "")
+      .replaceAll(` ${hostPort} typ`, ` ${proxy.address().port} typ`);
+  }
+
+  #startMedia(connection) {
+    const audio = new rtc.Audio("0", "SendOnly");
+    audio.addOpusCodec(AUDIO_PAYLOAD_TYPE);
+    const sendAudio = addTrack(connection, audio, AUDIO_PAYLOAD_TYPE, 48_000, (config) => {
+      return new rtc.RtpPacketizer(config);
+    });
+    const video = new rtc.Video("1", "SendOnly");
+    video.addH264Codec(VIDEO_PAYLOAD_TYPE);
+    const sendVideo = addTrack(connection, video, VIDEO_PAYLOAD_TYPE, 90_000, (config) => {
+      return new rtc.H264RtpPacketizer("StartSequence", config, MAX_FRAGMENT_BYTES);
+    });
+    const { pictures } = this.#options;
+    const startedAtMs = performance.now();
+    let tick = 0;
+    return setInterval(() => {
+      for (; tick * TICK_MS < performance.now() - startedAtMs; tick++) {
+        // An Opus packet of 20 ms whose payload is a counter.
+        sendAudio(tick * TICK_MS, Buffer.from([0xfc, tick >> 8, tick]));
+        if (tick % 2 === 0) sendVideo(tick * TICK_MS, pictures[(tick / 2) % pictures.length]);
+      }
+    }, TICK_MS / 2);
+  }
+}
+
+/** Returns the function that sends a frame. */
+function addTrack(connection, description, payloadType, clockRate, createPacketizer) {
+  const ssrc = randomInt(1, 2 ** 31);
+  description.addSSRC(ssrc, "obs", "stream", `stream-${payloadType}`);
+  const config = new rtc.RtpPacketizationConfig(ssrc, "obs", payloadType, clockRate);
+  const packetizer = createPacketizer(config);
+  packetizer.addToChain(new rtc.RtcpSrReporter(config));
+  packetizer.addToChain(new rtc.RtcpNackResponder());
+  const track = connection.addTrack(description);
+  track.setMediaHandler(packetizer);
+  return (timeMs, payload) => {
+    config.timestamp = (timeMs * clockRate) / 1000;
+    try {
+      if (track.isOpen()) track.sendMessageBinary(payload);
+    } catch {
+      // The connection has closed on the library's thread.
+    }
+  };
+}

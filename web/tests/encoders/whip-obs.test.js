@@ -1,0 +1,127 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { waitUntil } from "../support/wait.js";
+import { assertIncreasingTimestamps } from "./ffmpeg.js";
+import {
+  AUDIO_PAYLOAD_TYPE,
+  ObsWhipOutput,
+  VIDEO_PAYLOAD_TYPE,
+  encodePictures,
+} from "./obs-whip.js";
+import { EncoderSession } from "./session.js";
+
+const TRACKS = ["camera", "voice"];
+
+function parseRtpHeader(datagram) {
+  const payloadType = datagram[0] >> 6 === 2 ? datagram[1] & 127 : undefined;
+  return { payloadType, sequence: datagram.readUInt16BE(2), timestamp: datagram.readUInt32BE(4) };
+}
+
+/** Returns a `dropPacket` that drops one packet of each keyframe after the first, `count` times. */
+function createKeyframeDropper(packetIndex, count) {
+  const keyframes = new Map();
+  return (datagram) => {
+    const { payloadType, sequence, timestamp } = parseRtpHeader(datagram);
+    if (payloadType !== VIDEO_PAYLOAD_TYPE || timestamp % 90_000 !== 0) return false;
+    if (!keyframes.has(timestamp)) keyframes.set(timestamp, { first: sequence, dropCount: 0 });
+    const keyframe = keyframes.get(timestamp);
+    const isTarget = keyframes.size > 1 && sequence === (keyframe.first + packetIndex) % 2 ** 16;
+    return isTarget && keyframe.dropCount++ < count;
+  };
+}
+
+/** Asserts that each frame has the slices of one of `pictures`. */
+function assertIntactPictures(frames, pictures) {
+  const getSlices = (bytes) => {
+    const units = Buffer.from(bytes).toString("latin1").split("\0\0\x01");
+    const slices = units.filter((unit) => [1, 5].includes(unit.charCodeAt(0) & 31));
+    return slices.map((slice) => slice.replace(/\0+$/, "")).join();
+  };
+  const expected = new Set(pictures.map(getSlices));
+  for (const { sequence, payload } of frames) {
+    assert(expected.has(getSlices(payload)), `the frame with sequence=${sequence} is damaged`);
+  }
+}
+
+test("OBS resends lost packets, also early in a keyframe of over 100 packets", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const pictures = encodePictures("nullsrc=size=480x270,noise=alls=100,format=yuv420p", "-qp 10");
+  assert(pictures[0].length > 130_000, `keyframe_bytes=${pictures[0].length}`);
+  const dropVideo = createKeyframeDropper(8, 1);
+  const audioSequences = new Set();
+  const dropPacket = (datagram) => {
+    const { payloadType, sequence } = parseRtpHeader(datagram);
+    if (payloadType !== AUDIO_PAYLOAD_TYPE) return dropVideo(datagram);
+    return !audioSequences.has(sequence) && audioSequences.add(sequence).size % 50 === 0;
+  };
+  new ObsWhipOutput(session, { pictures, dropPacket });
+  await waitUntil("3 keyframe intervals are complete", async () => {
+    return (await session.listConnections())[0]?.streams[1]?.passed_frames > 100;
+  });
+  const [{ streams }] = await session.listConnections();
+  for (const { warning } of streams) assert.doesNotMatch(warning ?? "", /missing or damaged/);
+  assertIntactPictures(session.frames.camera, pictures);
+  const counters = session.frames.voice.map(({ payload }) => Buffer.from(payload).readUInt16BE(1));
+  assert.equal(counters.at(-1) - counters[0] + 1, counters.length);
+});
+
+test("a slice that is never resent sets gap and a warning, and damages no picture", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const pictures = encodePictures(undefined, "-slices 4 -bsf:v filter_units=remove_types=6");
+  // The delimiter, the SPS and the PPS precede the first slice.
+  const dropSlice = createKeyframeDropper(3, Infinity);
+  let isLossy = true;
+  new ObsWhipOutput(session, { pictures, dropPacket: (bytes) => isLossy && dropSlice(bytes) });
+  await waitUntil("the host reports the loss", async () => {
+    return /missing or damaged/.test((await session.listConnections())[0]?.streams[1]?.warning);
+  });
+  isLossy = false;
+  const frameCount = session.frames.camera.length;
+  await session.waitForFrames(["camera"], 25);
+  assert(session.frames.camera.slice(frameCount).some(({ gap, keyframe }) => gap && keyframe));
+  assertIntactPictures(session.frames.camera, pictures);
+});
+
+test("two OBS instances do not alternate, and one gets in after the other crashes", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const first = new ObsWhipOutput(session);
+  await session.waitForFrames(TRACKS, 10);
+  let hasCrashed = false;
+  const second = new ObsWhipOutput(session, { dropPacket: () => hasCrashed });
+  await waitUntil("the first instance has retried twice", () => first.statuses.length >= 3);
+  assert.deepEqual([first.statuses, second.statuses], [[201, 409, 409], [201]]);
+  assert.match((await session.listConnections())[2].error, /two encoders send track=voice/);
+  await waitUntil("the crew sees the refusal", async () => {
+    return JSON.stringify(await session.cluster.callSessionApi("status")).includes("two encoders");
+  });
+
+  first.stop();
+  hasCrashed = true;
+  const restarted = new ObsWhipOutput(session);
+  await waitUntil("the restarted instance has a response", () => restarted.statuses.length);
+  assert.deepEqual(restarted.statuses, [201]);
+  await session.waitForFrames(TRACKS, 30);
+  Object.values(session.frames).forEach(assertIncreasingTimestamps);
+});
+
+test("OBS reconnects after the host crashes or stops, and restarts", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const output = new ObsWhipOutput(session);
+  await session.waitForFrames(TRACKS, 10);
+  for (const signal of ["SIGKILL", "SIGTERM"]) {
+    await session.restartPublisher(signal);
+    await session.waitForFrames(TRACKS, 30);
+  }
+  assert.equal(output.states.filter((state) => state === "disconnected").length, 2);
+});
+
+test("a certificate that differs from the offer's fingerprint is refused", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const fingerprint = `sha-256 ${Array(32).fill("AB").join(":")}`;
+  new ObsWhipOutput(session, { editOffer: (offer) => offer.replace(/sha-256 \S+/g, fingerprint) });
+  const error = await waitUntil("the host closes the connection", async () => {
+    return (await session.listConnections())[0]?.error;
+  });
+  assert.match(error, /fingerprint/);
+});
