@@ -32,11 +32,14 @@ impl Draft<'_> {
             }
         }
         degradations.sort_unstable();
+        let mut dormant_routes = Vec::new();
         for stream in &self.streams {
             let id = RouteId(plan.next_route_id.0 + delta.routes.len() as u32);
-            let route = self.build_changed_route(stream, &degradations, id);
+            let route = self.build_changed_route(stream, &degradations, id).map(Arc::new);
             let is_unchanged = route.is_none();
-            delta.routes.extend(route.map(Arc::new));
+            let current = route.as_ref().or(stream.routes.map(|routes| &routes.current));
+            dormant_routes.extend(current.filter(|route| route.dormant_count > 0).cloned());
+            delta.routes.extend(route);
             let Some(routes) = stream.routes else { continue };
             if routes.current.nodes.len() == 1 && is_unchanged && !stream.is_in_transition {
                 delta.removed.push(stream.id);
@@ -45,6 +48,7 @@ impl Draft<'_> {
                 delta.retired.extend(ids.filter(|(_, id)| self.input.retirable.contains(id)));
             }
         }
+        self.report_dormant_shortfalls(&dormant_routes, &mut degradations);
         delta.degradations = (degradations != plan.degradations).then_some(degradations);
         (delta != empty).then_some(delta)
     }

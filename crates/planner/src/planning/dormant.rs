@@ -4,14 +4,86 @@
 //! These dormant nodes are appended to the finished trees. They hold no capacity, and no planned
 //! node depends on them.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::manifest::{HostRole, TrackKind};
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 use trackmesh_protocol::route::{Route, RouteNode};
 
 use super::draft::{Draft, Stream};
+use super::network::clamp_bitrate;
+use crate::find_degradation;
 
 impl Draft<'_> {
+    /// Gives a capacity cause to each inactive subscription that may need a new plan after its
+    /// host's return: it was shed before, or its dormant path has a supplier without spare uplink.
+    /// `routes` are the current routes that have dormant nodes after this run.
+    pub fn report_dormant_shortfalls(
+        &self,
+        routes: &[Arc<Route>],
+        degradations: &mut [Degradation],
+    ) {
+        let overloaded_suppliers = self.find_overloaded_suppliers(routes);
+        let mut is_supplied = BTreeMap::new();
+        for route in routes {
+            for node in &route.nodes[route.get_planned_nodes().len()..] {
+                let key = (route.stream.track, node.host);
+                let parent = route.get_node(node.parent.expect("a dormant node has a parent")).host;
+                let fits = !overloaded_suppliers.contains(&(parent, route.kind))
+                    && is_supplied.get(&(key.0, parent)) != Some(&false);
+                is_supplied.insert(key, fits);
+            }
+        }
+        let inactive =
+            degradations.iter_mut().filter(|entry| entry.state == DegradationState::Inactive);
+        for entry in inactive {
+            let publisher = self.input.manifest.tracks[&entry.track].publisher;
+            let lacks_capacity = match is_supplied.get(&(entry.track, entry.host)) {
+                Some(is_supplied) => !is_supplied,
+                None => {
+                    [publisher, entry.host].into_iter().all(|host| self.input.is_joined(host))
+                        && find_degradation(self.input.plan, entry.track, entry.host).is_some_and(
+                            |old| {
+                                matches!(
+                                    old.cause,
+                                    DegradationCause::UplinkCapacity
+                                        | DegradationCause::BackupCapacity
+                                        | DegradationCause::RouteTransition
+                                )
+                            },
+                        )
+                }
+            };
+            if lacks_capacity {
+                entry.cause = DegradationCause::UplinkCapacity;
+            }
+        }
+    }
+
+    /// Returns each host that is up, with each kind of which it cannot admit all dormant copies.
+    fn find_overloaded_suppliers(&self, routes: &[Arc<Route>]) -> BTreeSet<(HostId, TrackKind)> {
+        let mut dormant_loads_bps = vec![0; self.network.hosts.len()];
+        let mut overloaded = BTreeSet::new();
+        for kind in [TrackKind::Audio, TrackKind::Video] {
+            for route in routes.iter().filter(|route| route.kind == kind) {
+                let dormant_nodes = &route.nodes[route.get_planned_nodes().len()..];
+                let parents = dormant_nodes.iter().filter_map(|node| node.parent);
+                for host in
+                    parents.filter_map(|index| self.network.find_host(route.get_node(index).host))
+                {
+                    dormant_loads_bps[host] += clamp_bitrate(route.wire_bitrate_bps());
+                    let load_bps = self.ledger.settled.get_load_bps(host) + dormant_loads_bps[host];
+                    if load_bps > self.network.hosts[host].ceiling_bps {
+                        overloaded.insert((self.network.hosts[host].id, kind));
+                    }
+                }
+            }
+        }
+        overloaded
+    }
+
     /// Appends to `route`, which has the planned nodes of `stream`, the nodes of the committed route
     /// that only a suspect host keeps from being planned. `degradations` must be sorted.
     pub fn append_dormant_nodes(

@@ -103,9 +103,24 @@ impl Draft<'_> {
                 self.run_transaction(|draft| {
                     draft.detach_subtree(other, child);
                     draft.insert_resumed_node(stream, host)
-                        && draft.reattach_orphans(other, &Guarantee::ALL, None).is_empty()
+                        && draft.reattach_moved_child(other, child)
                 })
             })
         })
+    }
+
+    /// No new subscription may get a reserve: neither `child` itself, nor one that took the copy
+    /// that `child` had at its committed parent.
+    fn reattach_moved_child(&mut self, stream: StreamIndex, child: HostIndex) -> bool {
+        let state = &self.streams[stream];
+        let committed = state.find_committed_node(child).copied();
+        let entry = find_degradation(self.input.plan, state.id.track, self.network.hosts[child].id);
+        let guarantees: &[_] =
+            if committed.is_some() || entry.is_some_and(|entry| entry.awaits_resumption) {
+                &Guarantee::ALL
+            } else {
+                &[Guarantee::Protected, Guarantee::Unprotected]
+            };
+        self.reattach_orphans(stream, guarantees, committed.and_then(|node| node.parent)).is_empty()
     }
 }

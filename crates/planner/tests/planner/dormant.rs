@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use rand::prelude::*;
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::ids::{HostId, TrackId};
-use trackmesh_protocol::plan::DegradationState::{Shed, Unprotected};
+use trackmesh_protocol::plan::DegradationCause;
+use trackmesh_protocol::plan::DegradationState::{Inactive, Shed, Unprotected};
 use trackmesh_protocol::route::Route;
 
 use crate::create_settled_session;
@@ -114,4 +116,85 @@ fn every_subscription_resumes_when_a_host_returns_near_capacity() {
         return_count += 1;
     }
     assert!(return_count >= 40, "return_count={return_count}");
+}
+
+/// An uplink carries four or five videos.
+fn create_tight_session(seed: u64) -> Session {
+    let parameters = Parameters {
+        performer_count: 6 + seed as u32 % 3,
+        video_bps: [4_000_000, 4_600_000][seed as usize % 2],
+        video_count: 4,
+        audio_count: 2,
+        ..REFERENCE
+    };
+    let mut session = Session::new(parameters, seed);
+    session.manifest.tracks.retain(|id, _| id.0 % 4 != 1);
+    session.change_scene(0);
+    session.settle_plan();
+    session
+}
+
+/// In the last three histories, a child can move back to a copy that a new subscriber has taken.
+#[test]
+fn every_delta_is_valid_while_hosts_return_near_capacity() {
+    for seed in (0..100).chain([1061, 1167, 1705]) {
+        let mut session = create_tight_session(seed);
+        let measurements = session.measurements.clone();
+        for step in (0..12).chain(0..12) {
+            let host = HostId(session.random.random_range(0..session.parameters.performer_count));
+            match step {
+                0 | 1 if step == 0 || session.random.random_bool(0.3) => {
+                    session.measurements.remove(&host);
+                    session.suspects.insert(host);
+                }
+                6 => {
+                    session.measurements.clone_from(&measurements);
+                    session.suspects.clear();
+                }
+                _ if session.random.random_bool(0.3) => session.replace_subscriptions(host, 1),
+                _ => {}
+            }
+            session.manifest.version += 1;
+            let previous_ids = session.plan.iter_previous_routes().map(|route| route.id);
+            let adopted = previous_ids.filter(|_| session.random.random_bool(0.7));
+            session.retirable.extend(adopted);
+            session.run_planner();
+        }
+        session.settle_plan();
+    }
+}
+
+/// Collects the subscriptions that are inactive, and reported to have capacity or to lack it.
+fn collect_inactive(session: &Session, has_capacity: bool) -> BTreeSet<(TrackId, HostId)> {
+    let entries = session.plan.degradations.iter().filter(|entry| {
+        entry.state == Inactive && (entry.cause != DegradationCause::UplinkCapacity) == has_capacity
+    });
+    entries.map(|entry| (entry.track, entry.host)).collect()
+}
+
+#[test]
+fn an_inactive_subscription_has_a_dormant_copy_that_fits_or_a_capacity_cause() {
+    let mut counts = [0; 2];
+    for seed in 0..30 {
+        let mut session = create_tight_session(seed);
+        suspect_host(&mut session, HostId(0));
+        let assured = collect_inactive(&session, true);
+        assert!(assured.is_subset(&collect_routed_subscriptions(&session)), "seed={seed}");
+        let mut loads = compute_host_loads(&session.plan);
+        for route in iter_routes(&session) {
+            for node in &route.nodes[1..] {
+                if assured.contains(&(route.stream.track, node.host)) {
+                    let parent = route.get_node(node.parent.unwrap()).host;
+                    loads.entry(parent).or_default().planned_bps += route.wire_bitrate_bps();
+                }
+            }
+        }
+        for (host, measurement) in &session.measurements {
+            let load_bps = loads.get(host).map_or(0, |load| load.planned_bps);
+            assert!(load_bps <= measurement.uplink_limit_bps / 100 * 97, "seed={seed} host={host}");
+        }
+        counts[0] += assured.len();
+        counts[1] += collect_inactive(&session, false).len();
+    }
+    assert!(counts[0] > counts[1] && counts[1] > 0, "counts={counts:?}");
 }
