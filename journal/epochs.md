@@ -25,6 +25,8 @@ A hash chain would need every hash since the oldest host's checkpoint. Instead e
 replica's own update or change with the host's number was committed later than that, it is another one.
 
 A lagging replica sees the same symptom. It therefore only proposes the check, and the state machine repeats it.
+The comparison of updates is the exception, and travels in the command: snapshots omit the updates, so with it in the state machine
+a replica that had restarted did not start the epoch that the others did.
 
 The crew's retries reach a restarted group sooner than its hosts, so the first version in the simulator still issued lost version
 numbers again. For 1 s after a replica becomes ready, a change or join therefore waits until any host of the session has reported.

@@ -107,6 +107,8 @@ pub enum Action {
         session: SessionId,
         host: HostId,
         checkpoint: Checkpoint,
+        /// Whether the proposing replica retained another update with the host's revision.
+        has_conflicting_update: bool,
     },
     /// Updates of other incarnations than the current ones are ignored.
     UpdateMembers {

@@ -21,8 +21,11 @@ pub fn prepare_hello(
     let (nonce, instance, addresses) = match hello.intent {
         HelloIntent::Join { nonce, instance, ref addresses } => (nonce, instance, addresses),
         HelloIntent::Resume(checkpoint) => {
-            let action = Action::StartEpoch { session: session.id, host, checkpoint };
-            return Ok(session.is_behind_host(host, &checkpoint).then_some(action));
+            let has_conflicting_update = session.has_conflicting_update(&checkpoint);
+            let is_behind = session.is_behind_host(host, &checkpoint, has_conflicting_update);
+            let session = session.id;
+            let action = Action::StartEpoch { session, host, checkpoint, has_conflicting_update };
+            return Ok(is_behind.then_some(action));
         }
     };
     validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
@@ -68,7 +71,13 @@ pub(super) fn resolve_incarnation(
             Err(successor
                 .map_or(Rejection::Expired, |member| Rejection::Fenced(member.peer.incarnation)))
         }
-        (HelloIntent::Resume(checkpoint), _) if !session.is_behind_host(host, checkpoint) => {
+        (HelloIntent::Resume(checkpoint), _)
+            if !session.is_behind_host(
+                host,
+                checkpoint,
+                session.has_conflicting_update(checkpoint),
+            ) =>
+        {
             Ok(checkpoint.incarnation)
         }
         _ => {

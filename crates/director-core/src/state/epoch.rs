@@ -18,6 +18,8 @@ const EPOCH_AUTHOR: &str = "restore";
 const MIN_REQUEST_INTERVAL_US: u64 = 1_000;
 /// A tenth of the time that one replica's rate limit requires for each join of a host.
 const MIN_JOIN_INTERVAL_US: u64 = 100_000;
+/// Bounds how far one host's `Checkpoint::timestamp` can move the counters.
+const MAX_CHECKPOINT_LEAD_US: u64 = 24 * 3600 * 1_000_000;
 
 impl Session {
     /// Returns whether a host at `checkpoint` belongs to an earlier epoch.
@@ -25,24 +27,42 @@ impl Session {
         checkpoint.revision < self.epoch_revision
     }
 
+    /// Returns whether the update with the revision of `checkpoint` is not the one that the host
+    /// applied. Replicas retain different updates, so a command must not call this.
+    pub(crate) fn has_conflicting_update(&self, checkpoint: &Checkpoint) -> bool {
+        let update = self.updates.get(checkpoint.revision);
+        update.is_some_and(|update| update.logged_at > checkpoint.timestamp)
+    }
+
     /// Returns whether `host` has applied an update that this state lacks. Unless this replica
     /// lags, that update is lost, and its revision may by now belong to a later one.
-    pub(crate) fn is_behind_host(&self, host: HostId, checkpoint: &Checkpoint) -> bool {
+    pub(crate) fn is_behind_host(
+        &self,
+        host: HostId,
+        checkpoint: &Checkpoint,
+        has_conflicting_update: bool,
+    ) -> bool {
         let Checkpoint { incarnation, revision, manifest_version, timestamp } = *checkpoint;
-        let commit_times = [
-            self.updates.get(revision).map(|update| update.logged_at),
-            self.history.get(manifest_version).map(|change| change.timestamp),
-        ];
+        let change = self.history.get(manifest_version);
         // A lagging replica also admits a host that this state has removed.
         self.manifest.hosts.contains_key(&host)
             && !self.is_of_earlier_epoch(checkpoint)
-            && (revision > self.revision
+            && (has_conflicting_update
+                || revision > self.revision
                 || manifest_version > self.manifest.version
                 || self
                     .members
                     .get(&host)
                     .is_none_or(|member| incarnation > member.peer.incarnation)
-                || commit_times.into_iter().flatten().any(|time| time > timestamp))
+                || change.is_some_and(|change| change.timestamp > timestamp))
+    }
+
+    /// Starts an epoch after the lost update that a host applied at `checkpoint`.
+    pub(super) fn start_epoch_after(&mut self, checkpoint: &Checkpoint) {
+        let max_timestamp = self.updated_at.0.saturating_add(MAX_CHECKPOINT_LEAD_US);
+        self.start_epoch(
+            checkpoint.timestamp.clamp(self.updated_at, SessionTimestamp(max_timestamp)),
+        );
     }
 
     /// Ends every incarnation, because hosts must not apply this epoch's updates to their state.

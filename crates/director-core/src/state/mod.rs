@@ -168,14 +168,13 @@ impl DirectorState {
                     session.join_host(credentials, *nonce, *instance, addresses)
                 })
             }
-            Action::StartEpoch { session, host, checkpoint } => {
-                self.update_session(command, *session, |session| {
-                    if session.is_behind_host(*host, checkpoint) {
-                        session.start_epoch(now.max(checkpoint.timestamp));
+            Action::StartEpoch { session, host, checkpoint, has_conflicting_update } => self
+                .update_session(command, *session, |session| {
+                    if session.is_behind_host(*host, checkpoint, *has_conflicting_update) {
+                        session.start_epoch_after(checkpoint);
                     }
                     Ok(Response::Done)
-                })
-            }
+                }),
             Action::UpdateMembers { session, updates } => {
                 self.update_session(command, *session, |session| {
                     updates.iter().for_each(|update| session.update_member(update));

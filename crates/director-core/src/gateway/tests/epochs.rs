@@ -1,4 +1,5 @@
-use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::control::{HelloIntent, Rejection};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::ids::{EditId, Incarnation};
 
@@ -80,4 +81,38 @@ fn a_removed_host_starts_no_epoch_through_a_lagging_replica() {
     let action = crate::prepare_hello(&lagging_state, &resume, replica.timestamp).unwrap();
     replica.apply_action(action.unwrap()).unwrap();
     assert_eq!(replica.get_session().manifest.version, lost.0 + 1);
+}
+
+#[test]
+fn a_replica_that_started_from_a_snapshot_starts_the_same_epoch() {
+    let mut replica = Replica::new(1);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    let backup = replica.state.clone();
+    replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    let resume = replica.create_resume(0);
+    replica.state = backup;
+    replica.timestamp.0 += SECOND_US;
+    replica.submit_edit(None, "h0/audio", EditOperation::Mute).unwrap();
+
+    let mut restarted = replica.clone();
+    restarted.state = decode(&encode_stored(&replica.state)).unwrap();
+    let action = crate::prepare_hello(&replica.state, &resume, replica.timestamp).unwrap().unwrap();
+    replica.apply_action(action.clone()).unwrap();
+    restarted.apply_action(action).unwrap();
+    assert!(replica.get_session().epoch_revision > 0);
+    assert_eq!(encode_stored(&restarted.state), encode_stored(&replica.state));
+}
+
+#[test]
+fn the_timestamp_of_a_checkpoint_cannot_exhaust_a_counter() {
+    for lead_us in [u64::from(u32::MAX) * 100_000, u64::MAX] {
+        let (mut replica, ..) = create_replica_with_backup();
+        let mut resume = replica.create_resume(0);
+        let HelloIntent::Resume(checkpoint) = &mut resume.intent else { unreachable!() };
+        checkpoint.revision += 1;
+        checkpoint.timestamp.0 = replica.get_session().created_at.0.saturating_add(lead_us);
+        assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+        let (version, _, incarnation) = advance_counters(&mut replica);
+        assert!(version < 1 << 32 && incarnation.0 < 1 << 24, "lead_us={lead_us}");
+    }
 }
