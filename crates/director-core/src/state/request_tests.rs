@@ -165,3 +165,12 @@ fn the_history_and_the_scenes_are_bounded_in_bytes() {
     assert!(error.unwrap().contains("layout_and_scene_text_bytes"));
     assert!(replica.get_session().history.list_after(0).count() <= 7);
 }
+
+#[test]
+fn a_blank_is_exempt_from_the_rate_limit_in_any_spelling_of_its_track() {
+    let mut replica = Replica::new(1);
+    let operations =
+        json!([{"op": "add_track", "track": "h0/ガ", "kind": "video", "bitrate_bps": 1000}]);
+    replica.change_manifest(operations);
+    assert!(replica.get_session().is_exempt_edit("h0/カ\u{3099}", &EditOperation::Blank));
+}
