@@ -53,11 +53,16 @@ impl EditLogs {
         changes: Vec<EditChange>,
         min_timestamp: SessionTimestamp,
     ) {
+        if changes.is_empty() && !self.tracks.contains_key(&track) {
+            return;
+        }
+        let logs = self.tracks.get_or_insert_with(track, Box::default);
+        logs.is_local = true;
+        // A renewed publisher starts a new log, even if that stays empty.
+        logs.replicas.retain(|other, _| *other == incarnation);
+        let replica = logs.replicas.get_or_insert_with(incarnation, EditReplica::default);
+        replica.is_initialized = true;
         for change in changes {
-            let logs = self.tracks.get_or_insert_with(track, Box::default);
-            logs.is_local = true;
-            let replica = logs.replicas.get_or_insert_with(incarnation, EditReplica::default);
-            replica.is_initialized = true;
             replica.log.append_change(change, min_timestamp);
         }
     }

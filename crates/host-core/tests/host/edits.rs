@@ -1,4 +1,4 @@
-use trackmesh_host_core::PublishError;
+use trackmesh_host_core::{HostEvent, PublishError};
 use trackmesh_protocol::control::{DirectorMessage, HostReport, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -204,4 +204,27 @@ fn a_subscriber_bounds_the_target_of_a_next_frame_edit_that_no_frame_listed() {
         SessionTimestamp(network.hosts[1].frames.last().unwrap().metadata.timestamp_us.0 + 1);
     let edit = build_edit(&network, 1, None, EditOperation::Blank);
     assert_eq!(query_edit(&mut network, edit), Verdict::Indeterminate { target });
+}
+
+#[test]
+fn a_renewed_publisher_reports_the_end_of_an_edit_that_ended_during_its_absence() {
+    let mut network = start_chain();
+    let edit = build_edit(&network, 1, None, EditOperation::Blank);
+    decide_edit(&mut network, edit);
+    network.publish_frames(5);
+    let snapshot = HostSnapshot {
+        revision: network.revision + 1,
+        manifest: network.manifest.clone(),
+        peers: network.list_peers(),
+        ended_incarnations: [(network.get_host_id(0), Incarnation(1))].into(),
+        ..HostSnapshot::default()
+    };
+    let core = &mut network.hosts[0].core;
+    core.handle_director_message(network.now, DirectorMessage::Snapshot(Box::new(snapshot)));
+    network.advance_time(200);
+    let reports = network.hosts[0].events.iter().filter_map(|event| match event {
+        HostEvent::EditsChanged(track) => Some(track.edits.is_empty()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(reports), [false, true]);
 }
