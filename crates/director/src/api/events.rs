@@ -116,9 +116,10 @@ fn create_synchronized_event(session: &Session) -> SessionEvent {
 
 fn list_events(previous: &Session, current: &Arc<Session>) -> Events {
     let previous_version = previous.manifest.version;
-    if current.manifest.version > previous_version
-        && current.history.get(previous_version + 1).is_none()
-    {
+    let lacks_change = current.manifest.version > previous_version
+        && current.history.get(previous_version + 1).is_none();
+    // A new epoch skips versions.
+    if lacks_change || current.epoch_revision != previous.epoch_revision {
         return Box::new(iter::once(create_synchronized_event(current)));
     }
     // A change is unpacked only when the reader is ready for it.
@@ -140,4 +141,40 @@ fn list_events(previous: &Session, current: &Arc<Session>) -> Events {
     let edits = (current.edits.list_changed_records(&previous.edits))
         .map(|record| SessionEvent::EditChanged(describe_edit(record)));
     Box::new(changes.chain(Vec::from_iter(hosts.chain(plan).chain(edits))))
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_director_core::{Action, Command, CrewRequest, DirectorState};
+    use trackmesh_protocol::manifest::HostRole;
+    use trackmesh_protocol::operation::Operation;
+    use trackmesh_protocol::time::SessionTimestamp;
+
+    use super::*;
+
+    #[test]
+    fn a_change_and_a_new_epoch_since_the_last_event_synchronize_the_reader() {
+        let mut state = DirectorState::default();
+        let mut apply_action = |action| {
+            state.apply_command(&Command::new(SessionTimestamp(0), action)).0.unwrap();
+            state.find_session("show").unwrap().clone()
+        };
+        let previous = apply_action(Action::CreateSession { session: "show".into() });
+        apply_action(Action::ChangeManifest {
+            request: CrewRequest {
+                session: "show".into(),
+                author: "crew".into(),
+                idempotency_key: None,
+            },
+            operations: Arc::new([Operation::AddHost {
+                host: "aoi".into(),
+                role: HostRole::Performer,
+                private: false,
+            }]),
+            expected_version: None,
+        });
+        state.start_epochs(SessionTimestamp(1_000_000));
+        let events = Vec::from_iter(list_events(&previous, state.find_session("show").unwrap()));
+        assert!(matches!(events[..], [SessionEvent::Synchronized { .. }]), "events={events:?}");
+    }
 }
