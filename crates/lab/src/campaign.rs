@@ -24,7 +24,7 @@ pub struct CampaignReport {
     pub check_counts: BTreeMap<Rule, u64>,
     /// The number of schedules in which each fault kind or condition occurred.
     pub coverage: BTreeMap<String, u64>,
-    /// The first violation or the error, by seed.
+    /// By seed, the error or the first violation. That of a gate only if there is no other.
     pub failures: BTreeMap<u64, String>,
 }
 
@@ -97,7 +97,8 @@ impl CampaignReport {
                 for label in coverage {
                     *self.coverage.entry(label).or_default() += 1;
                 }
-                let first = report.violations.first()?;
+                let violations = report.violations.iter();
+                let first = violations.min_by_key(|violation| violation.rule == Rule::Gate)?;
                 format!("{:?} at {:.2} s: {}", first.rule, first.time_s, first.message)
             }
         };

@@ -72,7 +72,20 @@ fn stored_schedules_are_within_their_limits() {
 
 #[test]
 fn stored_schedules_pass() {
-    let (schedules, failures) = (Mutex::new(read_stored_schedules()), Mutex::new(Vec::new()));
+    assert_schedules_pass(read_stored_schedules());
+}
+
+#[test]
+fn schedules_of_the_former_generator_pass() {
+    let table: toml::Table = include_str!("former-schedules.toml").parse().unwrap();
+    let read_schedule = |(seed, schedule): (&String, _)| {
+        (format!("seed={seed}"), seed.parse().unwrap(), toml::to_string(schedule).unwrap())
+    };
+    assert_schedules_pass(table.iter().map(read_schedule).collect());
+}
+
+fn assert_schedules_pass(schedules: Vec<(String, u64, String)>) {
+    let (schedules, failures) = (Mutex::new(schedules), Mutex::new(Vec::new()));
     let take_schedule = || schedules.lock().pop();
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().unwrap().get() {

@@ -114,6 +114,21 @@ fn session_with_a_failure_is_planned_before_one_with_an_earlier_change() {
 }
 
 #[test]
+fn planner_sees_an_outage_that_only_one_end_reports_only_after_one_second() {
+    let mut cluster = Cluster::new(4);
+    let get_measurement = |cluster: &Cluster| {
+        (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(1)]).clone()
+    };
+    let mut measurement = get_measurement(&cluster);
+    measurement.links.get_mut(&HostId(0)).unwrap().reachable = false;
+    for (step_ms, is_reachable) in [(300, true), (699, true), (1, false)] {
+        cluster.send_report(1, HostReport::Measurement(measurement.clone()));
+        cluster.now += Duration::from_millis(step_ms);
+        assert_eq!(get_measurement(&cluster).links[&HostId(0)].reachable, is_reachable);
+    }
+}
+
+#[test]
 fn outage_between_two_otherwise_connected_hosts_is_visible_from_200_ms_on() {
     let mut cluster = Cluster::new(6);
     let get_measurement = |cluster: &Cluster, index| {
