@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::event::{EditCommand, EditVerdict, Event};
+use crate::event::{EditCommand, EditVerdict, Event, HostIndex};
 use crate::findings::Findings;
 use crate::interval::INFINITY_US;
 use crate::run::Run;
@@ -16,6 +16,8 @@ pub struct EditResult<'a> {
     pub submitted_us: i64,
     /// When a restore discarded the command, or [`INFINITY_US`].
     pub discarded_us: i64,
+    /// `None` unless the recording lists them.
+    pub exposed_hosts: Option<&'a [HostIndex]>,
     /// In order of time.
     pub replies: Vec<EditReply>,
 }
@@ -48,11 +50,22 @@ impl<'a> EditHistory<'a> {
                 let discarded_us = (run.find_restores(run.hosts[&publisher].session))
                     .find(|restore| restore.lost_period.contains(submitted_us))
                     .map_or(INFINITY_US, |restore| restore.completed_us);
-                let result = EditResult { command, submitted_us, discarded_us, replies: vec![] };
+                let result = EditResult {
+                    command,
+                    submitted_us,
+                    discarded_us,
+                    exposed_hosts: None,
+                    replies: vec![],
+                };
                 results.entry(command.command).or_insert(result);
             }
         }
         for (time_us, event) in run.events() {
+            if let Event::ExposedHostsListed { command, hosts } = event
+                && let Some(result) = results.get_mut(command)
+            {
+                result.exposed_hosts = Some(hosts);
+            }
             let Event::EditAnswered { command, edit_id, verdict } = *event else { continue };
             match results.get_mut(&command) {
                 Some(result) => result.replies.push(EditReply { time_us, edit_id, verdict }),

@@ -184,6 +184,11 @@ pub enum Event {
         host: HostIndex,
         limit_bps: u64,
     },
+    /// With an `indeterminate` verdict: the hosts that it names as exposed.
+    ExposedHostsListed {
+        command: u32,
+        hosts: Box<[HostIndex]>,
+    },
 }
 
 /// In pixels.

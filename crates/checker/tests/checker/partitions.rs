@@ -50,6 +50,19 @@ fn an_accepted_edit_binds_an_isolated_host_and_an_indeterminate_one_does_not() {
 }
 
 #[test]
+fn an_indeterminate_edit_binds_an_isolated_host_that_it_does_not_name() {
+    let [named, unnamed] = [LEAF, RELAY].map(|host| {
+        let mut run = build_leaking_run(build_indeterminate(), 8000);
+        add_partition(&mut run, &[LEAF], 4000..8000);
+        let command = BLANK_ID as u32;
+        run.add_event(6000, Event::ExposedHostsListed { command, hosts: [host].into() });
+        run
+    });
+    named.assert_passes();
+    unnamed.assert_violates(Rule::P4, r#"host="leaf""#);
+}
+
+#[test]
 fn an_indeterminate_edit_binds_a_host_that_has_returned_or_hears_a_neighbor() {
     let mut run = build_leaking_run(build_indeterminate(), 10_000);
     add_partition(&mut run, &[LEAF], 4000..6500);

@@ -8,10 +8,9 @@ use trackmesh_checker::{
     ChangeOutcome, EditVerdict, Event, HostIndex, ManifestRead, PlanObservation, SessionIndex,
 };
 use trackmesh_director_core::{
-    Action, Command, CommandResult, CrewRequest, Response, Session, SessionId,
+    Action, Command, CommandResult, CrewRequest, EditRecord, Response, Session, SessionId,
 };
 use trackmesh_protocol::api::PlanView;
-use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -174,7 +173,7 @@ impl<'a> Crew<'a> {
                 match result {
                     None => Proposal::submit(world, action, Proposer::Crew(request)),
                     Some(Ok(Response::Edit { session, record })) => {
-                        self.record_verdict(world, session, command, &record.edit)
+                        self.record_verdict(world, session, command, &record)
                     }
                     Some(result) => {
                         let message = format!("edit command={command} failed: {result:?}");
@@ -186,7 +185,14 @@ impl<'a> Crew<'a> {
         Ok(())
     }
 
-    fn record_verdict(&mut self, world: &mut World, session: SessionId, command: u32, edit: &Edit) {
+    fn record_verdict(
+        &mut self,
+        world: &mut World,
+        session: SessionId,
+        command: u32,
+        record: &EditRecord,
+    ) {
+        let edit = &record.edit;
         let verdict = convert_verdict(edit.verdict);
         if verdict != EditVerdict::Pending {
             self.pending_edits.remove(&(session, edit.id));
@@ -194,6 +200,12 @@ impl<'a> Crew<'a> {
             return;
         }
         world.record_event(Event::EditAnswered { command, edit_id: edit.id.0, verdict });
+        if let EditVerdict::Indeterminate { .. } = verdict {
+            let hosts = (0..).zip(&world.workload.hosts);
+            let exposed = hosts.filter(|(_, host)| record.exposed_hosts.contains(&host.name));
+            let hosts = exposed.map(|(index, _)| index).collect();
+            world.record_event(Event::ExposedHostsListed { command, hosts });
+        }
         if let Some((delay_us, clear)) = self.edit_tracker.record_verdict(command, edit.id, verdict)
         {
             world.schedule_after(delay_us, CrewInput::ClearDue(clear));
@@ -220,10 +232,10 @@ impl<'a> Crew<'a> {
         let pending =
             self.pending_edits.range((session.id, EditId(0))..=(session.id, EditId(u64::MAX)));
         let edits: Vec<_> = pending
-            .filter_map(|(&(_, id), &command)| Some((command, session.edits.get(id)?.edit)))
+            .filter_map(|(&(_, id), &command)| Some((command, session.edits.get(id)?)))
             .collect();
-        for (command, edit) in edits {
-            self.record_verdict(world, session.id, command, &edit);
+        for (command, record) in edits {
+            self.record_verdict(world, session.id, command, record);
         }
         Ok(())
     }
