@@ -36,6 +36,7 @@ fn first_seeds_pass_and_exercise_repair_and_shedding() {
         |prefix| report.coverage.keys().filter(|label| label.starts_with(prefix)).count();
     let counts = ["repair:", "plan:", "edit:", "change:", "checked:"].map(count_labels);
     assert_eq!(counts, [5, 4, 5, 2, 4], "{report}");
+    assert!(count_labels("fault:") >= 24, "{report}");
 }
 
 #[test]
