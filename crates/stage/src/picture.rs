@@ -86,6 +86,10 @@ impl Picture {
         let mut planes = <[Vec<u8>; 3]>::default();
         for ((plane, source), factor) in planes.iter_mut().zip(&self.planes).zip(SUBSAMPLING) {
             let PictureSize { width, height } = self.size;
+            if (width, height) == (2 * size.width, 2 * size.height) {
+                *plane = halve_plane(source, (width / factor) as usize);
+                continue;
+            }
             let source = ImageRef::new(width / factor, height / factor, source, PixelType::U8)?;
             let mut scaled = Image::new(size.width / factor, size.height / factor, PixelType::U8);
             resizer.resize(&source, &mut scaled, &options)?;
@@ -93,6 +97,23 @@ impl Picture {
         }
         Ok(Self { size, planes })
     }
+}
+
+/// Averages each square of 4 samples, which takes a fraction of the time of a convolution.
+fn halve_plane(plane: &[u8], width: usize) -> Vec<u8> {
+    let add_pair = |pair: &[u8; 2]| {
+        let word = u16::from_le_bytes(*pair);
+        (word & 0xff) + (word >> 8)
+    };
+    let mut output = Vec::with_capacity(plane.len() / 4);
+    for rows in plane.chunks_exact(2 * width) {
+        let (upper, lower) = rows.split_at(width);
+        let pairs = upper.as_chunks().0.iter().zip(lower.as_chunks().0);
+        output.extend(
+            pairs.map(|(upper, lower)| ((add_pair(upper) + add_pair(lower) + 2) / 4) as u8),
+        );
+    }
+    output
 }
 
 /// Rounds `fractions` of `pixel_count` outward to whole chroma samples.
