@@ -128,7 +128,6 @@ impl EncoderSettings {
         // A skipped picture would be a gap to subscribers, and a scene change a burst.
         parameters.bEnableFrameSkip = false;
         parameters.bEnableSceneChangeDetect = false;
-        // It would copy a dark macroblock from the picture before a mask.
         parameters.bEnableBackgroundDetection = false;
         parameters.bEnableAdaptiveQuant = false;
         parameters.iComplexityMode = LOW_COMPLEXITY;

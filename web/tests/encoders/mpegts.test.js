@@ -83,14 +83,18 @@ test("the output withholds frames under blank or gain and their dependents, and 
   const rules = [(frame) => frame.keyframe, (_, previous) => previous.edits.length === 0];
   for (const [index, name] of FIRST_TRACKS.entries()) {
     const streamPackets = packets.filter((packet) => packet.stream_index === index);
-    // Black or silence may have the time of a withheld frame, but not its size.
+    // Black or silence may have the time of a withheld frame, but is smaller.
     const sizes = new Map(
       streamPackets.map(({ pts, size }) => [(pts + TICK_MODULUS) % TICK_MODULUS, Number(size)]),
     );
+    const findSize = (frame) =>
+      sizes.get(Number((BigInt(frame.timestamp_us + 500_000) * 9n) / 100n) % TICK_MODULUS);
+    // The output may add units to a frame.
     const isRecorded = (frame) =>
-      sizes.get(Number((BigInt(frame.timestamp_us + 500_000) * 9n) / 100n) % TICK_MODULUS) ===
-      frame.payload.length;
-    const recorded = session.frames[name].filter(isRecorded);
+      frame.payload.length > 0 && findSize(frame) >= frame.payload.length;
+    const recorded = session.frames[name].filter(
+      (frame) => findSize(frame) === frame.payload.length,
+    );
     const withheld = selectWithheldFrames(session.frames[name], rules[index]);
     assert.deepEqual(withheld.filter(isRecorded), []);
     assert(recorded[0].sequence < withheld[0].sequence, `${name} is missing before the edit`);

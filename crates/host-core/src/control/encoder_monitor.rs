@@ -19,6 +19,7 @@ struct Encoder {
     rendition: Option<String>,
     last_frame_at: MonotonicTime,
     last_published_at: MonotonicTime,
+    is_at_keyframe: bool,
     /// Why the latest frame was refused.
     frame_error: Option<PublishError>,
     /// Why the latest keyframe was refused. The frames that follow it cannot be decoded.
@@ -76,6 +77,7 @@ impl EncoderMonitor {
                 rendition: frame.rendition.map(str::to_owned),
                 last_frame_at: MonotonicTime::MIN,
                 last_published_at: MonotonicTime::MIN,
+                is_at_keyframe: false,
                 frame_error: None,
                 keyframe_error: None,
             });
@@ -86,6 +88,12 @@ impl EncoderMonitor {
             self.refused_input = None;
         }
         encoder.last_frame_at = now;
+        // The stage takes each keyframe, so only the next frame shows whether it has recovered.
+        let lacked_stage = matches!(encoder.frame_error, Some(PublishError::StageUnavailable(_)));
+        let was_keyframe = std::mem::replace(&mut encoder.is_at_keyframe, frame.metadata.keyframe);
+        if lacked_stage && error.is_none() && frame.metadata.keyframe && !was_keyframe {
+            return;
+        }
         encoder.frame_error = error.cloned();
         match error {
             None => encoder.last_published_at = now,

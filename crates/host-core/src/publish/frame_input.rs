@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::edit::{EditOperation, EditSet};
 use trackmesh_protocol::ids::StreamId;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::manifest::TrackKind;
@@ -165,11 +165,8 @@ impl PublishedTrack {
         if is_repeated {
             stream.gate.close();
         }
-        let boundary = match newest {
-            Some(newest) if !is_idr => (newest < timestamp).then(|| SessionTimestamp(newest.0 + 1)),
-            _ => Some(timestamp),
-        };
-        let position = SourcePosition { sequence, is_idr, boundary };
+        let position = SourcePosition::new(sequence, timestamp, is_idr, newest);
+        let boundary = position.boundary;
         let mut job = self.start_job(context, input, submitted, kind, timestamp);
         let stage_error = self.streams[input].stage.find_error();
         let mut own_content = Content::Lost;
@@ -200,6 +197,7 @@ impl PublishedTrack {
             if is_own {
                 own_content = content;
             } else {
+                // An encoder that takes over the stream must start at an IDR picture.
                 stream.gate.close();
             }
             let is_format = content == Content::Format;
@@ -216,13 +214,7 @@ impl PublishedTrack {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
         }
         if let Some(mut job) = job {
-            for edit in frame.edits.iter() {
-                match edit.operation {
-                    EditOperation::Mask(region) => job.masks.push(region),
-                    EditOperation::Crop(region) => job.crops.push(region),
-                    _ => {}
-                }
-            }
+            add_hidden_regions(&mut job, &frame.edits);
             self.submit_job(context, input, job);
         }
         match stage_error {
@@ -290,6 +282,16 @@ impl PublishedTrack {
                 .then(|| self.descriptor.renditions[index - 1].get_max_size()),
             size_divisor: self.streams[input].stage.get_size_divisor(),
             bitrate_bps: self.get_bitrate_bps(index),
+        }
+    }
+}
+
+fn add_hidden_regions(job: &mut StageJob, edits: &EditSet) {
+    for edit in edits.iter() {
+        match edit.operation {
+            EditOperation::Mask(region) => job.masks.push(region),
+            EditOperation::Crop(region) => job.crops.push(region),
+            _ => {}
         }
     }
 }

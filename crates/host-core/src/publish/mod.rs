@@ -183,7 +183,8 @@ impl Publisher {
 
     /// Returns the renditions that no encoder sends, and that the media stage can produce.
     pub fn iter_derived_streams(&self, now: MonotonicTime) -> impl Iterator<Item = StreamId> {
-        let tracks = self.tracks.values().filter(|track| !track.streams[0].stage.is_broken);
+        let tracks =
+            self.tracks.values().filter(move |track| track.streams[0].stage.is_available(now));
         tracks.flat_map(move |track| {
             let indexes =
                 (0..track.streams.len()).filter(move |index| track.is_derived(now, *index));

@@ -20,6 +20,22 @@ pub(super) struct SourcePosition {
     pub boundary: Option<SessionTimestamp>,
 }
 
+impl SourcePosition {
+    /// `newest` is the greatest timestamp of the earlier frames.
+    pub fn new(
+        sequence: u64,
+        timestamp: SessionTimestamp,
+        is_idr: bool,
+        newest: Option<SessionTimestamp>,
+    ) -> Self {
+        let boundary = match newest {
+            Some(newest) if !is_idr => (newest < timestamp).then(|| SessionTimestamp(newest.0 + 1)),
+            _ => Some(timestamp),
+        };
+        Self { sequence, is_idr, boundary }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct StageOutputState {
     /// Whether the stage was asked to encode the latest frame.

@@ -16,6 +16,8 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// A second overload within this time halves the outputs' size. This long without one doubles it.
 const OVERLOAD_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SIZE_DIVISOR: u32 = 4;
+/// An overload that lasts this long withdraws the stage's renditions for `OVERLOAD_INTERVAL`.
+const MAX_OVERLOAD_TIME: Duration = Duration::from_secs(3);
 
 /// Why the media stage cannot encode a frame.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,9 +44,10 @@ pub(super) struct StageSession {
     /// The first error since the latest success.
     failure: Option<String>,
     /// Whether the latest IDR picture failed, so that waiting for the next one may not help.
-    pub is_broken: bool,
+    is_broken: bool,
     started_at: Option<MonotonicTime>,
-    is_overloaded: bool,
+    overloaded_since: Option<MonotonicTime>,
+    unavailable_until: Option<MonotonicTime>,
     /// The time of the latest overload, or of the latest increase of the size.
     size_reviewed_at: Option<MonotonicTime>,
     size_halving_count: u32,
@@ -75,12 +78,17 @@ impl StageSession {
     }
 
     fn review_load(&mut self, now: MonotonicTime) {
-        let was_overloaded = self.is_overloaded;
-        self.is_overloaded =
+        let is_overloaded =
             self.jobs.front().is_some_and(|job| now - job.submitted_at > MAX_ENCODING_BACKLOG);
+        let previous_start = self.overloaded_since.take();
         let is_recent = self.size_reviewed_at.is_some_and(|time| now - time < OVERLOAD_INTERVAL);
-        if self.is_overloaded {
-            let is_repeated = is_recent && !was_overloaded;
+        if is_overloaded {
+            if now - *self.overloaded_since.insert(previous_start.unwrap_or(now))
+                > MAX_OVERLOAD_TIME
+            {
+                self.unavailable_until = Some(now + OVERLOAD_INTERVAL);
+            }
+            let is_repeated = is_recent && previous_start.is_none();
             self.size_halving_count +=
                 u32::from(is_repeated && self.get_size_divisor() < MAX_SIZE_DIVISOR);
             self.size_reviewed_at = Some(now);
@@ -90,13 +98,18 @@ impl StageSession {
         }
     }
 
+    /// Returns whether the planner may rely on the stage's renditions.
+    pub fn is_available(&self, now: MonotonicTime) -> bool {
+        !self.is_broken && self.unavailable_until < Some(now)
+    }
+
     pub fn get_size_divisor(&self) -> u32 {
         1 << self.size_halving_count
     }
 
     /// Returns why the frame of the latest `admit_job` can have no outputs.
     pub fn find_error(&self) -> Option<StageError> {
-        if self.is_overloaded {
+        if self.overloaded_since.is_some() {
             return Some(StageError::Overloaded);
         }
         let failure =

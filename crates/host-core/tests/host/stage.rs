@@ -8,6 +8,7 @@ use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, StreamId};
 use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::measurement::EncoderState;
 use trackmesh_protocol::stage::{StageJob, StagePicture, StageResult};
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -64,6 +65,7 @@ struct Show {
     stages: BTreeMap<StreamId, StageModel>,
     jobs: VecDeque<(StreamId, StageJob)>,
     is_stage_hung: bool,
+    is_format_supported: bool,
     last_job: Option<StageJob>,
     errors: Vec<PublishError>,
 }
@@ -88,6 +90,7 @@ impl Show {
             stages: BTreeMap::new(),
             jobs: VecDeque::new(),
             is_stage_hung: false,
+            is_format_supported: true,
             last_job: None,
             errors: Vec::new(),
         }
@@ -136,7 +139,10 @@ impl Show {
         while let Some((input, job)) = self.jobs.pop_front_if(|_| !self.is_stage_hung) {
             self.last_job = Some(job.clone());
             let (timestamp, stage) = (job.timestamp, self.stages.entry(input).or_default());
-            let result = stage.process_job(job, 2 * usize::from(self.has_b_frames));
+            let result = match self.is_format_supported {
+                true => stage.process_job(job, 2 * usize::from(self.has_b_frames)),
+                false => Err("unsupported format".into()),
+            };
             host.core.handle_stage_result(self.network.now, input, timestamp, result);
         }
     }
@@ -157,6 +163,17 @@ impl Show {
             assert_eq!(previous, b'.', "repeated frame={frame:?}");
         }
         String::from_utf8(letters).unwrap()
+    }
+
+    /// Returns what the publisher last reported to the director.
+    fn get_encoder_state(&self, rendition: u8) -> Option<EncoderState> {
+        let stream = StreamId { track: self.network.get_track_id(), rendition };
+        let measurement =
+            self.network.hosts[0].reports.iter().rev().find_map(|report| match report {
+                HostReport::Measurement(measurement) => Some(measurement),
+                _ => None,
+            });
+        measurement?.encoders.get(&stream).cloned()
     }
 
     fn assert_no_gaps(&self, host_index: usize) {
@@ -271,12 +288,31 @@ fn a_rendition_counts_as_sent_while_the_stage_can_produce_it_and_costs_nothing_w
     show.network.send_update(0, SessionUpdate::RoutesChanged { routes: Vec::new(), removed });
     show.publish_until(60);
     assert_eq!(show.last_job, None);
-    let measurement = show.network.hosts[0].reports.iter().rev().find_map(|report| match report {
-        HostReport::Measurement(measurement) => Some(measurement),
-        _ => None,
-    });
-    assert!(measurement.unwrap().is_sending(low));
+    assert_eq!(show.get_encoder_state(1), Some(EncoderState::Sending));
     show.network.set_route(&[(1, 0, None)]);
     show.publish_until(70);
     assert_eq!(show.last_job.unwrap().outputs, []);
+}
+
+#[test]
+fn a_stage_that_keeps_failing_or_lagging_offers_no_rendition_and_is_reported() {
+    for (is_hung, expected) in [(false, "unsupported format"), (true, "lacks CPU time")] {
+        let mut show = Show::start(false);
+        show.schedule_edit(MASK, 0, 1000);
+        (show.is_stage_hung, show.is_format_supported) = (is_hung, is_hung);
+        show.publish_until(120);
+        assert_eq!(show.get_encoder_state(1), None);
+        let state = show.get_encoder_state(0);
+        assert!(
+            matches!(&state, Some(EncoderState::Refused { reason }) if reason.contains(expected)),
+            "state={state:?}"
+        );
+        assert_eq!(show.network.hosts[1].frames.len(), 0);
+        (show.is_stage_hung, show.is_format_supported) = (false, true);
+        show.publish_until(420);
+        assert_eq!(
+            [0, 1].map(|it| show.get_encoder_state(it)),
+            [const { Some(EncoderState::Sending) }; 2]
+        );
+    }
 }
