@@ -54,6 +54,9 @@ Waiting for both would withhold a restarted publisher's track for as long as any
 
 A crash and restart looks the same to the directors, and is far more common. So a host locks a file beside its key, and joins with
 that file's creation time: the same value twice proves that the earlier process is gone, and nothing needs confirming.
+The independent check then removed the partitioned subscriber, which took it off that list while it kept delivering. A removed
+host therefore counts until the publisher has confirmed the removal, or the replaced process has reached a replica. If both machines are
+gone for good, that publisher's edits stay `indeterminate` until it is itself removed and added again.
 A confirmation carries the newest timestamp that the host received, because a late one must not turn earlier frames into `accepted`.
 
 ## Timestamps of an earlier incarnation

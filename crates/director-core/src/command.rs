@@ -186,6 +186,8 @@ pub enum MemberChange {
     Status(crate::state::MemberStatus),
     Addresses(Vec<SocketAddr>),
     FencesApplied(FenceConfirmation),
+    /// A replaced process with this incarnation has reached a replica, which rejects it.
+    PredecessorFenced(Incarnation),
     /// Ends the incarnation under which the host publishes, if that is `ended`, and starts the next.
     RenewPublisher {
         ended: Incarnation,
@@ -199,6 +201,7 @@ impl std::fmt::Debug for MemberChange {
             Self::Status(status) => write!(formatter, "Status({status:?})"),
             Self::Addresses(_) => formatter.write_str("Addresses(redacted)"),
             Self::FencesApplied(confirmation) => confirmation.fmt(formatter),
+            Self::PredecessorFenced(ended) => write!(formatter, "PredecessorFenced({ended})"),
             Self::RenewPublisher { ended } => write!(formatter, "RenewPublisher({ended})"),
         }
     }

@@ -53,6 +53,9 @@ struct TrackDelivery {
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
+    /// The manifest version that ended this host's subscription, until a later one renews it. The
+    /// publisher uses an older route until it has the next.
+    unsubscribed_version: Option<u64>,
     /// A later track has the same name, so readers could take a frame of this one for a replay.
     is_replaced: bool,
 }
@@ -134,6 +137,7 @@ impl Delivery {
                 needs_keyframe: false,
                 next_keyframe_request_at: MonotonicTime::MIN,
                 removed_at: None,
+                unsubscribed_version: None,
                 is_replaced,
             })
         });
@@ -166,6 +170,7 @@ impl Delivery {
         let Some(track) = self.tracks.get_mut(&stream.track) else { return };
         let ended_incarnation = self.ended_incarnations.get(&track.publisher);
         if track.is_replaced
+            || Some(segment.route.manifest_version) < track.unsubscribed_version
             || frame.captured_at < self.joined_at
             || Some(&segment.incarnation) <= ended_incarnation
         {
@@ -290,8 +295,23 @@ impl Delivery {
             .unwrap_or(Verdict::Pending)
     }
 
-    /// Forgets tracks that were removed some time ago. Tracks newer than `manifest` stay.
-    pub fn remove_ended_tracks(&mut self, now: MonotonicTime, manifest: &Manifest) {
+    /// Ends the subscriptions of `host` that `previous` has and `manifest` lacks, and forgets tracks
+    /// that were removed some time ago. Tracks newer than `manifest` stay.
+    pub fn apply_manifest(
+        &mut self,
+        now: MonotonicTime,
+        host: HostId,
+        previous: &Manifest,
+        manifest: &Manifest,
+    ) {
+        for (id, track) in self.tracks.iter_mut() {
+            let [was_subscribed, is_subscribed] = [previous, manifest].map(|manifest| {
+                manifest.tracks.get(id).is_some_and(|track| track.subscriptions.contains_key(&host))
+            });
+            if was_subscribed || is_subscribed {
+                track.unsubscribed_version = (!is_subscribed).then_some(manifest.version);
+            }
+        }
         self.tracks.retain(|id, track| {
             *id >= manifest.next_track_id
                 || manifest.tracks.contains_key(id)

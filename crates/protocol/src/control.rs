@@ -149,8 +149,8 @@ pub enum Rejection {
     Fenced(Incarnation),
     #[error("the host was removed from the session, or the session ended")]
     Removed,
-    /// The directors were restored to an older state. The host may join again, as a new incarnation.
-    #[error("the incarnation ended when the directors were restored")]
+    /// The host may join again, as a new incarnation.
+    #[error("the incarnation ended with a restore, or a change of the host's role or privacy")]
     Expired,
 }
 

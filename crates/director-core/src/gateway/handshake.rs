@@ -1,12 +1,12 @@
 //! Authenticates a `Hello` and finds the incarnation that it joins or resumes.
 
-use trackmesh_protocol::control::{Hello, HelloIntent, Rejection};
+use trackmesh_protocol::control::{Checkpoint, Hello, HelloIntent, Rejection};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
 use super::MAX_ADDRESSES_PER_HOST;
-use crate::{Action, DirectorState, HostCredentials, Session};
+use crate::{Action, DirectorState, HostCredentials, MemberChange, MemberUpdate, Session};
 
 /// Returns the action to commit and apply before [`super::HostConnection::open`], if there is one.
 ///
@@ -20,6 +20,16 @@ pub fn prepare_hello(
     let (session, host) = authenticate_hello(state, hello, timestamp)?;
     let (nonce, instance, addresses) = match hello.intent {
         HelloIntent::Join { nonce, instance, ref addresses } => (nonce, instance, addresses),
+        HelloIntent::Resume(Checkpoint { incarnation: ended, .. })
+            if let Some(member) = session.members.get(&host)
+                && ended < member.peer.incarnation
+                && member.fence.awaits_exit(ended) =>
+        {
+            let (incarnation, change) =
+                (member.peer.incarnation, MemberChange::PredecessorFenced(ended));
+            let updates = vec![MemberUpdate { host, incarnation, change }];
+            return Ok(Some(Action::UpdateMembers { session: session.id, updates }));
+        }
         HelloIntent::Resume(checkpoint) => {
             let has_conflicting_update = session.has_conflicting_update(&checkpoint);
             let is_behind = session.is_behind_host(host, &checkpoint, has_conflicting_update);

@@ -159,7 +159,7 @@ impl EditSettlement {
         let is_exposed = |target| {
             let exposures =
                 session.list_exposures(record.publisher, record.edit.incarnation, target);
-            exposures.iter().any(|exposure| exposure.host == host)
+            exposures.iter().any(|exposure| session.manifest.find_host(exposure.name) == Some(host))
         };
         let verdict = match verdict {
             Verdict::Refused(_) if record.edit.target.is_some_and(is_exposed) => Verdict::Pending,
@@ -291,8 +291,9 @@ impl PendingEdit {
     }
 }
 
+/// A report from before a host went down does not show that it still reaches a director.
 fn can_answer(now: MonotonicTime, host: &HostTracker) -> bool {
-    host.is_up || host.is_reporting(now)
+    host.is_up || host.is_reporting(now) && host.measured_at > host.status_since
 }
 
 /// Returns the verdict for the publisher's `decision`, or `None` while a host that can be reached
@@ -307,8 +308,9 @@ fn qualify_decision(
     let Verdict::Accepted { target } = decision else { return Some(decision) };
     let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
     let mut unconfirmed = exposures.iter().filter(|exposure| !exposure.is_confirmed);
+    let find_tracker = |name| hosts.get(&session.manifest.find_host(name)?);
     if unconfirmed
-        .any(|exposure| hosts.get(&exposure.host).is_some_and(|host| can_answer(now, host)))
+        .any(|exposure| find_tracker(exposure.name).is_some_and(|host| can_answer(now, host)))
     {
         return None;
     }

@@ -89,8 +89,7 @@ impl SessionLeader {
                 self.propose_changes([(host, MemberChange::Addresses(addresses))], outputs);
             }
             HostReport::FencesApplied(confirmation)
-                if (self.session.members.values())
-                    .any(|other| other.fence.awaits_confirmation(host, confirmation.revision)) =>
+                if self.session.awaits_confirmation(host, confirmation.revision) =>
             {
                 self.propose_changes([(host, MemberChange::FencesApplied(confirmation))], outputs);
             }

@@ -2,7 +2,7 @@
 
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
-use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
+use trackmesh_protocol::ids::{EditId, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
@@ -98,18 +98,11 @@ impl Session {
             return;
         }
         let edit = Edit { verdict, ..record.edit };
-        let exposures = match verdict {
-            Verdict::Indeterminate { target } => {
-                self.list_exposures(record.publisher, Incarnation(u32::MAX), target)
-            }
+        let exposed_hosts = match verdict {
+            Verdict::Indeterminate { target } => self.list_exposed_hosts(record.publisher, target),
             _ => Vec::new(),
         };
-        let names = exposures.iter().map(|exposure| &self.manifest.hosts[&exposure.host].name);
-        let record = EditRecord {
-            edit,
-            exposed_hosts: names.cloned().collect(),
-            ..EditRecord::clone(record)
-        };
+        let record = EditRecord { edit, exposed_hosts, ..EditRecord::clone(record) };
         self.edits.upsert(self.updated_at, record);
         match self.find_publisher(edit.track) {
             Some(host) => self.log_update(Audience::Host(host), SessionUpdate::EditChanged(edit)),

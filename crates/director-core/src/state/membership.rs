@@ -224,6 +224,7 @@ impl Session {
                 self.renew_publisher(update.host)
             }
             MemberChange::Addresses(_) | MemberChange::RenewPublisher { .. } => {}
+            MemberChange::PredecessorFenced(ended) => self.record_exit(update.host, *ended),
             MemberChange::FencesApplied(confirmation) => {
                 self.confirm_fences(update.host, *confirmation)
             }

@@ -173,6 +173,7 @@ impl Session {
         let cost = self.manifest.estimate_change_cost(operations);
         self.saved_requests.record_request(self.updated_at, cost);
         if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
+            self.record_removals(|host| !manifest.hosts.contains_key(&host));
             let members = Arc::make_mut(&mut self.members);
             for (_, member) in members.extract_if(.., |id, _| !manifest.hosts.contains_key(id)) {
                 self.removed_incarnation =

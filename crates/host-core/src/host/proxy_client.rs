@@ -202,17 +202,21 @@ impl Member {
     }
 }
 
-/// Returns the hosts that must change what they send because `current` has replaced `previous`.
+/// Returns the hosts that must change what they send or deliver because `current` has replaced `previous`.
 pub(super) fn find_concerned_hosts(previous: &Manifest, current: &Manifest) -> BTreeSet<HostId> {
     if previous.hosts.keys().any(|host| !current.hosts.contains_key(host)) {
         return current.hosts.keys().copied().collect();
     }
     let list_subscribers = |manifest: &Manifest, id| {
         let track = manifest.tracks.get(id).into_iter();
-        Vec::from_iter(track.flat_map(|track| track.subscriptions.keys().copied()))
+        BTreeSet::from_iter(track.flat_map(|track| track.subscriptions.keys().copied()))
     };
-    (previous.tracks.iter().chain(&current.tracks))
-        .filter(|(id, _)| list_subscribers(previous, *id) != list_subscribers(current, *id))
-        .map(|(_, track)| track.publisher)
-        .collect()
+    let mut hosts = BTreeSet::new();
+    for (id, track) in previous.tracks.iter().chain(&current.tracks) {
+        let [old, new] = [previous, current].map(|manifest| list_subscribers(manifest, id));
+        if old != new {
+            hosts.extend(old.symmetric_difference(&new).chain([&track.publisher]));
+        }
+    }
+    hosts
 }

@@ -210,7 +210,7 @@ impl Member {
             }
         }
         self.publisher.apply_manifest(&manifest);
-        self.relay.delivery.remove_ended_tracks(now, &manifest);
+        self.relay.delivery.apply_manifest(now, self.host, &self.manifest, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
         let bitrates_bps = (manifest.tracks.values())
             .filter(|track| track.subscriptions.contains_key(&self.host))

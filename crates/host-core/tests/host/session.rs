@@ -106,3 +106,24 @@ fn the_session_clock_is_withheld_after_a_gap_and_omits_a_jump_of_the_monotonic_c
         assert_eq!(timestamp.0 - start.0, expected_us);
     }
 }
+
+#[test]
+fn delivery_follows_the_applied_manifest_although_the_route_is_unchanged() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(3);
+    let (host, track) = (String::from("h1"), String::from("h0/camera"));
+    let subscribe = Operation::Subscribe {
+        host: host.clone(),
+        track: track.clone(),
+        priority: 0,
+        standby: false,
+    };
+    let operations = [subscribe.clone(), Operation::Unsubscribe { host, track }, subscribe];
+    for (operation, version) in operations.into_iter().zip(2..) {
+        let operations = [operation].into();
+        network.send_update(1, SessionUpdate::ManifestChanged { version, operations });
+        network.publish_frames(3);
+    }
+    assert_eq!(network.get_sequences(1), [0, 1, 2, 3, 4, 5, 9, 10, 11]);
+}

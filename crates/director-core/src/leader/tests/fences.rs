@@ -72,3 +72,51 @@ fn a_restart_of_the_replacement_keeps_the_fence_and_a_restart_of_the_subscriber_
     cluster.start_host(3);
     assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
 }
+
+#[test]
+fn a_host_that_is_removed_in_a_partition_stays_exposed_until_the_old_publisher_is_fenced() {
+    for is_removed_first in [true, false] {
+        let mut cluster = Cluster::new(3);
+        let old_resume = cluster.replica.create_resume(0);
+        [0, 2].into_iter().for_each(|index| cluster.crash_host(index));
+        for removes_host in [is_removed_first, !is_removed_first] {
+            if removes_host {
+                cluster
+                    .replica
+                    .change_manifest(serde_json::json!([{"op": "remove_host", "host": "h2"}]));
+            } else {
+                cluster.start_instance(0, InstanceId(1));
+            }
+        }
+        cluster.advance_ms(1000);
+        confirm_fences(&mut cluster, 1, None);
+        assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h2".to_owned()]));
+        assert!(cluster.replica.connect_host(&old_resume).is_err());
+        assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
+    }
+}
+
+#[test]
+fn a_removal_that_the_publisher_has_confirmed_does_not_affect_its_replacement() {
+    let mut cluster = Cluster::new(3);
+    cluster.crash_host(2);
+    cluster.replica.change_manifest(serde_json::json!([{"op": "remove_host", "host": "h2"}]));
+    confirm_fences(&mut cluster, 0, None);
+    cluster.start_instance(0, InstanceId(1));
+    confirm_fences(&mut cluster, 1, None);
+    assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
+}
+
+#[test]
+fn an_indeterminate_edit_names_a_subscriber_whose_replaced_process_may_be_with_the_publisher() {
+    let mut cluster = Cluster::new(5);
+    [0, 3].into_iter().for_each(|index| cluster.crash_host(index));
+    cluster.start_instance(3, InstanceId(1));
+    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    for _ in 0..400 {
+        (1..5).for_each(|index| confirm_fences(&mut cluster, index, None));
+    }
+    let record = cluster.replica.get_session().edits.get(edit.id).unwrap();
+    assert!(matches!(record.edit.verdict, Verdict::Indeterminate { .. }), "{record:?}");
+    assert_eq!(record.exposed_hosts, ["h3"]);
+}
