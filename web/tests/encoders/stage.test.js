@@ -20,7 +20,7 @@ const MASK = { type: "mask", x: 0, y: 0.5, width: 1, height: 0.5 };
 const CROP = { type: "crop", x: 0, y: 0, width: 1, height: 0.5 };
 const B_FRAME_OPTIONS = "-bf 3 -b_strategy 0 -sc_threshold 0 -rc-lookahead 0";
 const [COLUMN_COUNT, ROW_COUNT] = [16, 10];
-const MAX_BLACK_LUMA = 24;
+const MAX_BLACK_LEVEL = 24;
 
 function startEncoder(session, options) {
   const url = buildApiUrl(session.publisher, "/v1/ingest?video=camera");
@@ -31,18 +31,22 @@ function startEncoder(session, options) {
 /** Returns the `index` of each picture in presentation order, and whether its bottom `isBlack`. */
 function decodePictures(bytes, format) {
   const { stdout } = runTool(
-    `ffmpeg -v error -xerror -threads 1 -f ${format} -i - -fps_mode passthrough -pix_fmt gray
+    `ffmpeg -v error -xerror -threads 1 -f ${format} -i - -fps_mode passthrough -pix_fmt rgb24
     -s ${COLUMN_COUNT}x${ROW_COUNT} -sws_flags area -f rawvideo -`,
     bytes,
   );
   const size = COLUMN_COUNT * ROW_COUNT;
-  return Array.from({ length: stdout.length / size }, (_, position) => {
-    const luma = [...stdout.subarray(position * size, (position + 1) * size)];
-    const bits = luma.slice(COLUMN_COUNT, 2 * COLUMN_COUNT);
+  return Array.from({ length: stdout.length / size / 3 }, (_, position) => {
+    // Chromium's fake camera is green with almost no luma, so each color counts.
+    const levels = Array.from({ length: size }, (__, pixel) => {
+      const offset = 3 * (position * size + pixel);
+      return Math.max(...stdout.subarray(offset, offset + 3));
+    });
+    const bits = levels.slice(COLUMN_COUNT, 2 * COLUMN_COUNT);
     return {
       index: bits.reduce((sum, value, bit) => sum + (value > 128 ? 2 ** bit : 0), 0),
       // Scaling blurs the row next to the edge.
-      isBlack: Math.max(...luma.slice(size / 2 + COLUMN_COUNT)) <= MAX_BLACK_LUMA,
+      isBlack: Math.max(...levels.slice(size / 2 + COLUMN_COUNT)) <= MAX_BLACK_LEVEL,
     };
   });
 }
