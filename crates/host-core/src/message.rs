@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_protocol::codec;
-use trackmesh_protocol::ids::{Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
 use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -113,7 +113,7 @@ pub enum Signal {
     },
 }
 
-/// What the sender has observed of the receiving host, regardless of any stream.
+/// What the sender has observed of a host, regardless of any stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Observation {
     /// The source address of the receiver's datagrams.
@@ -121,6 +121,8 @@ pub enum Observation {
     /// To a restarted host: the greatest timestamp that the sender received from its earlier
     /// incarnations, on any track.
     Timestamp(Option<SessionTimestamp>),
+    /// The fast heartbeats of this third host have stopped.
+    Silence(HostId),
 }
 
 /// Finds or uses a path to the directors through other hosts.

@@ -250,6 +250,10 @@ impl Endpoint {
         self.find_connection(*self.link_indexes.get(&peer)?).map(Connection::get_status)
     }
 
+    pub fn iter_peers(&self) -> impl Iterator<Item = HostId> {
+        self.link_indexes.iter().map(|(host, _)| *host)
+    }
+
     /// Lists the peers whose datagrams come from an address that their `Peer` entry lacks.
     pub fn list_learned_addresses(&self) -> Vec<(HostId, SocketAddr)> {
         let find_address = |index: usize| self.links[index].as_ref()?.find_learned_address();

@@ -169,7 +169,7 @@ impl Member {
                 TransportEvent::PeerSuspected(peer) => {
                     outputs.events.push_trace(|| TraceEvent::PeerSuspected { peer });
                     let (mut links, relay, _) = self.split_media_path(outputs, now);
-                    relay.push_repairs(&mut links, peer);
+                    relay.handle_suspicion(&mut links, peer);
                 }
                 TransportEvent::PeerRecovered(peer)
                 | TransportEvent::LinkEstablished { peer, .. } => {

@@ -10,6 +10,7 @@ mod parity;
 mod position;
 mod repair;
 mod repetition;
+mod silence;
 mod stream;
 mod subtree;
 mod upstream;
@@ -26,10 +27,11 @@ use self::backlog::BacklogMonitor;
 pub(crate) use self::frame_window::CachedFrame;
 use self::offload::Offloader;
 use self::repair::RequestOutcome;
+use self::silence::{SilenceObservations, announce_silence};
 use self::stream::Stream;
 use crate::delivery::Delivery;
 use crate::links::Links;
-use crate::message::{PeerMessage, RepairRequest, Signal, decode_message};
+use crate::message::{Observation, PeerMessage, RepairRequest, Signal, decode_message};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,6 +50,7 @@ pub(crate) struct Relay {
     leaving: bool,
     backlog: BacklogMonitor,
     offloader: Offloader,
+    silences: SilenceObservations,
     next_maintenance_at: MonotonicTime,
     next_admission_at: MonotonicTime,
     next_advertisement_at: MonotonicTime,
@@ -62,6 +65,7 @@ impl Relay {
             leaving: false,
             backlog: BacklogMonitor::default(),
             offloader: Offloader::new(now),
+            silences: SilenceObservations::default(),
             next_maintenance_at: now,
             next_admission_at: now,
             next_advertisement_at: now,
@@ -110,7 +114,10 @@ impl Relay {
                 self.handle_signal(links, stream_id, signal, message)
             }
             PeerMessage::EditPage(page) => self.handle_edit_page(links, message.peer, page),
-            // `Member` handles them.
+            PeerMessage::Observation(Observation::Silence(host)) => {
+                self.silences.handle_observation(links, message.peer, host)
+            }
+            // `Member` handles the others.
             PeerMessage::Observation(_) | PeerMessage::Proxy(_) => {}
         }
     }
@@ -230,7 +237,8 @@ impl Relay {
     }
 
     /// The caller must then call `handle_link_change`, which admits the new leases.
-    pub fn push_repairs(&mut self, links: &mut Links, suspect: HostId) {
+    pub fn handle_suspicion(&mut self, links: &mut Links, suspect: HostId) {
+        announce_silence(links, suspect);
         if !self.leaving {
             self.streams.values_mut().for_each(|stream| stream.push_repairs(links, suspect));
         }

@@ -169,6 +169,13 @@ impl RoutePosition {
         self.route.nodes.iter().filter(|node| node.backup == Some(self.index)).map(|node| node.host)
     }
 
+    /// Returns the dormant children whose copy does not fit. They may have missed the route, which
+    /// they need to find another supplier.
+    pub fn iter_declined_dormant_hosts(&self) -> impl Iterator<Item = HostId> {
+        let declined = self.outputs.iter().filter(|output| output.declined && !output.sending);
+        declined.map(|output| output.host).filter(|host| self.is_dormant(*host))
+    }
+
     /// Returns the backups of this host's children that must detect its failure themselves.
     pub fn iter_distant_backups(&self, links: &Links) -> impl Iterator<Item = HostId> {
         let children =

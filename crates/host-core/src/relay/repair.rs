@@ -37,7 +37,7 @@ pub(super) enum RequestOutcome {
 }
 
 impl Stream {
-    /// Tells the protected hosts how far this host has received the stream.
+    /// Tells the protected hosts and the declined dormant children how far this host has received the stream.
     pub fn send_advertisements(&self, links: &mut Links) {
         let (Some(position), Some((frame, newest))) =
             (self.get_current_position(), self.window.get_newest_frame())
@@ -47,7 +47,7 @@ impl Stream {
         let signal =
             Signal::Advertisement { incarnation: self.incarnation, segment: newest.segment, frame };
         let body = encode_signal(self.id, &signal);
-        for host in position.iter_protected_hosts() {
+        for host in position.iter_protected_hosts().chain(position.iter_declined_dormant_hosts()) {
             if !links.is_absent(host) {
                 links.send_advertisement(host, newest.captured_at, &body);
             }

@@ -48,3 +48,20 @@ fn a_dormant_relay_node_gets_the_stream_only_while_its_child_is_present() {
     let sequences = network.get_sequences(2);
     assert!(sequences.ends_with(&Vec::from_iter(150..180)), "sequences={sequences:?}");
 }
+
+/// Each uplink carries two copies, so only a sibling can supply the host that missed the route.
+#[test]
+fn a_declined_dormant_child_learns_the_route_and_finds_another_supplier() {
+    let mut network = Network::with_uplink(4, 4_000_000);
+    network.isolate_hosts(&[3]);
+    let nodes = [(1, 0, None), (2, 0, None), (3, 0, None)];
+    let route = Route { dormant_count: 1, ..Route::clone(&network.build_route(0, &nodes)) };
+    send_route(&mut network, route);
+    network.publish_frames(45);
+    network.isolate_hosts(&[]);
+    network.publish_frames(75);
+    network.advance_time(500);
+    network.assert_all_delivered(&[1, 2]);
+    let sequences = network.get_sequences(3);
+    assert!(sequences.ends_with(&Vec::from_iter(90..120)), "sequences={sequences:?}");
+}

@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use trackmesh_host_core::message::*;
-use trackmesh_protocol::ids::{Incarnation, StreamId, TrackId};
+use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
@@ -33,6 +33,7 @@ fn observations_round_trip() {
         Observation::Address("[::1]:4000".parse().unwrap()),
         Observation::Timestamp(Some(SessionTimestamp(u64::MAX))),
         Observation::Timestamp(None),
+        Observation::Silence(HostId(u32::MAX)),
     ] {
         let decoded = decode_message(&encode_observation(observation));
         assert_eq!(decoded, Some(PeerMessage::Observation(observation)));

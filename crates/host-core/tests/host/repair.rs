@@ -1,5 +1,5 @@
 use trackmesh_host_core::HostEvent;
-use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::control::{HostReport, SessionUpdate};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::StreamId;
 use trackmesh_protocol::manifest::TrackKind;
@@ -431,5 +431,23 @@ fn a_publisher_declines_a_lag_repair_only_while_its_queue_is_long() {
         assert!(network.get_counters(3).repair_requests > 0, "frame_bytes={frame_bytes}");
         let has_declined = network.get_counters(0).declined_outputs > 0;
         assert_eq!(has_declined, expects_decline, "frame_bytes={frame_bytes}");
+    }
+}
+
+/// Only hosts 1 to 3 receive media from host 0. The other links to it time out after 450 ms or more.
+#[test]
+fn peers_without_media_from_a_failed_host_report_it_within_300_ms() {
+    let mut network = Network::new(7);
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 0, None)]);
+    network.publish_frames(30);
+    network.isolate_hosts(&[0]);
+    network.advance_time(300);
+    let failed_host = network.get_host_id(0);
+    for (index, host) in network.hosts.iter().enumerate().skip(1) {
+        let link = host.reports.iter().rev().find_map(|report| match report {
+            HostReport::Measurement(measurement) => Some(measurement.links[&failed_host]),
+            _ => None,
+        });
+        assert!(!link.unwrap().reachable, "index={index}");
     }
 }
