@@ -189,6 +189,11 @@ pub enum Event {
         command: u32,
         hosts: Box<[HostIndex]>,
     },
+    /// With `PlanObserved`: the inactive subscriptions for which the plan has no spare uplink.
+    DormantShortfallsObserved {
+        session: SessionIndex,
+        subscriptions: Box<[Subscription]>,
+    },
 }
 
 /// In pixels.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::changes::{ChangeHistory, Lifetime, UnresolvedEffects};
 use crate::criteria::{Criteria, Recovery};
-use crate::event::{Event, FaultScope, PlanObservation, SessionIndex, Subscription};
+use crate::event::{Event, FaultScope, MediaKind, PlanObservation, SessionIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, MILLISECOND_US, RECOVERY_US, SECOND_US};
 use crate::propagation::Propagation;
 use crate::run::Run;
@@ -73,6 +73,13 @@ pub fn compute_expectations(
     let mut all_shed_periods = collect_periods(run, |plan| &plan.shed);
     let mut all_staged_periods = collect_periods(run, |plan| &plan.staged);
     let mut all_unprotected_periods = collect_periods(run, |plan| &plan.unprotected);
+    let mut all_shortfall_periods =
+        collect_listed_periods(run.events().filter_map(|(time_us, event)| match event {
+            Event::DormantShortfallsObserved { session, subscriptions } => {
+                Some((time_us, *session, &**subscriptions))
+            }
+            _ => None,
+        }));
     let recovery = criteria.recovery.filter(|recovery| recovery.exclude_fault_period);
     let fault_period = recovery.map(|recovery| recovery.compute_fault_period(run));
     let all_lifetimes = changes.compute_lifetimes(UnresolvedEffects::All);
@@ -114,6 +121,15 @@ pub fn compute_expectations(
             exclusions,
             windows: Vec::new(),
         };
+        if criteria.recovery.is_some_and(|recovery| recovery.allow_shedding)
+            && run.get_track_declaration(subscription.track).kind == MediaKind::Video
+        {
+            let shortfalls = all_shortfall_periods.remove(&subscription).unwrap_or_default();
+            let grace_us = criteria.subscription_grace_us();
+            expectation
+                .exclusions
+                .extend(shortfalls.iter().map(|period| period.extend(0, grace_us)));
+        }
         if let Some(recovery) = criteria.recovery {
             expectation.exclude_planning_waits(run, criteria, recovery);
         }
@@ -189,11 +205,20 @@ fn collect_periods(
     run: &Run,
     select_list: fn(&PlanObservation) -> &[Subscription],
 ) -> BTreeMap<Subscription, Vec<Interval>> {
+    collect_listed_periods(
+        run.plans().map(|(time_us, plan)| (time_us, plan.session, select_list(plan))),
+    )
+}
+
+/// Each of `lists` replaces the previous one of its session at its time.
+fn collect_listed_periods<'a>(
+    lists: impl Iterator<Item = (i64, SessionIndex, &'a [Subscription])>,
+) -> BTreeMap<Subscription, Vec<Interval>> {
     let mut periods = BTreeMap::<_, Vec<Interval>>::new();
     let mut listed_by_session = BTreeMap::<SessionIndex, BTreeSet<Subscription>>::new();
-    for (time_us, plan) in run.plans() {
-        let current: BTreeSet<_> = select_list(plan).iter().copied().collect();
-        let previous = listed_by_session.entry(plan.session).or_default();
+    for (time_us, session, list) in lists {
+        let current: BTreeSet<_> = list.iter().copied().collect();
+        let previous = listed_by_session.entry(session).or_default();
         for subscription in current.symmetric_difference(previous) {
             let periods = periods.entry(*subscription).or_default();
             match periods.last_mut() {

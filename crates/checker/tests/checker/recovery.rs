@@ -180,3 +180,23 @@ fn a_route_that_was_never_withdrawn_must_continue_through_a_director_outage() {
     run.remove_deliveries(LEAF_VIDEO, 3280..8000);
     run.assert_violates(Rule::P5, "froze for 4000 ms");
 }
+
+#[test]
+fn a_dormant_shortfall_excludes_only_video_and_only_if_shedding_is_allowed() {
+    for (subscription, allow_shedding, is_excluded) in
+        [(LEAF_VIDEO, true, true), (LEAF_VIDEO, false, false), (LEAF_AUDIO, true, false)]
+    {
+        let mut run = build_recovering_run();
+        run.criteria.recovery.as_mut().unwrap().allow_shedding = allow_shedding;
+        for (time_ms, subscriptions) in [(9000, vec![subscription]), (10_000, vec![])] {
+            let subscriptions = subscriptions.into();
+            run.add_event(time_ms, Event::DormantShortfallsObserved { session: 0, subscriptions });
+        }
+        run.remove_deliveries(subscription, 9000..10_000);
+        if is_excluded {
+            run.assert_passes();
+        } else {
+            run.assert_violates(Rule::Recovery, "froze for 1000 ms");
+        }
+    }
+}

@@ -82,8 +82,7 @@ pub fn generate_schedule(seed: u64) -> String {
     let demand_ratio = random.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
     let has_edit_list = class != ScheduleClass::Restore && random.random_bool(0.12);
     let start_ms = if has_edit_list && random.random_bool(0.2) { LONG_EDIT_LIST_MS } else { 0 };
-    let (faults, end_ms) = FaultGenerator::new(random, replica_count, start_ms)
-        .draw_faults(class, demand_ratio > REFERENCE_DEMAND_RATIO);
+    let (faults, end_ms) = FaultGenerator::new(random, replica_count, start_ms).draw_faults(class);
     let scenario = json!({
         "warm_up": "1s",
         "duration": format_duration(start_ms + end_ms.max(FAULT_PERIOD_MS / 2) + RECOVERY_MS + OBSERVATION_MS),

@@ -11,6 +11,7 @@ use trackmesh_checker::{
 };
 use trackmesh_client::DirectorClient;
 use trackmesh_protocol::api::{DegradedSubscription, PlanView, RouteView};
+use trackmesh_protocol::plan::DegradationCause;
 
 use super::Playback;
 use super::poll_schedule::PollSchedule;
@@ -68,6 +69,11 @@ pub(crate) async fn observe_plan(
         let observation =
             PlanObservation { routes: vec![], ..describe_plan(&playback.workload, session, &plan) };
         playback.recorder.record_event(Event::PlanObserved(Box::new(observation)));
+        playback.recorder.record_event(describe_dormant_shortfalls(
+            &playback.workload,
+            session,
+            &plan,
+        ));
         *playback.plans[session as usize].lock() = Some(plan);
     }
 }
@@ -117,6 +123,19 @@ pub(crate) fn describe_plan(
             .filter(|host| !children.contains(host))
             .collect(),
     }
+}
+
+pub(crate) fn describe_dormant_shortfalls(
+    workload: &Workload,
+    session: SessionIndex,
+    plan: &PlanView,
+) -> Event {
+    let subscriptions = (plan.degradations.inactive.iter())
+        .filter(|entry| entry.cause == DegradationCause::UplinkCapacity)
+        .filter_map(|entry| {
+            workload.sessions[session as usize].find_subscription(&entry.host, &entry.track)
+        });
+    Event::DormantShortfallsObserved { session, subscriptions: subscriptions.collect() }
 }
 
 fn describe_route(session: &Session, route: &RouteView) -> Option<ObservedRoute> {

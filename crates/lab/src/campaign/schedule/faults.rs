@@ -46,17 +46,11 @@ impl<'a> FaultGenerator<'a> {
     }
 
     /// Returns the faults, and the time in milliseconds at which the last one ends.
-    pub fn draw_faults(mut self, class: ScheduleClass, is_overloaded: bool) -> (Vec<Value>, u64) {
+    pub fn draw_faults(mut self, class: ScheduleClass) -> (Vec<Value>, u64) {
         match class {
             ScheduleClass::SingleFailure => {
                 self.draw_single_failure();
-                // In overload, a plan gives a failed host's capacity away, and only a later plan
-                // returns it. See journal/fault-campaign.md.
-                self.draw_independent_director_fault(if is_overloaded {
-                    MIN_FAILURE_START_MS
-                } else {
-                    3500
-                });
+                self.draw_independent_director_fault();
                 self.draw_control_link_faults();
             }
             ScheduleClass::GroupPartition => self.draw_group_partition(),
@@ -90,8 +84,8 @@ impl<'a> FaultGenerator<'a> {
     }
 
     /// The times of the fault do not depend on those of any other one.
-    fn draw_independent_director_fault(&mut self, max_start_ms: u64) {
-        let start_ms = self.random.random_range(0..max_start_ms);
+    fn draw_independent_director_fault(&mut self) {
+        let start_ms = self.random.random_range(0..3500);
         match self.random.random_range(0..10) {
             0..6 => {
                 let outage = json!({ "kind": self.random.choose_value(&OUTAGE_KINDS), "victim": "all_replicas" });
