@@ -113,6 +113,37 @@ The table counts planner histories of 6 to 12 hosts that began without a degrada
 The first guess for the last six was a move that the search missed. The two that were traced had been preempted by audio.
 Without the wait, one of about 3,600 random histories never settled: each run preempted the subscriptions that the previous one had resumed.
 
+Resumption could also give a reserve to a new subscription: by moving one that the same run had admitted, or by moving a child back to
+a parent whose copy a new one had taken. The validator then rejected every plan of the session. Of 3,000 histories near capacity, 39 had
+a rejection; 6 after forbidding the first move, and 0 of 6,000 after forbidding both.
+
+## The return without directors
+
+Four campaign schedules froze until the directors returned. They had two causes:
+
+| Cause | Change |
+|---|---|
+| The parent had no spare uplink, and the child had missed the route, so it could ask nobody else | The parent advertises the stream to a dormant child that it declines |
+| The subscription had been shed before the failure, and `inactive` hid that | It has the cause `uplink_capacity`, as does one whose dormant path lacks spare uplink |
+
+The checker excuses only video with that cause, and only where it allows shedding. The report is conservative: a lease may still
+find spare uplink at another member. Choosing dormant parents by spare uplink was not built, because a suspect publisher adopts no route.
+
+## Votes from idle links
+
+The time to restore protection in `relay-failure` had two modes, near 250 and 550 ms, and its median over 20 seeds moved between them:
+277 ms in 0.1.3, 310 ms with dormant routes and 543 ms after later changes. The guess was the new pacing of reports. The traces showed
+instead that 17 to 22 of the 39 neighbors had fast heartbeats from the victim and reported within 330 ms. The others reported after
+475 to 830 ms. So the mode depended on whether the plan gave the victim 20 receivers.
+
+| Option | Protection restore | `loss-bursts`, 56 seeds: mean missed frames; mean longest freeze |
+|---|---|---|
+| Wait for the idle links | 543 ms | 6; 118 ms |
+| Each receiver asks three peers to probe | 257 to 303 ms, on four slow seeds | 11; 201 ms, because probes meet loss bursts |
+| Each receiver tells all peers, which probe after three such messages (chosen) | Median 247 ms, maximum 303 ms | 4; 74 ms |
+
+Counting only the receivers' votes was rejected by reasoning: the other hosts would vote the same host up again.
+
 ## A wrong guess
 
 Retirement first waited 200 ms to share planner runs, unless the plan listed a degraded subscription.

@@ -85,7 +85,9 @@ impl<'a> FaultGenerator<'a> {
 
     /// The times of the fault do not depend on those of any other one.
     fn draw_independent_director_fault(&mut self) {
-        let start_ms = self.random.random_range(0..3500);
+        // A fault that precedes the failure tests repair without directors.
+        let max_start_ms = if self.random.random_bool(0.3) { MIN_FAILURE_START_MS } else { 3500 };
+        let start_ms = self.random.random_range(0..max_start_ms);
         match self.random.random_range(0..10) {
             0..6 => {
                 let outage = json!({ "kind": self.random.choose_value(&OUTAGE_KINDS), "victim": "all_replicas" });
