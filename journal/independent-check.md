@@ -387,3 +387,81 @@ Three ran at a time, on 5 or 6 cores each. **All six passed, without a client st
 Reading the commit showed no risk to P1 or P7. The cancelled read writes nothing, a timeout never makes a replica ready, and the floor is unchanged.
 The timeout also covers applying the log up to the read index, and each attempt gets a new index. So a restarted follower that stays
 1 to 3 s behind under continuous writes now remains unready, although it votes. No run set up that case.
+
+## Partition check
+
+This is the work of a model that wrote none of the product. It read the promises and the manual, not the product's code or the other checks.
+
+**Problem.** The first check has no partitions, no separate control links, no restores and no long edit lists, and 0.1.3 passed it with
+wrong answers in each. `web/tests/partitions` records a second client's requests and frames while those faults happen.
+[guarantees.md](../docs/guarantees.md#partition-check) has the command.
+
+The show has six performers, one of them private, a relay node and three replicas, each in its own network namespace. Every performer subscribes to
+the video and audio of all others. Two uplinks are too slow for five copies, so hosts relay. Throughout, two writers save changes,
+each track is hidden and cleared about once a second, and every host's and replica's manifest is read every 150 ms.
+
+| Promise | Check | Holds under any load |
+|---|---|---|
+| P1: a version has one content, with exactly the saved changes up to it | `checkManifestContents` | yes |
+| P1, P7: linearizable replicas; no host reverts, across restarts, restores and rollbacks | `checkVersions` | yes |
+| P1: a replica without a majority neither saves nor reads | `checkMinorities` | yes |
+| P1, P4: one idempotency key has one result | `checkRetries` | yes |
+| P2: intact, in order, once, gaps flagged, reported delay at most 400 ms | `checkFrameOrder` | yes |
+| P2: at most 500 ms from the encoder to the player | `checkFrameAges` | no |
+| P3, P5: no freeze over 2 s; no lost frame under 2,600 scheduled edits and 50 a second | `checkFreezes` | no |
+| P4: exactly the edits in force, except at the `exposed_hosts`; no payload under `blank` or `mute` | `checkEditedFrames` | yes |
+| P4: no limit refuses scheduled edits, `blank` or `mute`; edits are accepted through peers | the steps | yes |
+| P5, P8: changes, removals, fences and edits arrive through peers, over up to four hops; a returning host resumes without directors | `checkWaits` | within 20 s; within 2 s is a time check |
+| P6, with the director connection; P8: a private host exchanges packets only with the relay node and the replicas | `checkTraffic`, from nftables counters | yes |
+| P8: no frame that was captured after its host had applied the unsubscription | `checkRecipients` | yes |
+| Only replaced and removed processes exit | `checkExits` | yes |
+
+Not checked: masked pixels, forged or replayed control messages, delay and loss on links, clock faults, renditions, a single empty disk, edits made after a backup, and the edits of a removed track.
+Replicas are not required to be linearizable between a rollback of all disks and the new epoch. A frame's age is not checked across a pause of its subscriber.
+
+**The checks fail on 0.1.3.** Each step ran alone on 46bd78b, with seed 1 unless stated.
+
+| Step | Wrong result |
+|---|---|
+| `healOnlyMediaLinks`, seeds 2 to 4 | 490 to 1,716 frames lack an `indeterminate` blank or mute; media does not resume |
+| `replacePartitionedPublisher` | 434 frames lack an edit in force, the first an `accepted` one; the old process is never fenced |
+| `removePartitionedSubscriber` | 14 frames lack an `accepted` blank |
+| `removeWithoutControlLinks` | The removed and the unsubscribed host keep receiving; the blank stays `pending` |
+| `controlOverSeveralHops` | No change arrives; the blank is refused |
+| `pauseBeforeOutage`, `cutBeforeOutage` | The host stays frozen until the directors return |
+| `retryAcrossPausedReplica` | One key is refused and saved |
+| `restoreBackup`, `rollBackDisks` | One version names two manifests; after the restore, hosts go from version 9 to 7 |
+| `floodEdits` | 1,747 edits are refused for a limit, the blank stays `pending`, and the track freezes for good |
+
+`partitionWithLeader`, `pauseDuringOutage`, `cutDuringOutage` and `restartWithPendingEdit` pass on 0.1.3, and so did `unsubscribeBeforeOutage`, which races with the planner.
+It has no fault that `checkFrameOrder`, `checkMinorities`,
+`checkTraffic` or `checkExits` would find, so for these only the minimum counts of judged cases show that they ran.
+
+**Faults that it found after the first fixes.**
+
+| Step | Promise | Result | State |
+|---|---|---|---|
+| `removePartitionedSubscriber` | P4 | A blank is `accepted` while a removed host delivers the unblanked frames of the replaced publisher | Fixed by d5bd15a |
+| `replacePartitionedPublisher` | P4 | `exposed_hosts` omits a host whose replaced process still subscribes, and delivers unmuted audio | Fixed by d5bd15a |
+| `unsubscribeBeforeOutage` | P8 | A host delivers a track that its own manifest no longer subscribes to, until the next plan | Fixed by d5bd15a |
+| `removePartitionedPublisher` | P4 | The publisher's removal makes a pending blank `indeterminate` without naming the subscriber that still delivers its frames | **Open** |
+| `cutWithEditBeforeOutage` | P5 | After an edit became `indeterminate` during its cut, a host publishes nothing until the directors return | **Open**; the manual excuses it |
+| `rollBackDisksWithoutHosts` | P1 | Versions are issued twice if no host can reveal a rollback | **Open**; the manual excuses it |
+
+The three open steps fail, and are not in the default run. `combineFaults` can draw the first. The product also lets an edit be `accepted` while two replaced
+processes deliver to each other; the check would report that, but no run drew it.
+
+**Results on 3d9e1b0**, a development build, with a load average of 30 to 60 on 32 cores. Before the fixes, 14 seeds of `combineFaults` ran,
+and a track carried 10,000 scheduled masks without a lost frame.
+
+| Run | Stalls | Right answers | Time checks |
+|---|---:|---|---|
+| Default, on 2 cores, in 105 s: 74,885 frames, 4,005 edits, 329 changes | 469 | passed | inconclusive: 17 frames of up to 632 ms; longest freeze 1.4 s |
+| The three fixed steps, seed 2, 5 rounds | 112 | passed | inconclusive: 3 frames |
+| `combineFaults`, seed 21, 16 rounds | 125 | passed | passed |
+| `combineFaults`, seed 42, 20 rounds | 149 | **failed**: the removed publisher above | passed |
+
+**Corrections of the check.** It first required the plan's `manifest_version` to follow a change of only a layout, which nothing promises.
+And it reported an `indeterminate` next-frame `clear` that a partitioned publisher applied 1.3 s before the verdict's target, but after the request.
+Only the hosts in `exposed_hosts` may now show such an edit from the time of its request. It required a `clear` to take effect after its track had been removed.
+A frame with a reported delay of 382 ms reached the client after 503 ms without a stall of 100 ms, so stalls now count from 50 ms.
