@@ -451,12 +451,13 @@ It has no fault that `checkFrameOrder`, `checkMinorities`,
 The three open steps fail, and are not in the default run. `combineFaults` can draw the first. The product also lets an edit be `accepted` while two replaced
 processes deliver to each other; the check would report that, but no run drew it.
 
-**Results on 3d9e1b0**, a development build, with a load average of 30 to 60 on 32 cores. Before the fixes, 14 seeds of `combineFaults` ran,
+**Results on 3d9e1b0**, a development build, with a load average of 30 to 60 on 32 cores. Before the fixes, 15 seeds of `combineFaults` ran,
 and a track carried 10,000 scheduled masks without a lost frame.
 
 | Run | Stalls | Right answers | Time checks |
 |---|---:|---|---|
 | Default, on 2 cores, in 105 s: 74,885 frames, 4,005 edits, 329 changes | 469 | passed | inconclusive: 17 frames of up to 632 ms; longest freeze 1.4 s |
+| Default steps, seeds 8 and 9, on all cores, in about 90 s each | 242, 231 | passed | passed |
 | The three fixed steps, seed 2, 5 rounds | 112 | passed | inconclusive: 3 frames |
 | `combineFaults`, seed 21, 16 rounds | 125 | passed | passed |
 | `combineFaults`, seed 42, 20 rounds | 149 | **failed**: the removed publisher above | passed |
