@@ -118,7 +118,10 @@ impl Publisher {
             host: host.clone(),
             stream,
             keyframe_requests,
-            annotations: Mutex::default(),
+            annotations: Mutex::new(FrameAnnotations {
+                starts_connection: true,
+                ..Default::default()
+            }),
             backlog: None,
             protocol: String::new(),
         })
@@ -178,9 +181,11 @@ impl Publisher {
                 &payload,
                 &annotations,
             )?;
-            Ok(receipt)
+            Ok::<_, HostError>(receipt)
         });
-        result.await?
+        let receipt = result.await??;
+        self.annotations.lock().starts_connection = false;
+        Ok(receipt)
     }
 
     /// Waits until a subscriber needs a keyframe. Fails when the publisher is replaced or the

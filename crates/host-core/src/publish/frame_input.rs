@@ -12,7 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::edit_ledger::{EditLedger, compute_min_timestamp};
 use super::frame_output::SendContext;
 use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
-use super::source_gate::PayloadKind;
+use super::source_gate::{PayloadKind, StreamFormat};
 use super::stage_output::SourcePosition;
 use super::track::PublishedTrack;
 use super::{PublishError, PublishReceipt, SubmittedFrame, compute_oldest_timestamp};
@@ -46,6 +46,9 @@ impl PublishedTrack {
             stream.stop_stage_output();
         }
         stream.last_input_at = Some(now);
+        if submitted.annotations.starts_connection && stream.gate.format == StreamFormat::Opaque {
+            stream.gate = Default::default();
+        }
         let kind = match self.descriptor.kind {
             TrackKind::Video => {
                 stream.gate.classify_payload(submitted.payload, submitted.metadata.keyframe)
@@ -94,7 +97,7 @@ impl PublishedTrack {
             self.streams[index].last_input_at.is_some_and(|time| now - time < ENCODER_TIMEOUT)
         };
         (1..=self.descriptor.renditions.len()).contains(&index)
-            && self.streams[0].gate.is_h264
+            && self.streams[0].gate.format == StreamFormat::H264
             && has_encoder(0)
             && !has_encoder(index)
     }

@@ -59,6 +59,8 @@ pub struct PublishReceipt {
 pub struct FrameAnnotations {
     /// The source has lost or withheld a frame since its previous one, so this one gets `gap`.
     pub follows_loss: bool,
+    /// No earlier frame of this source was published, so its format may be another.
+    pub starts_connection: bool,
     /// Is sent in place of a payload that an edit removes, and must reveal only its format.
     pub format: Bytes,
     /// The frame may have waited this long to be read. That counts as its age, unless it has a

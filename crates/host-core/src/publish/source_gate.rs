@@ -13,6 +13,7 @@ const START_CODE: [u8; 3] = [0, 0, 1];
 const UNIT_TYPE_MASK: u8 = 0x9f;
 const FIRST_SLICE_TYPE: u8 = 1;
 const IDR_SLICE_TYPE: u8 = 5;
+const PARAMETER_SET_TYPES: [u8; 2] = [7, 8];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PayloadKind {
@@ -23,28 +24,52 @@ pub(super) enum PayloadKind {
     Dependent,
 }
 
+/// What the earlier frames of an encoder have shown. It decides the frames that are ambiguous.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum StreamFormat {
+    #[default]
+    Unknown,
+    /// Holds until a frame with an SPS and a PPS, because a big-endian counter at the start of a
+    /// payload can look like a start code.
+    Opaque,
+    /// Holds until an opaque keyframe, so that a damaged frame is not opaque.
+    H264,
+}
+
 #[derive(Default)]
 pub(super) struct SourceGate {
     /// The timestamp of the latest IDR picture, while no edit has touched its group.
     unedited_since: Option<SessionTimestamp>,
     /// The greatest timestamp since the latest IDR picture.
     pub newest_timestamp: Option<SessionTimestamp>,
-    /// Holds from an IDR picture to an opaque keyframe, so that a damaged frame is not opaque.
-    pub is_h264: bool,
+    pub format: StreamFormat,
 }
 
 impl SourceGate {
     pub fn classify_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
         if !is_annex_b(payload) {
-            self.is_h264 &= !keyframe;
-            return if self.is_h264 { PayloadKind::Dependent } else { PayloadKind::Opaque };
+            if self.format == StreamFormat::H264 && !keyframe {
+                return PayloadKind::Dependent;
+            }
+            self.format = StreamFormat::Opaque;
+            return PayloadKind::Opaque;
         }
         let headers = payload.windows(4).filter(|bytes| bytes.starts_with(&START_CODE));
-        let mut unit_types = headers.map(|bytes| bytes[3] & UNIT_TYPE_MASK);
-        let slice_type = unit_types.find(|it| (FIRST_SLICE_TYPE..=IDR_SLICE_TYPE).contains(it));
-        let is_idr = slice_type == Some(IDR_SLICE_TYPE);
-        self.is_h264 |= is_idr;
-        if is_idr { PayloadKind::Idr } else { PayloadKind::Dependent }
+        let mut has_sets = [false; 2];
+        let slice_type = headers.map(|bytes| bytes[3] & UNIT_TYPE_MASK).find(|unit_type| {
+            for (has_set, set_type) in has_sets.iter_mut().zip(PARAMETER_SET_TYPES) {
+                *has_set |= *unit_type == set_type;
+            }
+            (FIRST_SLICE_TYPE..=IDR_SLICE_TYPE).contains(unit_type)
+        });
+        if self.format == StreamFormat::Opaque {
+            if has_sets.contains(&false) {
+                return PayloadKind::Opaque;
+            }
+            self.close();
+        }
+        self.format = StreamFormat::H264;
+        if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
     }
 
     /// Returns whether the frame may pass, if it is H.264.

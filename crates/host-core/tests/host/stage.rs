@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use trackmesh_host_core::{DeliveredFrame, HostEvent, PublishError, StageError};
+use trackmesh_host_core::{DeliveredFrame, FrameAnnotations, HostEvent, PublishError, StageError};
 use trackmesh_protocol::control::{HostReport, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::PublishMetadata;
@@ -315,4 +315,24 @@ fn a_stage_that_keeps_failing_or_lagging_offers_no_rendition_and_is_reported() {
             [const { Some(EncoderState::Sending) }; 2]
         );
     }
+}
+
+#[test]
+fn opaque_payloads_that_resemble_h264_pass_under_a_mask_until_a_new_source_connects() {
+    let mut show = Show::start(false);
+    show.schedule_edit(MASK, 0, 1000);
+    let network = &mut show.network;
+    let payloads = Vec::from_iter((250..300_u32).map(u32::to_be_bytes));
+    for payload in &payloads {
+        network.publish_frame(None, payload[3] % 5 == 0, payload).unwrap();
+        network.advance_time(INTERVAL_MS);
+    }
+    let annotations = FrameAnnotations { starts_connection: true, ..Default::default() };
+    let (now, metadata) = (network.now, PublishMetadata::default());
+    let core = &mut network.hosts[0].core;
+    let result =
+        core.publish_annotated_frame(now, "camera", None, metadata, &[0, 0, 1, 0x41], &annotations);
+    assert_eq!(result, Err(PublishError::StageUnavailable(StageError::AwaitingKeyframe)));
+    network.advance_time(100);
+    assert_eq!(Vec::from_iter(network.hosts[1].frames.iter().map(|it| &it.payload[..])), payloads);
 }
