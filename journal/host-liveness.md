@@ -144,6 +144,21 @@ instead that 17 to 22 of the 39 neighbors had fast heartbeats from the victim an
 
 Counting only the receivers' votes was rejected by reasoning: the other hosts would vote the same host up again.
 
+## A cascade of false verdicts
+
+When all 16 uplinks stall for 10% of the time, seven hosts went down within 0.3 s. The plan moved their relay duties to the others, while
+their dormant copies kept flowing. Now, for 3 s after a status change, a vote needs an outage of 300 ms. A second real failure in that
+period is replanned that much later. The scenario is that of `repair_does_not_overload_stalling_uplinks`:
+
+| Version, seeds | Mean missed frames | Longest freeze: median; maximum |
+|---|---|---|
+| Undamped, 1 to 12 | 1,077 | 1,517; 2,433 ms |
+| Damped, 1 to 12 | 755 | 1,033; 3,100 ms |
+| 0.1.3, 13 to 24 | 2,096 | 1,317; 3,533 ms |
+| Damped, 13 to 24 | 766 | 1,500; 2,000 ms |
+
+500 ms instead of 300 ms gave identical runs. The 3,100 ms had no dormant node: frames arrived near their deadline through stalling relays, on changing routes.
+
 ## A wrong guess
 
 Retirement first waited 200 ms to share planner runs, unless the plan listed a degraded subscription.

@@ -94,6 +94,15 @@ impl HostTracker {
         self.get_fresh_link(now, peer).is_some_and(|link| link.reachable)
     }
 
+    /// Returns when this host first reported its current outage of the link to `peer`.
+    pub fn get_outage_start(&self, peer: HostId) -> Option<MonotonicTime> {
+        self.link_outages.get(&peer).copied()
+    }
+
+    pub fn iter_outage_starts(&self) -> impl Iterator<Item = MonotonicTime> {
+        self.link_outages.values().copied()
+    }
+
     pub fn record_measurement(&mut self, now: MonotonicTime, measurement: HostMeasurement) {
         if !self.is_reporting(now) {
             self.reporting_since = now;

@@ -14,6 +14,26 @@ use crate::Session;
 /// The time for which one host must have been reporting before the absence of other hosts'
 /// reports is evidence. Hosts reconnect within it after a director outage.
 const RECONNECT_PERIOD: Duration = Duration::from_secs(3);
+/// For this long after a change of any host's status, a vote needs an outage of `MIN_DAMPED_OUTAGE`.
+/// Each false verdict moves load to the other hosts, whose stalls then cause the next.
+const DAMPING_PERIOD: Duration = Duration::from_secs(3);
+const MIN_DAMPED_OUTAGE: Duration = Duration::from_millis(300);
+
+/// Returns how long a link outage must have lasted to count as a vote against a host that is up.
+fn get_min_outage(now: MonotonicTime, hosts: &HostTrackers) -> Duration {
+    let has_recent_change = hosts.values().any(|host| {
+        host.status_since > host.tracked_since && now < host.status_since + DAMPING_PERIOD
+    });
+    if has_recent_change { MIN_DAMPED_OUTAGE } else { Duration::ZERO }
+}
+
+/// Returns the next time at which a reported outage starts to count as a vote.
+pub(super) fn find_next_vote_time(now: MonotonicTime, hosts: &HostTrackers) -> MonotonicTime {
+    let min_outage = get_min_outage(now, hosts);
+    let starts = hosts.values().flat_map(HostTracker::iter_outage_starts);
+    let vote_times = starts.map(|start| start + min_outage).filter(|time| *time > now);
+    vote_times.min().unwrap_or(MonotonicTime::MAX)
+}
 
 /// Returns the hosts whose status should change, each with whether it is now up.
 ///
@@ -34,8 +54,15 @@ pub(super) fn find_status_changes(
         .any(|host| host.is_reporting(now) && host.reporting_since + RECONNECT_PERIOD <= now);
     let relays = session.manifest.hosts.iter().filter(|(_, host)| host.role == HostRole::Relay);
     let relays = relays.map(|(id, _)| *id).collect();
-    let mut evaluation =
-        Evaluation { now, session, hosts, relays, has_complete_view, changes: BTreeMap::new() };
+    let mut evaluation = Evaluation {
+        now,
+        session,
+        hosts,
+        relays,
+        has_complete_view,
+        min_outage: get_min_outage(now, hosts),
+        changes: BTreeMap::new(),
+    };
     while let Some(host) = evaluation.find_next_change() {
         evaluation.changes.insert(host, !hosts[&host].is_up);
     }
@@ -53,6 +80,7 @@ struct Evaluation<'a> {
     hosts: &'a HostTrackers,
     relays: Vec<HostId>,
     has_complete_view: bool,
+    min_outage: Duration,
     changes: BTreeMap<HostId, bool>,
 }
 
@@ -61,7 +89,7 @@ struct Evaluation<'a> {
 struct VoteCount {
     reachable: usize,
     unreachable: usize,
-    /// Neighbors whose report is still expected.
+    /// Neighbors whose report is still expected, or whose outage is still too short.
     outstanding: usize,
     /// Whether the host is a performer that a relay node reaches. That one link can carry all its
     /// media, for example after its UDP was blocked.
@@ -125,6 +153,14 @@ impl Evaluation<'_> {
                     votes.reachable += 1;
                     votes.has_relay_link |=
                         self.relays.contains(id) && !self.relays.contains(&subject);
+                }
+                Some(_)
+                    if tracker.is_up
+                        && voter
+                            .get_outage_start(subject)
+                            .is_some_and(|start| self.now < start + self.min_outage) =>
+                {
+                    votes.outstanding += 1
                 }
                 Some(_) if measurement.links.values().any(|link| link.reachable) => {
                     votes.unreachable += 1

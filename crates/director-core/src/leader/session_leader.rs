@@ -11,7 +11,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
-use super::liveness::find_status_changes;
+use super::liveness::{find_next_vote_time, find_status_changes};
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
     find_quality_change, has_additional_link, have_renditions_changed, list_connected_hosts,
@@ -211,6 +211,8 @@ impl SessionLeader {
     fn evaluate_hosts(&mut self, now: MonotonicTime, outputs: &mut Outputs) {
         let has_reports = self.hosts.values().any(|host| host.is_reporting(now));
         self.evaluate_at = if has_reports { now + EVALUATION_INTERVAL } else { MonotonicTime::MAX };
+        let vote_time = find_next_vote_time(now, &self.hosts).max(now + EVALUATION_DELAY);
+        self.evaluate_at = self.evaluate_at.min(vote_time);
         self.admit_connected_hosts(now);
         let changes = find_status_changes(now, &self.session, &self.hosts).into_iter();
         let get_status = |is_up| if is_up { MemberStatus::Up } else { MemberStatus::Down };

@@ -17,6 +17,22 @@ fn host_that_reaches_nobody_goes_down_alone_and_returns_with_its_incarnation() {
 }
 
 #[test]
+fn after_a_status_change_only_a_longer_outage_takes_a_host_down() {
+    let mut cluster = Cluster::new(8);
+    cluster.crash_host(1);
+    cluster.advance_ms(50);
+    cluster.get_host(2).partition = None;
+    cluster.advance_ms(250);
+    assert_eq!(cluster.list_hosts(Down), [1]);
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_hosts(Down), [1, 2]);
+    cluster.advance_ms(3000);
+    cluster.crash_host(3);
+    cluster.advance_ms(50);
+    assert_eq!(cluster.list_hosts(Down), [1, 2, 3]);
+}
+
+#[test]
 fn loss_of_director_connections_changes_no_route_even_with_a_new_leader() {
     for disconnected_count in 1..=8 {
         let mut cluster = Cluster::new(8);
