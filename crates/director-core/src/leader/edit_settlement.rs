@@ -61,6 +61,8 @@ struct PendingEdit {
     responders: BTreeSet<HostId>,
     /// For a next-frame edit, the first timestamp after all frames that subscribers have reported.
     min_target: SessionTimestamp,
+    /// From a host that may have heard an earlier incarnation. Holds if no host saw an acceptance.
+    deferred_refusal: Option<Verdict>,
 }
 
 impl EditSettlement {
@@ -99,6 +101,7 @@ impl EditSettlement {
             orphaned_revision: None,
             responders: BTreeSet::new(),
             min_target: SessionTimestamp::default(),
+            deferred_refusal: None,
         });
         let is_orphaned = (session.members.get(&record.publisher))
             .is_none_or(|member| record.edit.incarnation <= member.get_ended_incarnation());
@@ -162,7 +165,10 @@ impl EditSettlement {
             exposures.iter().any(|exposure| session.manifest.find_host(exposure.name) == Some(host))
         };
         let verdict = match verdict {
-            Verdict::Refused(_) if record.edit.target.is_some_and(is_exposed) => Verdict::Pending,
+            Verdict::Refused(_) if record.edit.target.is_some_and(is_exposed) => {
+                pending.deferred_refusal = Some(verdict);
+                Verdict::Pending
+            }
             verdict => verdict,
         };
         if is_possible_decision(&record.edit, verdict) {
@@ -243,6 +249,14 @@ impl PendingEdit {
         let edit = record.edit;
         let hosts = self.list_outstanding_hosts(now, session, hosts, record);
         if hosts.is_empty() && self.orphaned_revision.is_some() {
+            let have_all_answered = session.manifest.hosts.iter().all(|(id, host)| {
+                *id == record.publisher
+                    || host.role != HostRole::Performer
+                    || self.responders.contains(id)
+            });
+            if let Some(refusal) = self.deferred_refusal.filter(|_| have_all_answered) {
+                return self.propose_verdict(now, session, edit.id, refusal);
+            }
             // A next-frame edit starts after the frames of the ended incarnation, which may lead.
             let max_target =
                 SessionTimestamp(session.updated_at.0.saturating_add(MAX_TARGET_LEAD_US));
