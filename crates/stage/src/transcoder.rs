@@ -14,6 +14,9 @@ use crate::picture::Picture;
 
 /// The size of the largest decoded picture buffer.
 const MAX_REORDER_DEPTH: usize = 16;
+/// Suffices for a hierarchy of 15 B-frames. A wrong timestamp also looks like reordering, and a
+/// greater depth would then make every later picture miss its deadline.
+const MAX_OBSERVED_REORDER_DEPTH: usize = 4;
 /// The frame rate is the mean over this many pictures.
 const RECENT_PICTURE_COUNT: usize = 16;
 const DEFAULT_FRAME_RATE: f32 = 30.0;
@@ -78,7 +81,9 @@ impl Transcoder {
         if self.recent_timestamps.back() < Some(&job.timestamp) {
             self.reorder_buffer.insert(job.timestamp, pending);
         } else if self.recent_timestamps.back() != Some(&job.timestamp) {
-            self.observed_reorder_depth += 1;
+            let later = self.recent_timestamps.iter().filter(|other| **other > job.timestamp);
+            self.observed_reorder_depth = (self.reorder_buffer.len() + later.count())
+                .clamp(self.observed_reorder_depth, MAX_OBSERVED_REORDER_DEPTH);
         }
         let depth = decoder.declared_reorder_depth.max(self.observed_reorder_depth);
         self.release_pictures(depth.min(MAX_REORDER_DEPTH), pictures)

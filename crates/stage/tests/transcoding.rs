@@ -169,3 +169,13 @@ fn an_unsupported_format_is_named() {
         assert!(error.contains("not progressive 8-bit 4:2:0"), "error={error}");
     }
 }
+
+#[test]
+fn wrong_timestamps_delay_the_pictures_of_later_groups_by_at_most_four_jobs() {
+    for (wrong_indexes, expected_delay) in [(10..11, 1), (10..30, 4)] {
+        let mut jobs = build_jobs("-tune zerolatency", &[OUTPUT]);
+        jobs[wrong_indexes].iter_mut().for_each(|job| job.timestamp.0 += 60_000_000);
+        let last_timestamp = transcode_jobs(&jobs).last().unwrap().timestamp;
+        assert_eq!(last_timestamp, jobs[FRAME_COUNT - 1 - expected_delay].timestamp);
+    }
+}
