@@ -1,7 +1,7 @@
 # Review of the tests that changed after 0.1.3
 
 A model that wrote none of these changes read the diff of every modified or deleted test, scenario gate and checker rule from
-`46bd78b` to `8c36709`. New tests are not rated. It ran no browser test. Its own restorations, below, have had no second reader.
+`46bd78b` to `8c36709`. New tests are not rated. It ran no browser test. A [second model](#second-review) read its restorations.
 
 ## Less strict, and restored
 
@@ -53,3 +53,19 @@ A model that wrote none of these changes read the diff of every modified or dele
 - The black-box promise test lost its `>= 0` checks, fails on an empty sample, and bounds the share that stalls exclude.
 - A rollback of all replicas must reuse no version. A frame's wait is detected at 410 ms instead of 1,500 ms.
 - The downlink sweep bounds false estimates.
+
+## Second review
+
+Another model, which wrote none of these changes, rated those from `8c36709` to `3b6d584` by reading their diff. Its own restoration
+has had no second reader.
+
+| Change | Rating | Reason |
+|---|---|---|
+| `stage.test.js` tests each color for black, but omitted the row next to the mask's edge | Less strict, and restored | A fifth of the hidden region was unchecked. That row's luma is tested again |
+| Recovery excuses video that the plan reports as `inactive` for `uplink_capacity`, if the scenario allows shedding | Less strict, with a [documented change](host-liveness.md#the-return-without-directors) | The plan used to hide that shortfall. The checker trusts the report: a planner test proves that each unreported subscription fits, but not that each reported one does not |
+| `stage.test.js` accepts a rendition's width of 160, 80 or 40 | Less strict, with a [documented behavior](../docs/encoders.md#the-media-stage) | An overloaded stage halves the size. Tests without real time assert the exact size and divisor |
+| The campaign draws late director faults in overload again, and starts 30% of all early | Stricter in overload | Other schedules start fewer of them late, and seeds now give other schedules. The stored ones are unchanged |
+| The stage's warning is read during its hang, not after | As strict | The pattern is the same |
+| The rendition's encoder state is compared with `Sending`; `restartPublisher` was extracted | As strict | The assertions and waits are equivalent |
+| The MPEG-TS test counts any packet at least as large as a withheld frame | Stricter | It required an equal size |
+| The five restorations above | Stricter | Each only adds an assertion or narrows an exception. Runs with processes still excuse an unnamed host |

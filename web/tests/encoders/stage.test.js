@@ -28,25 +28,26 @@ function startEncoder(session, options) {
     ${H264_OPTIONS} ${options} -flush_packets 1 -f mpegts ${url}`);
 }
 
+function decodeSamples(bytes, format, pixelFormat) {
+  const command = `ffmpeg -v error -xerror -threads 1 -f ${format} -i - -fps_mode passthrough
+    -pix_fmt ${pixelFormat} -s ${COLUMN_COUNT}x${ROW_COUNT} -sws_flags area -f rawvideo -`;
+  return runTool(command, bytes).stdout;
+}
+
 /** Returns the `index` of each picture in presentation order, and whether its bottom `isBlack`. */
 function decodePictures(bytes, format) {
-  const { stdout } = runTool(
-    `ffmpeg -v error -xerror -threads 1 -f ${format} -i - -fps_mode passthrough -pix_fmt rgb24
-    -s ${COLUMN_COUNT}x${ROW_COUNT} -sws_flags area -f rawvideo -`,
-    bytes,
-  );
+  const [gray, rgb] = ["gray", "rgb24"].map((name) => decodeSamples(bytes, format, name));
   const size = COLUMN_COUNT * ROW_COUNT;
-  return Array.from({ length: stdout.length / size / 3 }, (_, position) => {
-    // Chromium's fake camera is green with almost no luma, so each color counts.
-    const levels = Array.from({ length: size }, (__, pixel) => {
-      const offset = 3 * (position * size + pixel);
-      return Math.max(...stdout.subarray(offset, offset + 3));
-    });
-    const bits = levels.slice(COLUMN_COUNT, 2 * COLUMN_COUNT);
+  return Array.from({ length: gray.length / size }, (_, position) => {
+    const [start, end] = [position * size, (position + 1) * size];
+    const luma = [...gray.subarray(start, end)];
+    // Chromium's fake camera is green with almost no luma, so each color counts too, except in
+    // the row next to the edge, whose chroma the scaling blurs.
+    const colors = rgb.subarray(3 * (start + size / 2 + COLUMN_COUNT), 3 * end);
+    const bits = luma.slice(COLUMN_COUNT, 2 * COLUMN_COUNT);
     return {
       index: bits.reduce((sum, value, bit) => sum + (value > 128 ? 2 ** bit : 0), 0),
-      // Scaling blurs the row next to the edge.
-      isBlack: Math.max(...levels.slice(size / 2 + COLUMN_COUNT)) <= MAX_BLACK_LEVEL,
+      isBlack: Math.max(...luma.slice(size / 2), ...colors) <= MAX_BLACK_LEVEL,
     };
   });
 }
