@@ -19,6 +19,7 @@ download, so the default build compiles the source, and the feature `cisco-openh
 | When may source bytes pass? | Unless the frame is edited; or unless an edit has touched its group of pictures | The second. The first leaks through prediction. A `clear` inside the group also counts, because the edit may have covered only a lost frame or a B-frame that is still to come |
 | Sequence numbers with B-frames | Keep each picture's own; or take the least unused one | The second. The stage encodes in presentation order, and a stream's numbers must increase. Both agree at each frame that follows all earlier ones in presentation order |
 | A change to a rendition | At any keyframe of the rendition; or at a keyframe scheduled at such a frame | The second. The stage's keyframe arrives after the source's frame with the same number, so the old route must end before that frame is sent |
+| A keyframe on request while a subscriber waits for the source's IDR picture | Postpone it; or mark it in the frame header | The second. Subscribers end the old rendition at a keyframe, expecting one in the new rendition. Postponing would freeze the requester instead |
 | Too little CPU time | Drop every other picture; or reduce the size | The size. To subscribers, each dropped picture is a gap that needs a keyframe |
 
 Two first versions failed against the codec model. A periodic keyframe that was already in the stage ended a change of rendition, and

@@ -16,7 +16,7 @@ use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
 use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::assemble_frame;
+use crate::message::{FrameType, assemble_frame};
 use crate::relay::CachedFrame;
 use crate::segment::Segment;
 
@@ -62,7 +62,7 @@ struct TrackDelivery {
 
 impl TrackDelivery {
     /// Decides whether a frame continues the delivered sequence.
-    fn accept_frame(&mut self, frame: DeliveredPosition, keyframe: bool) -> bool {
+    fn accept_frame(&mut self, frame: DeliveredPosition, frame_type: FrameType) -> bool {
         let Some(last) = self.last_delivered else { return true };
         if frame.rendition == self.assigned_rendition && frame.rendition != last.rendition {
             self.assigned_since.get_or_insert(frame.sequence);
@@ -83,10 +83,10 @@ impl TrackDelivery {
             });
             return is_dropped
                 || frame.rendition == self.assigned_rendition
-                    && (keyframe || self.rendition_ended);
+                    && (frame_type != FrameType::Dependent || self.rendition_ended);
         }
-        self.rendition_ended |=
-            keyframe && self.assigned_since.is_some_and(|since| since <= frame.sequence);
+        self.rendition_ended |= frame_type == FrameType::AlignedKeyframe
+            && self.assigned_since.is_some_and(|since| since <= frame.sequence);
         !self.rendition_ended
     }
 }
@@ -201,7 +201,7 @@ impl Delivery {
             captured_at: frame.captured_at,
             timestamp,
         };
-        if !track.accept_frame(position, header.keyframe) {
+        if !track.accept_frame(position, header.frame_type) {
             return;
         }
         let last = track.last_delivered.replace(position);
@@ -213,10 +213,10 @@ impl Delivery {
         let is_consecutive = last.is_some_and(|last| {
             last.incarnation == position.incarnation && last.sequence + 1 == position.sequence
         });
-        let gap = !is_consecutive || (changes_rendition && !header.keyframe);
+        let gap = !is_consecutive || (changes_rendition && !header.is_keyframe());
 
         track.needs_keyframe = segment.route.kind == TrackKind::Video
-            && !header.keyframe
+            && !header.is_keyframe()
             && (gap || track.needs_keyframe);
         if track.needs_keyframe && links.now >= track.next_keyframe_request_at {
             track.next_keyframe_request_at = links.now + KEYFRAME_REQUEST_INTERVAL;
@@ -231,7 +231,7 @@ impl Delivery {
                 incarnation: position.incarnation,
                 sequence: position.sequence,
                 timestamp_us: timestamp,
-                keyframe: header.keyframe,
+                keyframe: header.is_keyframe(),
                 edits,
                 rendition: position.rendition,
                 gap,

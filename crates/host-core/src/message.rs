@@ -73,9 +73,24 @@ pub struct FrameHeader {
     pub timestamp_offset_us: i64,
     /// The track's sequence number minus the stream's frame number.
     pub sequence_offset: u64,
-    pub keyframe: bool,
+    pub frame_type: FrameType,
     /// The version of the track's edit log that gives the frame its edits.
     pub edit_version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FrameType {
+    Dependent,
+    /// A keyframe of the encoder, or of the media stage at the same picture.
+    AlignedKeyframe,
+    /// A keyframe that the media stage made on request, which other renditions do not have.
+    UnalignedKeyframe,
+}
+
+impl FrameHeader {
+    pub fn is_keyframe(&self) -> bool {
+        self.frame_type != FrameType::Dependent
+    }
 }
 
 /// A control message about one stream.

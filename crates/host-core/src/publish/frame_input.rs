@@ -139,7 +139,15 @@ impl PublishedTrack {
             .select_edits(self.id, incarnation, edit_version, timestamp)
             .ok_or(PublishError::NotJoined)?;
         let is_held = submitted.is_held || Some(timestamp) <= context.held_through;
-        Ok(AdmittedFrame { timestamp, captured_at, edit_version, edits, is_held })
+        let is_encoder_keyframe = submitted.metadata.keyframe;
+        Ok(AdmittedFrame {
+            timestamp,
+            captured_at,
+            edit_version,
+            edits,
+            is_held,
+            is_encoder_keyframe,
+        })
     }
 
     /// Queues the frame in the streams that the stage encodes, and gives the stage its job.

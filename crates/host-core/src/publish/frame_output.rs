@@ -12,6 +12,7 @@ use super::stream::OutgoingFrame;
 use super::track::PublishedTrack;
 use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
+use crate::message::FrameType;
 use crate::relay::Relay;
 
 /// What a track needs from its host to send a frame.
@@ -133,7 +134,11 @@ impl PublishedTrack {
                 sequence,
                 timestamp: frame.timestamp,
                 captured_at,
-                keyframe,
+                frame_type: match (keyframe, frame.is_encoder_keyframe) {
+                    (false, _) => FrameType::Dependent,
+                    (true, true) => FrameType::AlignedKeyframe,
+                    (true, false) => FrameType::UnalignedKeyframe,
+                },
                 excess: is_excess,
                 edit_version: frame.edit_version,
                 payload,

@@ -27,6 +27,7 @@ pub(super) struct AdmittedFrame {
     pub edits: EditSet,
     /// Whether only local readers may get it.
     pub is_held: bool,
+    pub is_encoder_keyframe: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -47,28 +47,23 @@ pub(super) struct SourceGate {
 
 impl SourceGate {
     pub fn classify_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
-        if !is_annex_b(payload) {
-            if self.format == StreamFormat::H264 && !keyframe {
-                return PayloadKind::Dependent;
+        let (slice_type, has_parameter_sets) = inspect_units(payload);
+        let is_h264 = has_parameter_sets
+            || match self.format {
+                StreamFormat::Unknown => is_annex_b(payload),
+                StreamFormat::Opaque => false,
+                StreamFormat::H264 => is_annex_b(payload) || !keyframe || payload.is_empty(),
+            };
+        if !is_h264 {
+            // An empty payload says nothing about the next one.
+            if !payload.is_empty() {
+                self.format = StreamFormat::Opaque;
             }
-            self.format = StreamFormat::Opaque;
             return PayloadKind::Opaque;
         }
-        let headers = payload.windows(4).filter(|bytes| bytes.starts_with(&START_CODE));
-        let mut has_sets = [false; 2];
-        let slice_type = headers.map(|bytes| bytes[3] & UNIT_TYPE_MASK).find(|unit_type| {
-            for (has_set, set_type) in has_sets.iter_mut().zip(PARAMETER_SET_TYPES) {
-                *has_set |= *unit_type == set_type;
-            }
-            (FIRST_SLICE_TYPE..=IDR_SLICE_TYPE).contains(unit_type)
-        });
-        if self.format == StreamFormat::Opaque {
-            if has_sets.contains(&false) {
-                return PayloadKind::Opaque;
-            }
+        if std::mem::replace(&mut self.format, StreamFormat::H264) != StreamFormat::H264 {
             self.close();
         }
-        self.format = StreamFormat::H264;
         if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
     }
 
@@ -94,4 +89,22 @@ impl SourceGate {
     pub fn close(&mut self) {
         self.unedited_since = None;
     }
+}
+
+/// If `payload` starts with a start code, returns the type of its first slice, and whether an SPS
+/// and a PPS precede that. Its first NAL unit may have any type, also an unspecified one.
+fn inspect_units(payload: &[u8]) -> (Option<u8>, bool) {
+    let zero_count = payload.iter().take_while(|byte| **byte == 0).count();
+    if zero_count < 2 || payload.get(zero_count) != Some(&1) {
+        return (None, false);
+    }
+    let headers = payload.windows(4).filter(|bytes| bytes.starts_with(&START_CODE));
+    let mut has_sets = [false; 2];
+    let slice_type = headers.map(|bytes| bytes[3] & UNIT_TYPE_MASK).find(|unit_type| {
+        for (has_set, set_type) in has_sets.iter_mut().zip(PARAMETER_SET_TYPES) {
+            *has_set |= *unit_type == set_type;
+        }
+        (FIRST_SLICE_TYPE..=IDR_SLICE_TYPE).contains(unit_type)
+    });
+    (slice_type, !has_sets.contains(&false))
 }

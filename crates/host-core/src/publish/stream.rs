@@ -18,7 +18,9 @@ use super::stage_output::StageOutputState;
 use super::stage_session::StageSession;
 use crate::event::TraceEvent;
 use crate::links::{FRAME_LIFETIME, Links};
-use crate::message::{FragmentHeader, FrameHeader, PeerMessage, encode_fragments, encode_segment};
+use crate::message::{
+    FragmentHeader, FrameHeader, FrameType, PeerMessage, encode_fragments, encode_segment,
+};
 use crate::relay::Relay;
 use crate::segment::Segment;
 
@@ -34,7 +36,7 @@ pub(super) struct OutgoingFrame<'a> {
     pub sequence: u64,
     pub timestamp: SessionTimestamp,
     pub captured_at: MonotonicTime,
-    pub keyframe: bool,
+    pub frame_type: FrameType,
     pub excess: bool,
     pub edit_version: u64,
     pub payload: &'a [u8],
@@ -105,7 +107,7 @@ impl PublishedStream {
             frame: self.next_frame,
             sequence: frame.sequence,
             kind: route.kind,
-            keyframe: frame.keyframe,
+            keyframe: frame.frame_type != FrameType::Dependent,
             route: route.id,
         });
         self.segment.take_if(|(segment, last_frame_at)| {
@@ -146,7 +148,7 @@ impl PublishedStream {
                 .wrapping_sub(segment.base_timestamp.0)
                 .cast_signed(),
             sequence_offset: frame.sequence - self.next_frame,
-            keyframe: frame.keyframe,
+            frame_type: frame.frame_type,
             edit_version: frame.edit_version,
         };
         self.next_frame += 1;

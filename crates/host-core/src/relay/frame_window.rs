@@ -212,7 +212,7 @@ impl FrameWindow {
         if index == 0
             && let Some(frame_header) = decode_frame_header(message)
         {
-            frame.keyframe = frame_header.keyframe && !header.last;
+            frame.keyframe = frame_header.is_keyframe() && !header.last;
             frame.edit_version = frame_header.edit_version;
         }
         frame.received_count += 1;

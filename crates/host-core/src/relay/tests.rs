@@ -102,8 +102,12 @@ fn encode_keyframe() -> Vec<Bytes> {
         last: false,
         excess: false,
     };
-    let frame_header =
-        FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true, edit_version: 0 };
+    let frame_header = FrameHeader {
+        timestamp_offset_us: 0,
+        sequence_offset: 0,
+        frame_type: FrameType::AlignedKeyframe,
+        edit_version: 0,
+    };
     let fragments = encode_fragments(header, &frame_header, &[7; 40_000]);
     fragments.into_iter().map(|(_, body)| body).collect()
 }

@@ -336,3 +336,41 @@ fn opaque_payloads_that_resemble_h264_pass_under_a_mask_until_a_new_source_conne
     network.advance_time(100);
     assert_eq!(Vec::from_iter(network.hosts[1].frames.iter().map(|it| &it.payload[..])), payloads);
 }
+
+#[test]
+fn a_mask_holds_after_an_empty_keyframe_or_one_that_starts_with_an_unspecified_unit() {
+    let unspecified_first = [0, 0, 1, 24, 0, 0, 1, 0x67, 0, 0, 1, 0x68, 0, 0, 1, 0x65, b's'];
+    for (payload, start) in [(&[][..], 0), (&[], 5), (&unspecified_first, 5)] {
+        let mut show = Show::start(false);
+        show.schedule_edit(MASK, 0, 1000);
+        show.publish_until(start);
+        let metadata =
+            PublishMetadata { keyframe: true, timestamp_us: Some(show.get_timestamp(start)) };
+        let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+        core.publish_frame(now, "camera", None, metadata, payload).unwrap();
+        show.frame_count += 1;
+        show.network.advance_time(INTERVAL_MS);
+        show.publish_until(30);
+        let pictures = show.describe_pictures(1, 26).to_lowercase();
+        assert!(!pictures.contains('s') && pictures.ends_with('m'), "pictures={pictures}");
+    }
+}
+
+#[test]
+fn a_requested_keyframe_of_the_stage_does_not_end_a_rendition_that_awaits_an_upgrade() {
+    let mut show = Show::start(false);
+    let set_routes = |network: &mut Network, nodes: [&[_]; 2]| {
+        let routes = vec![network.build_route(0, nodes[0]), network.build_route(1, nodes[1])];
+        network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+    };
+    set_routes(&mut show.network, [&[], &[(1, 0, None), (2, 0, None)]]);
+    show.publish_until(14);
+    set_routes(&mut show.network, [&[(1, 0, None)], &[(2, 0, None)]]);
+    show.publish_until(17);
+    show.network.hosts[2].core.request_keyframe(show.network.now, "h0/camera");
+    show.publish_until(35);
+    let pictures = show.describe_pictures(1, 28);
+    assert!(pictures[14..26].contains('E'), "pictures={pictures}");
+    assert_eq!(pictures.to_lowercase(), "e".repeat(26) + "ss");
+    show.assert_no_gaps(1);
+}
