@@ -14,6 +14,8 @@ const UNIT_TYPE_MASK: u8 = 0x9f;
 const FIRST_SLICE_TYPE: u8 = 1;
 const IDR_SLICE_TYPE: u8 = 5;
 const PARAMETER_SET_TYPES: [u8; 2] = [7, 8];
+/// In H.264, this would be an SEI with a `nal_ref_idc` that the standard forbids.
+const H265_DELIMITER_HEADER: [u8; 2] = [0x46, 0x01];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PayloadKind {
@@ -50,9 +52,9 @@ impl SourceGate {
         let (slice_type, has_parameter_sets) = inspect_units(payload);
         let is_h264 = has_parameter_sets
             || match self.format {
-                StreamFormat::Unknown => is_annex_b(payload),
+                StreamFormat::Unknown => starts_as_h264(payload),
                 StreamFormat::Opaque => false,
-                StreamFormat::H264 => is_annex_b(payload) || !keyframe || payload.is_empty(),
+                StreamFormat::H264 => starts_as_h264(payload) || !keyframe || payload.is_empty(),
             };
         if !is_h264 {
             // An empty payload says nothing about the next one.
@@ -89,6 +91,11 @@ impl SourceGate {
     pub fn close(&mut self) {
         self.unedited_since = None;
     }
+}
+
+fn starts_as_h264(payload: &[u8]) -> bool {
+    let first_header = payload.iter().skip_while(|byte| **byte == 0).skip(1).take(2);
+    is_annex_b(payload) && first_header.ne(&H265_DELIMITER_HEADER)
 }
 
 /// If `payload` starts with a start code, returns the type of its first slice, and whether an SPS

@@ -374,3 +374,17 @@ fn a_requested_keyframe_of_the_stage_does_not_end_a_rendition_that_awaits_an_upg
     assert_eq!(pictures.to_lowercase(), "e".repeat(26) + "ss");
     show.assert_no_gaps(1);
 }
+
+#[test]
+fn h265_with_delimiters_passes_as_an_opaque_payload() {
+    let mut network = Show::start(false).network;
+    let keyframe = [0, 0, 0, 1, 0x46, 1, 0x10, 0, 0, 1, 0x40, 1, 0, 0, 1, 0x42, 1];
+    let dependent = [0, 0, 0, 1, 0x46, 1, 0x30, 0, 0, 1, 0x02, 1];
+    for index in 0..6 {
+        let payload = if index % 3 == 0 { &keyframe[..] } else { &dependent };
+        network.publish_frame(None, index % 3 == 0, payload).unwrap();
+        network.advance_time(INTERVAL_MS);
+    }
+    network.advance_time(100);
+    assert_eq!(network.get_sequences(1), [0, 1, 2, 3, 4, 5]);
+}
