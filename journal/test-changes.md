@@ -56,7 +56,7 @@ A model that wrote none of these changes read the diff of every modified or dele
 
 ## Second review
 
-Another model, which wrote none of these changes, rated those from `8c36709` to `3b6d584` by reading their diff. Its own restoration
+Another model, which wrote none of these changes, rated those from `8c36709` to `6fad717` by reading their diff. Its own restoration
 has had no second reader.
 
 | Change | Rating | Reason |
