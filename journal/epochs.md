@@ -32,3 +32,9 @@ The crew's retries reach a restarted group sooner than its hosts, so the first v
 numbers again. For 1 s after a replica becomes ready, a change or join therefore waits until any host of the session has reported.
 That costs nothing when one replica restarts, because the leader has reports. Holding the replica's readiness instead would delay
 every rolling restart and the first `blank`. If every host is away for that second, numbers can repeat until one returns; it applies none of them.
+
+## Joining again
+
+A host learns of the epoch after the outage has raised its retry limit to 800 ms, and then waited that long again, without media.
+`Rejection::Expired` now resets the limit. It cannot cause a loop, because the next connection is a join. In the stored schedule
+`rejoin-after-restore-10536` with seeds 1 to 20, the longest freeze fell from 1,120 to 1,900 ms (median 1,550) to 800 to 1,320 ms (median 1,000).

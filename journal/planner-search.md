@@ -218,3 +218,12 @@ that backup in turns, in 1 of 15,000 random histories.
 
 Moving a preempted video subscriber onto its backup's reserve was tried for campaign seed 462648. The seed still failed on
 `e5ea6a0`, so the change was dropped.
+
+## Audio shed ahead of video
+
+Two stored schedules lost audio in overload while the same uplink carried video. Both now pass.
+
+| Schedule | Freeze | Cause | Choice |
+|---|---|---|---|
+| `preempted-audio-12379` | 5.6 s | Audio of a higher priority preempted running audio, which only the next run would retry. The directors paused first. | The same run admits it again, before its route is withdrawn |
+| `preemption-at-only-parent-15264` | 3.5 s | A cut link left one possible parent, which was full. Preemption required a backup, so it always failed. | With one possible parent, it inserts the subscriber without a backup |

@@ -92,3 +92,10 @@ search for another supplier takes nearly the whole deadline.
 Neither stays. The longest gap of a full run is usually not the failure. It is a lost fragment on a 50 ms link, which takes about
 140 ms to retransmit, of a keyframe or in a long burst. Only redundancy on all such links would remove that, we assumed, and full runs missed
 the 200 ms goal. `parity.md` continues from here.
+
+## A route that the orphan has missed
+
+A child of the publisher has no backup, so only the publisher sends it segments. When their link failed just before a new route, the child
+kept requesting the old one, and every supplier declined. Sending each segment to all such children would cost traffic on every change.
+Instead, a supplier answers an orphan's request for an earlier route with its newest segment. In the stored schedule
+`missed-route-on-cut-link-12251`, which has no director at that time, the freeze of 3.7 s became no missed frame.

@@ -156,6 +156,9 @@ async fn maintain_connection(
             }
             Err(error) => Err(error),
         };
+        if let Some(rejection) = result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            policy.handle_rejection(rejection);
+        }
         if let Err(error) = result
             && throttle.admit_warning()
         {

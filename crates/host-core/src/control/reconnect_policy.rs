@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::time::MonotonicTime;
 
 /// An attempt that takes longer continues, while another starts on the next replica.
@@ -60,6 +61,14 @@ impl ReconnectPolicy {
     pub fn handle_connected(&mut self, now: MonotonicTime) {
         self.connected_at = Some(now);
         self.next_attempt_at = MonotonicTime::MAX;
+    }
+
+    /// Call it before [`Self::handle_failure`]. `Rejection::Expired` resets the retry limit, because
+    /// the replica is available and the host has no media until it joins again.
+    pub fn handle_rejection(&mut self, rejection: &Rejection) {
+        if matches!(rejection, Rejection::Expired) {
+            self.retry_limit = MIN_RETRY_LIMIT;
+        }
     }
 
     /// Records that an attempt has failed, or that the connection has ended.

@@ -199,6 +199,9 @@ impl Relay {
         peer: HostId,
         request: &RepairRequest,
     ) {
+        if let Some(stream) = self.streams.get(&stream_id) {
+            stream.send_successor_segment(links, peer, request);
+        }
         let stream = self.streams.get_mut(&stream_id).filter(|_| !self.leaving);
         match stream.map_or(RequestOutcome::Refused, |stream| {
             stream.handle_repair_request(

@@ -171,6 +171,18 @@ impl Stream {
         first_frame
     }
 
+    /// Sends the newest segment to a member of its route whose `request` names an earlier route. A
+    /// child without a backup gets segments only from its parent, so it may have missed that one.
+    pub fn send_successor_segment(&self, links: &mut Links, peer: HostId, request: &RepairRequest) {
+        if let Some((_, live)) = self.segments.last_key_value()
+            && request.route < live.route_id
+            && (request.cause == RepairCause::Silence || request.is_starved)
+            && live.segment.route.find_index(peer).is_some()
+        {
+            links.send_segment(peer, live.started_at, &live.encoded);
+        }
+    }
+
     pub fn handle_repair_request(
         &mut self,
         links: &mut Links,

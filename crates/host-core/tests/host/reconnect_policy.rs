@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use trackmesh_host_core::ReconnectPolicy;
+use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::time::MonotonicTime;
 
 #[test]
@@ -35,6 +36,20 @@ fn short_connections_raise_the_retry_delay_and_a_stable_one_resets_it() {
     assert!((400..=800).contains(&max_delay.as_millis()), "max_delay={max_delay:?}");
     let delay = measure_retry_delay(&mut policy, Duration::from_secs(2));
     assert!(delay <= Duration::from_millis(50), "delay={delay:?}");
+}
+
+#[test]
+fn an_expired_incarnation_resets_the_retry_delay_and_an_unavailable_replica_does_not() {
+    let measure_max_delay = |rejection: Rejection| {
+        let mut policy = ReconnectPolicy::new(3, 1, MonotonicTime(0));
+        let delays = (0..50).map(|_| {
+            policy.handle_rejection(&rejection);
+            measure_retry_delay(&mut policy, Duration::from_millis(10))
+        });
+        delays.max().unwrap()
+    };
+    assert!(measure_max_delay(Rejection::Expired) <= Duration::from_millis(50));
+    assert!(measure_max_delay(Rejection::Unavailable(String::new())) > Duration::from_millis(400));
 }
 
 #[test]

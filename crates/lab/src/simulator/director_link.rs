@@ -231,7 +231,12 @@ impl DirectorLink {
                 }
             }
             LinkInput::Connection(id, input) if Some(id) == self.connection => match input {
-                ConnectionInput::Message(message) => core.handle_director_message(now, message),
+                ConnectionInput::Message(message) => {
+                    if let DirectorMessage::Rejected(rejection) = &message {
+                        self.policy.handle_rejection(rejection);
+                    }
+                    core.handle_director_message(now, message);
+                }
                 ConnectionInput::Closed => {
                     core.handle_director_disconnected();
                     self.disconnect(world);

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use trackmesh_protocol::ids::TrackId;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 
 use super::draft::{Draft, Rank, Stream, StreamIndex};
@@ -72,9 +73,32 @@ impl Draft<'_> {
             }
         }
         self.forbids_new_reserve = false;
+        self.readmit_preempted_audio(&unserved);
         self.upgrade_renditions(&requests);
         self.add_preempted_entries(&mut unserved);
         unserved
+    }
+
+    /// Audio that a higher priority has preempted still outranks video, so it passes admission again
+    /// before this run withdraws its route. `unserved` lists the subscriptions that were refused.
+    fn readmit_preempted_audio(&mut self, unserved: &[Degradation]) {
+        let mut requests = self.collect_requests(&mut Vec::new());
+        requests.retain(|request| {
+            let stream = &self.streams[request.renditions.start];
+            let key = (stream.id.track, self.network.hosts[request.host].id);
+            stream.kind == TrackKind::Audio
+                && self.is_running(request)
+                && unserved.iter().all(|entry| (entry.track, entry.host) != key)
+        });
+        requests.sort_by_key(|request| (Reverse(request.rank), request.since_version));
+        let mut failure_counts = vec![0; self.streams.len()];
+        for request in requests {
+            self.failed_releases.clear();
+            if !self.admit_request(&request, false, &mut failure_counts) {
+                // `add_preempted_entries` reports a failure.
+                self.admit_with_degradation(&request, &mut failure_counts).ok();
+            }
+        }
     }
 
     /// Serves the subscriptions of `tracks` that fit without degrading another.

@@ -44,8 +44,15 @@ impl Draft<'_> {
             || self.insert_by_relay_path_preemption(stream, host, rank)
             || self.run_transaction(|draft| {
                 let preemption = Preemption { parent: parents[0], rank, may_interrupt: false };
+                // With one possible parent, no backup exists.
+                let insert_unprotected = |draft: &mut Self, is_staged| {
+                    let node = Node::new_detached(host, true, is_staged);
+                    parents.len() == 1 && draft.insert_leaf(stream, node, Guarantee::Unprotected)
+                };
                 draft.shed_for_copy(stream, preemption)
-                    && draft.insert_subscriber(stream, host, false)
+                    && (draft.insert_subscriber(stream, host, false)
+                        || insert_unprotected(draft, false)
+                        || insert_unprotected(draft, true))
             })
     }
 
