@@ -61,8 +61,10 @@ struct PendingEdit {
     responders: BTreeSet<HostId>,
     /// For a next-frame edit, the first timestamp after all frames that subscribers have reported.
     min_target: SessionTimestamp,
-    /// From a host that may have heard an earlier incarnation. Holds if no host saw an acceptance.
+    /// From one of `ambiguous_witnesses`. Holds if no host saw an acceptance.
     deferred_refusal: Option<Verdict>,
+    /// See `list_ambiguous_witnesses`. Later fences would also cover the edit's own incarnation.
+    ambiguous_witnesses: Vec<HostId>,
 }
 
 impl EditSettlement {
@@ -102,6 +104,7 @@ impl EditSettlement {
             responders: BTreeSet::new(),
             min_target: SessionTimestamp::default(),
             deferred_refusal: None,
+            ambiguous_witnesses: list_ambiguous_witnesses(session, record),
         });
         let is_orphaned = (session.members.get(&record.publisher))
             .is_none_or(|member| record.edit.incarnation <= member.get_ended_incarnation());
@@ -157,15 +160,8 @@ impl EditSettlement {
         if query_revision.is_none() && host != record.publisher {
             return None;
         }
-        // A subscriber also refuses for a frame of an earlier incarnation. If that one still ran,
-        // the frame does not show what the edit's own incarnation decided.
-        let is_exposed = |target| {
-            let exposures =
-                session.list_exposures(record.publisher, record.edit.incarnation, target);
-            exposures.iter().any(|exposure| session.manifest.find_host(exposure.name) == Some(host))
-        };
         let verdict = match verdict {
-            Verdict::Refused(_) if record.edit.target.is_some_and(is_exposed) => {
+            Verdict::Refused(_) if pending.ambiguous_witnesses.contains(&host) => {
                 pending.deferred_refusal = Some(verdict);
                 Verdict::Pending
             }
@@ -303,6 +299,20 @@ impl PendingEdit {
             LeaderOutput::Propose(Action::SettleEdit { session: session.id, edit, verdict })
         })
     }
+}
+
+/// Lists the hosts that may refuse the edit for a frame of an earlier incarnation that still ran.
+/// Such a frame does not show what the edit's own incarnation decided.
+fn list_ambiguous_witnesses(session: &Session, record: &EditRecord) -> Vec<HostId> {
+    let Edit { incarnation, target, .. } = record.edit;
+    let joined_at =
+        session.get_joined_member(record.publisher, incarnation).map(|member| member.joined_at);
+    // An incarnation accepts no target that precedes its join.
+    let Some(target) = target.filter(|target| Some(*target) >= joined_at) else {
+        return Vec::new();
+    };
+    let exposures = session.list_exposures(record.publisher, incarnation, target);
+    exposures.iter().filter_map(|exposure| session.manifest.find_host(exposure.name)).collect()
 }
 
 /// A report from before a host went down does not show that it still reaches a director.

@@ -35,6 +35,8 @@ pub struct Member {
     pub(super) instance: Option<InstanceId>,
     #[serde(default)]
     pub(crate) fence: Arc<Fence>,
+    #[serde(default)]
+    pub(crate) joined_at: SessionTimestamp,
     /// How often the publisher was renewed since the join.
     #[serde(default)]
     renewal_count: u32,
@@ -196,6 +198,7 @@ impl Session {
             join_nonces,
             instance,
             fence,
+            joined_at: self.updated_at,
             renewal_count: 0,
             is_publisher_unavailable: false,
         };
