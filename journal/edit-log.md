@@ -34,6 +34,16 @@ That left the control connection. Each edit cost the publisher two acknowledgeme
 Pacing by count failed because the publisher repeats its uncommitted decisions every 250 ms. The cost of pacing by size is time: an uplink
 of 1 Mbps reports about 220 decisions a second, so in the second case, which exceeds the API's rate limit, 1,571 verdicts were still pending at the end.
 
+Two bursts remained, both when the directors return to 300 or 400 waiting edits. Their messages took a 2 Mbps uplink for 100 ms or more,
+ahead of the heartbeats, so peers suspected the host and their repairs prolonged the congestion.
+
+| Burst | Change | Longest freeze of two campaign schedules |
+|---|---|---|
+| Each near edit was its own message to the publisher | After 16 above the session's rate limit, they wait for its answer. `blank`, `mute` and `clear` never wait | 550 and 550 ms, now 100 and 50 ms |
+| After the publisher's restart, each edit was its own query to every performer, and its own answer | Queries wait for the previous answer, then share messages | 600 and 1,700 ms, now 0 and 50 ms |
+
+Pacing the queries was rejected by reasoning: the restarted publisher withholds the track until all of those edits are settled.
+
 ## What a frame lists
 
 Gains add up and crops intersect, so no uncleared edit supersedes another. Merging them by default would break P4 for a reader that looks for

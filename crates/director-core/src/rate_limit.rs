@@ -9,7 +9,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::{Action, CommandError, DirectorState, Session, SessionId};
 
-const REQUESTS_PER_SECOND: u32 = 200;
+pub(crate) const REQUESTS_PER_SECOND: u32 = 200;
 const BURST_REQUESTS: u32 = 2000;
 /// A change counts as one more request for each such number of operations.
 const OPERATIONS_PER_REQUEST: usize = 25;
@@ -69,7 +69,7 @@ impl RequestLimit {
 }
 
 /// The session clock never decreases.
-fn convert_timestamp(timestamp: SessionTimestamp) -> MonotonicTime {
+pub(crate) fn convert_timestamp(timestamp: SessionTimestamp) -> MonotonicTime {
     MonotonicTime(timestamp.0 as i64)
 }
 

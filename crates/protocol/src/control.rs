@@ -92,15 +92,36 @@ pub enum HostReport {
     RoutesAdopted { through: RouteId },
     /// The publisher's decisions, each repeated until a verdict is committed.
     EditsDecided(Vec<(EditId, Verdict)>),
-    /// Answers `EditQuery` with the decision that received media shows, or `Verdict::Pending`.
-    /// `Verdict::Indeterminate` gives the earliest target of a next-frame edit that no frame listed.
-    EditObserved { edit: EditId, query_revision: u64, verdict: Verdict },
+    /// Answers `DirectorMessage::EditQueries`.
+    EditsObserved(Vec<EditObservation>),
     /// The host's UDP addresses, repeated until its `Peer` entry lists them.
     AddressesChanged(Vec<SocketAddr>),
     /// The host has handed over its children and exits.
     Left,
     /// Repeated with each periodic measurement once any incarnation has ended.
     FencesApplied(FenceConfirmation),
+}
+
+/// Asks a subscriber what it saw of an edit whose publisher does not answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EditQuery {
+    pub revision: u64,
+    pub edit: Edit,
+}
+
+impl EditQuery {
+    pub fn create_observation(&self, verdict: Verdict) -> EditObservation {
+        EditObservation { edit: self.edit.id, query_revision: self.revision, verdict }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EditObservation {
+    pub edit: EditId,
+    pub query_revision: u64,
+    /// The decision that received media shows, or `Verdict::Pending`. `Verdict::Indeterminate` gives
+    /// the earliest target of a next-frame edit that no frame listed.
+    pub verdict: Verdict,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,12 +149,8 @@ pub enum DirectorMessage {
     /// A new leader asks for the host's `Measurement` and `RoutesAdopted`.
     /// Before the `Welcome`, it only keeps a host with a queued join connected.
     ReportRequested,
-    /// Asks a subscriber what it saw of an edit whose publisher does not answer. Follows the
-    /// updates up to `revision`.
-    EditQuery {
-        revision: u64,
-        edit: Edit,
-    },
+    /// Follows the updates up to the revision of each query.
+    EditQueries(Vec<EditQuery>),
     /// A chunk for another host, for which this one is a proxy.
     Proxied(Envelope),
 }

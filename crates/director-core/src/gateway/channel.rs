@@ -3,23 +3,18 @@
 //! A channel queues only one batch of edits. It holds a cursor into the session's shared update log,
 //! so a slow host costs no memory and delays nobody; if it falls behind the log, it gets a snapshot.
 
-use std::collections::BTreeMap;
-
 use trackmesh_protocol::control::{
-    DirectorMessage, HelloIntent, HostMessage, HostReport, Rejection, SessionUpdate,
+    DirectorMessage, EditQuery, HelloIntent, HostMessage, HostReport, Rejection, SessionUpdate,
 };
-use trackmesh_protocol::edit::Edit;
-use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
+use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::edit_batch::EditBatch;
 use super::handshake::resolve_incarnation;
+use super::query_batch::QueryBatch;
 use super::visibility::{build_snapshot, select_update};
 use super::{ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
 use crate::{MemberStatus, Session, SessionId};
-
-/// Further queries are dropped, and the leader repeats them.
-const MAX_UNSENT_QUERIES: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct HostChannel {
@@ -32,8 +27,7 @@ pub(super) struct HostChannel {
     reply: Option<DirectorMessage>,
     is_report_requested: bool,
     edit_batch: EditBatch,
-    /// Each query with the revision that must precede it.
-    unsent_queries: BTreeMap<EditId, (u64, Edit)>,
+    query_batch: QueryBatch,
     is_closed: bool,
 }
 
@@ -58,7 +52,7 @@ impl HostChannel {
             reply: Some(DirectorMessage::Welcome { host, incarnation, timestamp }),
             is_report_requested: revision.is_some(),
             edit_batch: EditBatch::default(),
-            unsent_queries: BTreeMap::new(),
+            query_batch: QueryBatch::default(),
             is_closed: false,
         };
         channel.check_membership(Some(session))?;
@@ -73,6 +67,7 @@ impl HostChannel {
     ) -> Option<ForwardedReport> {
         let Self { session, host, incarnation, .. } = *self;
         self.edit_batch.awaits_host = false;
+        self.query_batch.awaits_host = false;
         match message {
             HostMessage::Report(HostReport::AddressesChanged(addresses))
                 if addresses.len() > MAX_ADDRESSES_PER_HOST => {}
@@ -92,19 +87,16 @@ impl HostChannel {
         match notice {
             Notice::ReportRequested => self.is_report_requested = true,
             Notice::EditQuery { session, revision, edit, hosts } => {
-                if *session == self.session
-                    && hosts.contains(&self.host)
-                    && self.unsent_queries.len() < MAX_UNSENT_QUERIES
-                {
-                    self.unsent_queries.insert(edit.id, (*revision, *edit));
+                if *session == self.session && hosts.contains(&self.host) {
+                    self.query_batch.push_query(EditQuery { revision: *revision, edit: *edit });
                 }
             }
         }
     }
 
     /// Returns whether a query waits for a revision.
-    pub fn has_unsent_query(&self) -> bool {
-        !self.unsent_queries.is_empty()
+    pub fn has_due_query(&self) -> bool {
+        self.query_batch.is_due()
     }
 
     /// See [`super::HostConnection::poll_message`].
@@ -171,7 +163,7 @@ impl HostChannel {
                 None => {}
             }
         }
-        let is_due = self.edit_batch.is_due() || self.has_unsent_query();
+        let is_due = self.edit_batch.is_due() || self.has_due_query();
         is_due.then(|| self.edit_batch.take_message()).flatten()
     }
 
@@ -179,9 +171,6 @@ impl HostChannel {
         if std::mem::take(&mut self.is_report_requested) {
             return Some(DirectorMessage::ReportRequested);
         }
-        let query =
-            self.unsent_queries.first_entry().filter(|query| query.get().0 <= sent_revision)?;
-        let (revision, edit) = query.remove();
-        Some(DirectorMessage::EditQuery { revision, edit })
+        self.query_batch.take_message(sent_revision)
     }
 }

@@ -74,7 +74,7 @@ impl HostConnection {
     /// Returns whether any session change may release a message, also one that
     /// `Session::list_concerned_hosts` assigns to other hosts.
     pub fn needs_all_changes(&self) -> bool {
-        self.channel.has_unsent_query() || !self.proxied.is_empty()
+        self.channel.has_due_query() || !self.proxied.is_empty()
     }
 
     /// Returns the next message. Poll after `open`, each `handle_*` call and each session change.

@@ -5,6 +5,7 @@ mod connection;
 mod edit_batch;
 mod handshake;
 mod proxied_connection;
+mod query_batch;
 #[cfg(test)]
 mod tests;
 mod visibility;

@@ -51,6 +51,43 @@ fn distant_edits_wait_for_the_publishers_answer_and_a_near_one_does_not() {
 }
 
 #[test]
+fn a_burst_of_near_edits_waits_for_the_publishers_answer_and_a_blank_does_not() {
+    let mut replica = Replica::new(1);
+    let mut connection = replica.connect_host(&create_join(0, 1)).unwrap();
+    replica.drain_messages(&mut connection);
+    let mut submit_edit = |operation| {
+        replica.submit_edit(None, "h0/video", operation).unwrap();
+        replica.drain_messages(&mut connection).len()
+    };
+    let mask = json!({"type": "mask", "x": 0.0, "y": 0.0, "width": 0.5, "height": 0.5});
+    let mask: EditOperation = serde_json::from_value(mask).unwrap();
+    let message_count: usize = (0..100).map(|_| submit_edit(mask)).sum();
+    assert!((16..25).contains(&message_count), "message_count={message_count}");
+    assert_eq!(submit_edit(EditOperation::Blank), 1);
+}
+
+#[test]
+fn edit_queries_wait_for_the_hosts_answer_and_then_share_messages() {
+    let mut replica = Replica::new(2);
+    let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
+    let mut messages = Vec::new();
+    for _ in 0..100 {
+        let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        let (revision, hosts) = (replica.get_session().revision, vec![HostId(1)]);
+        connection.handle_notice(&Notice::EditQuery { session: SESSION_ID, revision, edit, hosts });
+        messages.extend(replica.drain_messages(&mut connection));
+    }
+    let report = HostMessage::Report(HostReport::EditsObserved(Vec::new()));
+    connection.handle_message(None, report, Default::default());
+    messages.extend(replica.drain_messages(&mut connection));
+    let query_counts = messages.iter().filter_map(|message| match message {
+        EditQueries(queries) => Some(queries.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(query_counts), [1, 64, 35]);
+}
+
+#[test]
 fn invitation_expires_until_first_use_and_then_requires_the_host_key() {
     let mut replica = Replica::new(2);
     replica.connect_host(&create_join(0, 1)).unwrap();
@@ -139,10 +176,7 @@ fn edit_query_waits_for_its_revision() {
     });
     assert_eq!(replica.drain_messages(&mut connection), []);
     replica.connect_host(&create_join(0, 1)).unwrap();
-    assert!(matches!(
-        replica.drain_messages(&mut connection)[..],
-        [Update { .. }, EditQuery { .. }]
-    ));
+    assert!(matches!(replica.drain_messages(&mut connection)[..], [Update { .. }, EditQueries(_)]));
 }
 
 #[test]

@@ -133,17 +133,20 @@ impl EditSettlement {
         hosts: &HostTrackers,
         report: &ForwardedReport,
     ) -> Vec<LeaderOutput> {
-        let (verdicts, query_revision) = match &report.report {
-            HostReport::EditsDecided(decisions) => (&decisions[..], None),
-            HostReport::EditObserved { edit, query_revision, verdict } => {
-                (&[(*edit, *verdict)][..], Some(*query_revision))
+        let mut handle_verdict = |query_revision, verdict| {
+            self.handle_verdict(now, session, hosts, report.host, query_revision, verdict)
+        };
+        match &report.report {
+            HostReport::EditsDecided(decisions) => {
+                decisions.iter().filter_map(|decision| handle_verdict(None, *decision)).collect()
             }
-            _ => return Vec::new(),
-        };
-        let handle_verdict = |verdict: &_| {
-            self.handle_verdict(now, session, hosts, report.host, query_revision, *verdict)
-        };
-        verdicts.iter().filter_map(handle_verdict).collect()
+            HostReport::EditsObserved(observations) => (observations.iter())
+                .filter_map(|seen| {
+                    handle_verdict(Some(seen.query_revision), (seen.edit, seen.verdict))
+                })
+                .collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// `query_revision` is `None` for a publisher's decision.

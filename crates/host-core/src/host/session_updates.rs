@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::{
-    Checkpoint, DirectorMessage, FenceConfirmation, HostReport, HostSnapshot, Peer, SessionUpdate,
+    Checkpoint, DirectorMessage, EditQuery, FenceConfirmation, HostReport, HostSnapshot, Peer,
+    SessionUpdate,
 };
 use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{HostId, Incarnation};
@@ -49,17 +50,7 @@ impl Member {
                 self.clock.record_exchange(now, sent_at, timestamp);
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
-            DirectorMessage::EditQuery { revision, edit } => {
-                let verdict = self.relay.delivery.infer_verdict(&edit);
-                outputs.director.send_report(HostReport::EditObserved {
-                    edit: edit.id,
-                    query_revision: revision,
-                    verdict,
-                });
-                // The publisher may not answer because it has not received the edit.
-                let publisher = self.manifest.tracks.get(&edit.track).map(|track| track.publisher);
-                self.announce_revision(outputs, now, revision, |peer| Some(peer) == publisher);
-            }
+            DirectorMessage::EditQueries(queries) => self.answer_queries(outputs, now, &queries),
             DirectorMessage::Proxied(envelope) => self.route_chunk(outputs, now, 0, envelope),
             // State that this host has already passed, and a message that `HostCore` handles.
             DirectorMessage::Snapshot(_)
@@ -67,6 +58,17 @@ impl Member {
             | DirectorMessage::Rejected(_) => {}
         }
         Ok(())
+    }
+
+    fn answer_queries(&mut self, outputs: &mut Outputs, now: MonotonicTime, queries: &[EditQuery]) {
+        let observations = (queries.iter())
+            .map(|query| query.create_observation(self.relay.delivery.infer_verdict(&query.edit)));
+        outputs.director.send_report(HostReport::EditsObserved(observations.collect()));
+        for EditQuery { revision, edit } in queries {
+            // The publisher may not answer because it has not received the edit.
+            let publisher = self.manifest.tracks.get(&edit.track).map(|track| track.publisher);
+            self.announce_revision(outputs, now, *revision, |peer| Some(peer) == publisher);
+        }
     }
 
     fn record_checkpoint(

@@ -1,5 +1,7 @@
 use trackmesh_host_core::{HostEvent, PublishError};
-use trackmesh_protocol::control::{DirectorMessage, HostReport, HostSnapshot, SessionUpdate};
+use trackmesh_protocol::control::{
+    DirectorMessage, EditQuery, HostReport, HostSnapshot, SessionUpdate,
+};
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, Incarnation};
@@ -41,7 +43,7 @@ fn decide_edit(network: &mut Network, edit: Edit) -> Verdict {
 pub fn query_edit(network: &mut Network, edit: Edit) -> Verdict {
     network.hosts[1].core.handle_director_message(
         network.now,
-        DirectorMessage::EditQuery { revision: network.revision, edit },
+        DirectorMessage::EditQueries(vec![EditQuery { revision: network.revision, edit }]),
     );
     find_verdict(network, 1, edit.id)
 }
@@ -52,7 +54,9 @@ fn find_verdict(network: &mut Network, host_index: usize, id: EditId) -> Verdict
         HostReport::EditsDecided(ref decisions) => {
             decisions.iter().find(|(edit, _)| *edit == id).map(|(_, verdict)| *verdict)
         }
-        HostReport::EditObserved { edit, verdict, .. } if edit == id => Some(verdict),
+        HostReport::EditsObserved(ref observations) => {
+            observations.iter().find(|seen| seen.edit == id).map(|seen| seen.verdict)
+        }
         _ => None,
     });
     verdict.unwrap()

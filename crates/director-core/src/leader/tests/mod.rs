@@ -39,12 +39,10 @@ struct ScriptedHost {
 impl ScriptedHost {
     fn handle_message(&mut self, message: DirectorMessage) -> Option<HostReport> {
         let routes = match message {
-            DirectorMessage::EditQuery { revision, edit } => {
-                return Some(HostReport::EditObserved {
-                    edit: edit.id,
-                    query_revision: revision,
-                    verdict: self.observed_verdict,
-                });
+            DirectorMessage::EditQueries(queries) => {
+                let observations =
+                    queries.iter().map(|query| query.create_observation(self.observed_verdict));
+                return Some(HostReport::EditsObserved(observations.collect()));
             }
             DirectorMessage::Snapshot(snapshot) => snapshot.routes,
             DirectorMessage::Update {
