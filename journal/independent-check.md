@@ -444,7 +444,7 @@ It has no fault that `checkFrameOrder`, `checkMinorities`,
 | `removePartitionedSubscriber` | P4 | A blank is `accepted` while a removed host delivers the unblanked frames of the replaced publisher | Fixed by d5bd15a |
 | `replacePartitionedPublisher` | P4 | `exposed_hosts` omits a host whose replaced process still subscribes, and delivers unmuted audio | Fixed by d5bd15a |
 | `unsubscribeBeforeOutage` | P8 | A host delivers a track that its own manifest no longer subscribes to, until the next plan | Fixed by d5bd15a |
-| `removePartitionedPublisher` | P4 | The publisher's removal makes a pending blank `indeterminate` without naming the subscriber that still delivers its frames | **Open** |
+| `removePartitionedPublisher` | P4 | The publisher's removal makes a pending blank `indeterminate` without naming the subscriber that still delivers its frames | Fixed: the verdict names every performer that is not up |
 | `cutWithEditBeforeOutage` | P5 | After an edit became `indeterminate` during its cut, a host publishes nothing until the directors return | **Open**; the manual excuses it |
 | `rollBackDisksWithoutHosts` | P1 | Versions are issued twice if no host can reveal a rollback | **Open**; the manual excuses it |
 

@@ -63,7 +63,11 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
     let updates = [
         SessionUpdate::ManifestChanged { version: 2, operations },
         SessionUpdate::ManifestChanged { version: 2, operations: OPERATIONS.clone() },
-        SessionUpdate::PeerChanged { host: network.get_host_id(1), peer: Some(peer), ended_incarnation: Incarnation(1) },
+        SessionUpdate::PeerChanged {
+            host: network.get_host_id(1),
+            peer: Some(peer),
+            ended_incarnation: Incarnation(1),
+        },
         SessionUpdate::RoutesChanged { routes: routes.clone(), removed: Vec::new() },
         SessionUpdate::EditChanged(edit),
         SessionUpdate::EditChanged(Edit {
@@ -78,7 +82,11 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
         DirectorMessage::Welcome { host: network.get_host_id(0), incarnation, timestamp },
         DirectorMessage::Rejected(Rejection::Expired),
         DirectorMessage::ReportRequested,
-        DirectorMessage::Proxied(Envelope { host: network.get_host_id(1), sequence: 0, ciphertext: vec![0; 32] }),
+        DirectorMessage::Proxied(Envelope {
+            host: network.get_host_id(1),
+            sequence: 0,
+            ciphertext: vec![0; 32],
+        }),
         DirectorMessage::Snapshot(Box::new(snapshot)),
         DirectorMessage::Pong { sent_at: network.now, timestamp },
         DirectorMessage::EditQuery { revision, edit: Edit { target: Some(timestamp), ..edit } },

@@ -13,7 +13,9 @@ use test_harness::{Replica, SESSION_ID, create_join};
 use trackmesh_director_core::*;
 use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_protocol::codec;
-use trackmesh_protocol::control::{Checkpoint, FenceConfirmation, Hello, HelloIntent, HostMessage, HostReport};
+use trackmesh_protocol::control::{
+    Checkpoint, FenceConfirmation, Hello, HelloIntent, HostMessage, HostReport,
+};
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId};
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
@@ -51,7 +53,11 @@ fn build_templates(sender: u32) -> Vec<HostMessage> {
         HostReport::AddressesChanged(vec![([127, 0, 0, 1], 1000).into()]),
         HostReport::Left,
     ];
-    let intent = HelloIntent::Resume(Checkpoint { incarnation: Incarnation(1), revision: 1, ..Checkpoint::default() });
+    let intent = HelloIntent::Resume(Checkpoint {
+        incarnation: Incarnation(1),
+        revision: 1,
+        ..Checkpoint::default()
+    });
     let hellos = [create_join(sender, 1), Hello { intent, ..create_join(sender, 0) }];
     let hellos = hellos.map(|hello| HostMessage::Hello(Box::new(hello)));
     let ping = HostMessage::Ping { sent_at: MonotonicTime(0) };
@@ -73,7 +79,11 @@ impl Director {
                 *connection = opened;
             }
             self.notify_leader();
-        } else if let Some(report) = connection.handle_message(Some(self.replica.get_session()), message, self.replica.timestamp) {
+        } else if let Some(report) = connection.handle_message(
+            Some(self.replica.get_session()),
+            message,
+            self.replica.timestamp,
+        ) {
             self.leader.handle_report(self.now, report);
         }
     }

@@ -104,7 +104,8 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         base_version: 0,
         changes: vec![(1, EditChange::Insert(edit))],
     };
-    let header = FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true, edit_version: 1 };
+    let header =
+        FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true, edit_version: 1 };
     let media =
         [Message::Fragment(stream, incarnation, 0, 2, header, 0, 100), Message::Segment(segment)];
     let signals = signals.into_iter().chain(requests).map(|signal| Message::Signal(stream, signal));

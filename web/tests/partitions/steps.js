@@ -489,6 +489,7 @@ export const DEFAULT_STEPS = {
   healOnlyMediaLinks,
   replacePartitionedPublisher,
   removePartitionedSubscriber,
+  removePartitionedPublisher,
   removeWithoutControlLinks,
   controlOverSeveralHops,
   pauseBeforeOutage,
@@ -503,10 +504,9 @@ export const DEFAULT_STEPS = {
   floodEdits,
   combineFaults,
 };
-/** The last three fail: they show open faults, which journal/independent-check.md describes. */
+/** The last two fail: they show open faults, which journal/independent-check.md describes. */
 export const STEPS = {
   ...DEFAULT_STEPS,
-  removePartitionedPublisher,
   cutWithEditBeforeOutage,
   rollBackDisksWithoutHosts,
 };

@@ -95,7 +95,12 @@ impl Session {
         publisher: HostId,
         target: SessionTimestamp,
     ) -> Vec<String> {
-        let Some(publisher_host) = self.manifest.hosts.get(&publisher) else { return Vec::new() };
+        let Some(publisher_host) = self.manifest.hosts.get(&publisher) else {
+            // A removed publisher has no fence, and every host that is up has answered for the edit.
+            let is_absent = |host| self.members[&host].status != MemberStatus::Up;
+            let receivers = self.list_receivers().filter(|(host, _)| is_absent(*host));
+            return receivers.map(|(_, name)| name.to_owned()).collect();
+        };
         let superseded = (self.members.iter())
             .filter(|(host, member)| {
                 **host != publisher && member.fence.is_unconfirmed(&publisher_host.name)

@@ -126,11 +126,8 @@ impl HostCore {
     fn handle_rejection(&mut self, now: MonotonicTime, rejection: Rejection) {
         match rejection {
             Rejection::Unavailable(_) => {}
-            Rejection::Expired => self.end_incarnation(),
-            Rejection::Fenced(_) if now < self.rejoin_deadline => {
-                self.rejoin_deadline = now;
-                self.end_incarnation();
-            }
+            Rejection::Expired => self.end_incarnation(now),
+            Rejection::Fenced(_) if now < self.rejoin_deadline => self.end_incarnation(now),
             rejection => {
                 self.outputs.director.direct.handle_disconnected();
                 return self.outputs.events.push_event(HostEvent::Rejected(rejection));
@@ -139,8 +136,10 @@ impl HostCore {
         self.outputs.disconnect_director();
     }
 
-    /// Makes the next connection join as a new incarnation.
-    fn end_incarnation(&mut self) {
+    /// Makes the next connection join as a new incarnation. That join may fence a successor of
+    /// this process, which must then win, so a later fence is final.
+    fn end_incarnation(&mut self, now: MonotonicTime) {
+        self.rejoin_deadline = now;
         (self.member, self.outputs.director.proxied) = (None, None);
         self.config.seed = derive_next_seed(&self.config.seed);
     }

@@ -120,3 +120,13 @@ fn an_indeterminate_edit_names_a_subscriber_whose_replaced_process_may_be_with_t
     assert!(matches!(record.edit.verdict, Verdict::Indeterminate { .. }), "{record:?}");
     assert_eq!(record.exposed_hosts, ["h3"]);
 }
+
+#[test]
+fn the_pending_edit_of_a_removed_publisher_names_the_hosts_that_are_cut_off() {
+    let mut cluster = Cluster::new(5);
+    [0, 3].into_iter().for_each(|index| cluster.crash_host(index));
+    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    cluster.replica.change_manifest(serde_json::json!([{"op": "remove_host", "host": "h0"}]));
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.replica.get_session().edits.get(edit.id).unwrap().exposed_hosts, ["h3"]);
+}
