@@ -233,7 +233,9 @@ async fn inject_hangs(
         let sent_bytes = network.count_recent_bytes(playback.recorder.clock.now_us());
         let view = ClusterView { sent_bytes, ..ClusterView::default() };
         let fault = selector.resolve_fault(&playback.workload, &fault, &view)?;
-        playback.recorder.record_event(fault.to_event());
+        for event in fault.list_events(&playback.workload) {
+            playback.recorder.record_event(event);
+        }
         if let FaultTarget::Host { host, .. } = fault.target {
             nodes[host as usize].send_signal(Signal::Stop)?;
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_host_core::message::*;
 use trackmesh_protocol::control::SessionUpdate;
-use trackmesh_protocol::edit::{AppliedEdit, EditOperation, Verdict};
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
 use trackmesh_protocol::ids::{EditId, Incarnation, StreamId};
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
@@ -104,8 +104,12 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         base_version: 0,
         changes: vec![(1, EditChange::Insert(edit))],
     };
-    let header =
-        FrameHeader { timestamp_offset_us: 0, sequence_offset: 0, keyframe: true, edit_version: 1 };
+    let header = FrameHeader {
+        timestamp_offset_us: 0,
+        sequence_offset: 0,
+        frame_type: FrameType::AlignedKeyframe,
+        edit_version: 1,
+    };
     let media =
         [Message::Fragment(stream, incarnation, 0, 2, header, 0, 100), Message::Segment(segment)];
     let signals = signals.into_iter().chain(requests).map(|signal| Message::Signal(stream, signal));

@@ -108,7 +108,7 @@ fn encode_delivery(peer: &Peer, mut frame: Frame) -> anyhow::Result<Bytes> {
         sequence: (prefix >> 1).into(),
         timestamp_us: SessionTimestamp(0),
         keyframe: prefix & 1 == 1,
-        edits: Vec::new(),
+        edits: Default::default(),
         rendition: 0,
         gap: false,
         delay_us: 0,
