@@ -89,7 +89,10 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
         }),
         DirectorMessage::Snapshot(Box::new(snapshot)),
         DirectorMessage::Pong { sent_at: network.now, timestamp },
-        DirectorMessage::EditQuery { revision, edit: Edit { target: Some(timestamp), ..edit } },
+        DirectorMessage::EditQueries(vec![EditQuery {
+            revision,
+            edit: Edit { target: Some(timestamp), ..edit },
+        }]),
     ];
     templates.extend(updates.map(|update| DirectorMessage::Update { revision, timestamp, update }));
     templates

@@ -14,7 +14,7 @@ use trackmesh_director_core::*;
 use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_protocol::codec;
 use trackmesh_protocol::control::{
-    Checkpoint, FenceConfirmation, Hello, HelloIntent, HostMessage, HostReport,
+    Checkpoint, EditObservation, FenceConfirmation, Hello, HelloIntent, HostMessage, HostReport,
 };
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId};
@@ -47,7 +47,11 @@ fn build_templates(sender: u32) -> Vec<HostMessage> {
     let reports = [
         create_measurement(),
         HostReport::RoutesAdopted { through: RouteId(0) },
-        HostReport::EditObserved { edit: EditId(1), query_revision: 1, verdict: Verdict::Pending },
+        HostReport::EditsObserved(vec![EditObservation {
+            edit: EditId(1),
+            query_revision: 1,
+            verdict: Verdict::Pending,
+        }]),
         HostReport::FencesApplied(FenceConfirmation { revision: 1, delivered_through: None }),
         HostReport::EditsDecided(vec![(EditId(1), verdict)]),
         HostReport::AddressesChanged(vec![([127, 0, 0, 1], 1000).into()]),
