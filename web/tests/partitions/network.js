@@ -30,7 +30,7 @@ export async function createMachine() {
   const index = ++machineCount;
   const holder = spawn("unshare", ["--net", "sh", "-c", "echo; exec sleep infinity"]);
   await once(holder.stdout, "data");
-  const subnet = `10.77.${index}`;
+  const subnet = `10.42.${index}`;
   await runCommand("sh", [
     "-ec",
     `ip link add port${index} type veth peer name eth0 netns ${holder.pid}
