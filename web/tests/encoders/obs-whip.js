@@ -1,6 +1,7 @@
 import { randomInt } from "node:crypto";
 import dgram from "node:dgram";
 import { once } from "node:events";
+import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import * as rtc from "node-datachannel";
@@ -12,8 +13,15 @@ export const AUDIO_PAYLOAD_TYPE = 111;
 const TICK_MS = 20;
 const MAX_FRAGMENT_BYTES = 1200;
 const RECONNECT_DELAY_MS = 500;
+const EXIT_TIMEOUT_MS = 1000;
 /** The host writes the same delimiter. */
 const DELIMITER = Buffer.from([0, 0, 0, 1, 9]);
+
+// The state callback of a connection that never reports `closed` keeps the process alive, and
+// `rtc.cleanup()` crashes.
+after(() => {
+  setTimeout(() => process.exit(), EXIT_TIMEOUT_MS).unref();
+});
 
 /** Returns the access units of one keyframe interval of 1 s. */
 export function encodePictures(source = "testsrc2=size=320x180", options = "") {
