@@ -54,6 +54,10 @@ The 500 ms gate applies to host failures at a demand up to 0.67. In a run of 1,2
 |---|---|---|---|
 | 1 to 10,000 | Just after `65e6ce4` | 67 | Not counted by cause. 45 still failed on `61fa260` |
 | 10,001 to 20,000 | `61fa260` | 92 | 48 from the ignored refusal; 18 misses of the 500 ms gate; 21 freezes over 2 s, 8 of them after a replacement in a partition; 3 in which a replacement stopped applying versions; 1 uplink utilization above 1; 1 timestamp of a third process that the checker did not match |
+| 2,000,001 to 2,010,000 | `2b5d9f4` | 18 | The 500 ms gate: 2000189, 2000763, 2002758, 2004211, 2005207, 2005683, 2006007, 2006313, 2006868, 2007503, 2008168. Over 2 s: 2001356, 2001918, 2004942, 2009750. A plan that never settles: 2005467. P1: 2008293. P4: 2005839 |
+
+Two causes of freezes are known and not fixed. A subscription that is added while one of its hosts is down gets no dormant node, so it
+waits for the directors after that host returns. And a proxied connection whose peer loses its own director link is replaced only after 2 s of silence.
 
 Most misses of the 500 ms gate that were examined came at the directors' return. In the traced one, a burst of new routes filled a publisher's queue, and leases for lag kept it full.
 In the traced case of a stopped replacement, processes that were all younger than the rejoin period fenced each other, and the newest exited.

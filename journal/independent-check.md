@@ -448,7 +448,7 @@ It has no fault that `checkFrameOrder`, `checkMinorities`,
 | `cutWithEditBeforeOutage` | P5 | After an edit became `indeterminate` during its cut, a host publishes nothing until the directors return | **Open**; the manual excuses it |
 | `rollBackDisksWithoutHosts` | P1 | Versions are issued twice if no host can reveal a rollback | **Open**; the manual excuses it |
 
-The three open steps fail, and are not in the default run. `combineFaults` can draw the first. The product also lets an edit be `accepted` while two replaced
+The two open steps fail, and are not in the default run. The product also lets an edit be `accepted` while two replaced
 processes deliver to each other; the check would report that, but no run drew it.
 
 **Results on 3d9e1b0**, a development build, with a load average of 30 to 60 on 32 cores. Before the fixes, 15 seeds of `combineFaults` ran,
