@@ -1,6 +1,6 @@
 //! Turns the ordered frames of a track's streams into one sequence for local readers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ struct TrackDelivery {
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
-    /// The manifest version that ended this host's subscription, until a later one renews it. The
+    /// A manifest version without this host's subscription, until a later one has it. The
     /// publisher uses an older route until it has the next.
     unsubscribed_version: Option<u64>,
     /// A later track has the same name, so readers could take a frame of this one for a replay.
@@ -94,6 +94,9 @@ impl TrackDelivery {
 pub(crate) struct Delivery {
     /// This host's previous incarnation may have delivered the frames captured before this time.
     joined_at: MonotonicTime,
+    /// The applied version, and this host's subscriptions in it.
+    manifest_version: u64,
+    subscribed_tracks: BTreeSet<TrackId>,
     /// By publisher, the latest incarnation that is known to have ended.
     ended_incarnations: BTreeMap<HostId, Incarnation>,
     tracks: SmallMap<TrackId, Box<TrackDelivery>>,
@@ -105,6 +108,8 @@ impl Delivery {
     pub fn new(joined_at: MonotonicTime) -> Self {
         Self {
             joined_at,
+            manifest_version: 0,
+            subscribed_tracks: BTreeSet::new(),
             ended_incarnations: BTreeMap::new(),
             tracks: SmallMap::default(),
             edit_logs: EditLogs::default(),
@@ -137,7 +142,8 @@ impl Delivery {
                 needs_keyframe: false,
                 next_keyframe_request_at: MonotonicTime::MIN,
                 removed_at: None,
-                unsubscribed_version: None,
+                unsubscribed_version: (!self.subscribed_tracks.contains(&stream.track))
+                    .then_some(self.manifest_version),
                 is_replaced,
             })
         });
@@ -295,21 +301,19 @@ impl Delivery {
             .unwrap_or(Verdict::Pending)
     }
 
-    /// Ends the subscriptions of `host` that `previous` has and `manifest` lacks, and forgets tracks
-    /// that were removed some time ago. Tracks newer than `manifest` stay.
-    pub fn apply_manifest(
-        &mut self,
-        now: MonotonicTime,
-        host: HostId,
-        previous: &Manifest,
-        manifest: &Manifest,
-    ) {
+    /// Ends the subscriptions of `host` that `manifest` lacks, and forgets tracks that were removed
+    /// some time ago. Tracks newer than `manifest` stay.
+    pub fn apply_manifest(&mut self, now: MonotonicTime, host: HostId, manifest: &Manifest) {
+        let tracks = manifest.tracks.iter();
+        let subscribed = tracks.filter(|(_, track)| track.subscriptions.contains_key(&host));
+        let previous =
+            std::mem::replace(&mut self.subscribed_tracks, subscribed.map(|(id, _)| *id).collect());
+        self.manifest_version = manifest.version;
         for (id, track) in self.tracks.iter_mut() {
-            let [was_subscribed, is_subscribed] = [previous, manifest].map(|manifest| {
-                manifest.tracks.get(id).is_some_and(|track| track.subscriptions.contains_key(&host))
-            });
-            if was_subscribed || is_subscribed {
-                track.unsubscribed_version = (!is_subscribed).then_some(manifest.version);
+            if self.subscribed_tracks.contains(id) {
+                track.unsubscribed_version = None;
+            } else if previous.contains(id) {
+                track.unsubscribed_version = Some(manifest.version);
             }
         }
         self.tracks.retain(|id, track| {

@@ -127,3 +127,15 @@ fn delivery_follows_the_applied_manifest_although_the_route_is_unchanged() {
     }
     assert_eq!(network.get_sequences(1), [0, 1, 2, 3, 4, 5, 9, 10, 11]);
 }
+
+#[test]
+fn a_host_delivers_no_frame_of_a_route_that_predates_its_manifest_without_the_subscription() {
+    let mut network = Network::new(2);
+    let operations =
+        [Operation::AddHost { host: "guest".into(), role: Default::default(), private: false }]
+            .into();
+    network.send_update(1, SessionUpdate::ManifestChanged { version: 2, operations });
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(3);
+    assert_eq!(network.get_sequences(1), [0; 0]);
+}
