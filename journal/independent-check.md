@@ -462,6 +462,11 @@ and a track carried 10,000 scheduled masks without a lost frame.
 | `combineFaults`, seed 21, 16 rounds | 125 | passed | passed |
 | `combineFaults`, seed 42, 20 rounds | 149 | **failed**: the removed publisher above | passed |
 
+**Results on 2b5d9f4**, with `PARTITIONS_STRICT=1`. The default steps with 10,000 scheduled masks passed, and so did `combineFaults` with 20 rounds
+on seeds 42 and 51. On seed 52, an unsubscribed host delivered one frame, 190 ms after a cut had ended. That cause was not found. The search
+showed another gap, which 8a89e6b closes: a host that had never applied the subscription delivered from an older route. On 8a89e6b,
+the default steps and seeds 52 and 53 pass, which does not show that the first cause is gone, because timing differs between runs.
+
 **Corrections of the check.** It first required the plan's `manifest_version` to follow a change of only a layout, which nothing promises.
 And it reported an `indeterminate` next-frame `clear` that a partitioned publisher applied 1.3 s before the verdict's target, but after the request.
 Only the hosts in `exposed_hosts` may now show such an edit from the time of its request. It required a `clear` to take effect after its track had been removed.
