@@ -17,7 +17,9 @@ impl RulesVersion {
     /// Releases up to 0.1.3, which stored no version.
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
-    pub const CURRENT: Self = Self::V2;
+    /// Release 0.2.0.
+    pub const V3: Self = Self(3);
+    pub const CURRENT: Self = Self::V3;
 }
 
 impl Default for RulesVersion {
