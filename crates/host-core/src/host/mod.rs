@@ -243,8 +243,10 @@ impl HostCore {
             .as_mut()
             .filter(|member| member.checkpoint.is_some())
             .ok_or(PublishError::NotJoined)?;
-        let session_time =
-            member.clock.get_verified_timestamp(now).ok_or(PublishError::NotJoined)?;
+        let Some(session_time) = member.clock.get_verified_timestamp(now) else {
+            member.publisher.record_input_loss(track, rendition);
+            return Err(PublishError::NotJoined);
+        };
         let is_held = member.restart_survey.as_ref().is_some_and(|survey| survey.holds_frames(now));
         let frame = SubmittedFrame {
             track,

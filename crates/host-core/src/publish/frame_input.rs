@@ -34,8 +34,10 @@ impl PublishedTrack {
         submitted: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
         let timestamp = submitted.metadata.timestamp_us.unwrap_or(submitted.session_time);
-        if submitted.annotations.follows_loss {
+        let has_input_loss = std::mem::take(&mut self.streams[input].has_input_loss);
+        if has_input_loss || submitted.annotations.follows_loss {
             self.skip_sequence(input);
+            self.streams[input].stage.invalidate_references();
         }
         // A refused frame also takes a sequence number, so that subscribers see the gap.
         let sequence = self.assign_sequence(input, timestamp);

@@ -168,6 +168,15 @@ impl Publisher {
         track.publish_frame(&mut context, rendition, frame)
     }
 
+    /// Records that a frame of an encoder was dropped before `publish_frame`.
+    pub fn record_input_loss(&mut self, track: &str, rendition: Option<&str>) {
+        if let Some(track) = self.find_track(track)
+            && let Some(index) = track.find_rendition(rendition)
+        {
+            track.streams[index].has_input_loss = true;
+        }
+    }
+
     pub fn handle_stage_result(
         &mut self,
         links: &mut Links,

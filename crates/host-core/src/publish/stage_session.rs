@@ -77,6 +77,12 @@ impl StageSession {
         self.is_decoding
     }
 
+    /// Stops decoding until an IDR picture. After a lost frame, the decoder would predict from an
+    /// older picture, which an edit may hide.
+    pub fn invalidate_references(&mut self) {
+        self.is_decoding = false;
+    }
+
     fn review_load(&mut self, now: MonotonicTime) {
         let is_overloaded =
             self.jobs.front().is_some_and(|job| now - job.submitted_at > MAX_ENCODING_BACKLOG);

@@ -61,6 +61,8 @@ pub(super) struct PublishedStream {
     /// The latest sequence number and frame of the stream's own encoder.
     pub last_sequence: Option<u64>,
     pub last_input_at: Option<MonotonicTime>,
+    /// Whether a frame of that encoder was dropped since the latest one that reached the track.
+    pub has_input_loss: bool,
     pub gate: SourceGate,
     /// Decodes the frames of the stream's own encoder.
     pub stage: StageSession,
