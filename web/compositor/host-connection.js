@@ -5,6 +5,11 @@ const RETRY_INTERVAL_MS = 100;
 const REQUEST_TIMEOUT_MS = 1000;
 /** An outage shorter than this, such as a restart of the host, puts no message on air. */
 const OUTAGE_REPORT_DELAY_MS = 2000;
+/** The host sends its clock 4 times a second, so it hangs if it sends nothing for this long. */
+const SILENCE_TIMEOUT_MS = 1000;
+/** Covers the 5 s by which Chromium may delay a handshake. */
+const HANDSHAKE_TIMEOUT_MS = 12_000;
+const SILENCE_TIMER_INTERVAL_MS = 100;
 
 /**
  * Receives the host's messages for the life of the page, across restarts of the host.
@@ -17,8 +22,7 @@ export async function watchHost(token, listener) {
   for (;;) {
     const failure = await probeHost(token);
     if (failure === null) {
-      await receiveMessages(token, listener);
-      disconnectedAtMs = performance.now();
+      disconnectedAtMs = await receiveMessages(token, listener);
       listener.onDisconnected();
     } else if (
       !failure.isTransient ||
@@ -31,7 +35,8 @@ export async function watchHost(token, listener) {
 }
 
 /**
- * Returns once either socket has closed, so that the page never plays without knowing the edits.
+ * Returns once either socket has closed or the host is silent, so that the page never plays without
+ * knowing the edits. The result is the time at which the outage began.
  *
  * @param {string} token
  * @param {HostListener} listener
@@ -39,8 +44,19 @@ export async function watchHost(token, listener) {
 async function receiveMessages(token, { onMessage, onEdits }) {
   /** @type {HostSocket[]} */
   let sockets = [];
+  let [timer, silentMs, timeoutMs] = [0, 0, HANDSHAKE_TIMEOUT_MS];
   await new Promise((resolve) => {
-    sockets = Object.entries({ "/v1/edits": onEdits, "/v1/composition": onMessage }).map(
+    // Counting timer events leaves out a stall of the page itself.
+    timer = setInterval(() => {
+      silentMs += SILENCE_TIMER_INTERVAL_MS;
+      if (silentMs >= timeoutMs) resolve(null);
+    }, SILENCE_TIMER_INTERVAL_MS);
+    /** @type {HostListener["onMessage"]} */
+    const onComposition = (message) => {
+      [silentMs, timeoutMs] = [0, SILENCE_TIMEOUT_MS];
+      onMessage(message);
+    };
+    sockets = Object.entries({ "/v1/edits": onEdits, "/v1/composition": onComposition }).map(
       ([path, handleMessage]) =>
         new HostSocket(
           { path, token },
@@ -49,7 +65,9 @@ async function receiveMessages(token, { onMessage, onEdits }) {
         ),
     );
   });
+  clearInterval(timer);
   for (const socket of sockets) socket.close();
+  return performance.now() - silentMs;
 }
 
 /**

@@ -83,7 +83,7 @@ async function startCompositor() {
   function playComposition(playedComposition) {
     selection = selectMedia(playedComposition, slot);
     stage?.applySelection(selection);
-    audio?.setTracks(selection.audioTracks);
+    audio?.setTracks(selection.audioTracks, selection.standbyAudioTracks);
     return selection;
   }
 

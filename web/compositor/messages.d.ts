@@ -101,6 +101,7 @@ export interface AudioChunk {
 export type MixerRequest =
   | { type: "clock"; contextTimeUs: number; playoutUs: number }
   | { type: "open"; decoderPort: MessagePort }
+  | { type: "mix"; tracks: string[] }
   | { type: "chunk"; track: string; chunk: AudioChunk }
   | { type: "remove"; track: string };
 

@@ -41,6 +41,7 @@ export function selectMedia(composition, slotName) {
     bufferedVideoTracks: slotName === null ? videoTracks : standbyVideoTracks,
     // A host cannot subscribe to its own tracks, so its own voice is never among these.
     audioTracks: listTracks("audio", false),
+    standbyAudioTracks: listTracks("audio", true),
     isOwnTrack: (/** @type {string} */ track) => ownTracks.includes(track),
     isPublisherAbsent: (/** @type {string} */ track) =>
       composition.absent_hosts.some((name) => track.startsWith(`${name}/`)),

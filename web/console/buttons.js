@@ -9,19 +9,24 @@ import { sleep } from "./sleep.js";
 /** The default double-click time of Windows and macOS. It also covers taps and key presses. */
 const REPEAT_INTERVAL_MS = 500;
 
-/** @type {Set<string>} The actions that are running or have just started. */
-const busyActions = new Set();
+/**
+ * The actions that are running or have just started, with the buttons that they have disabled.
+ *
+ * @type {Map<string, HTMLButtonElement[]>}
+ */
+const busyActions = new Map();
 
 /**
  * Runs `action` and shows its error, if any.
  *
+ * @param {string} name
  * @param {() => unknown} action
  */
-async function runAction(action) {
+async function runAction(name, action) {
   try {
     await action();
   } catch (error) {
-    showNotice(error instanceof Error ? error.message : String(error), "bad");
+    showNotice(`${error instanceof Error ? error.message : error} (${name})`, "bad");
   }
 }
 
@@ -35,7 +40,7 @@ async function runAction(action) {
  */
 export function createButton(text, action, properties = {}) {
   const button = createElement("button", { type: "button", ...properties }, text);
-  button.onclick = ({ detail: clickCount }) => clickCount <= 1 && runAction(action);
+  button.onclick = ({ detail: clickCount }) => clickCount <= 1 && runAction(text, action);
   return button;
 }
 
@@ -50,19 +55,18 @@ export function createButton(text, action, properties = {}) {
  */
 export function createWriteButton(session, text, action, properties = {}) {
   const name = properties.ariaLabel ?? text;
-  const setBusy = (/** @type {boolean} */ isBusy) => {
-    busyActions[isBusy ? "add" : "delete"](name);
-    const others = document.querySelectorAll(`button[name="${CSS.escape(name)}"]`);
-    for (const element of [button, ...others]) element.toggleAttribute("disabled", isBusy);
-  };
   const runOnce = async () => {
     if (busyActions.has(name)) return;
-    setBusy(true);
-    await Promise.all([runAction(action), sleep(REPEAT_INTERVAL_MS)]);
-    setBusy(false);
+    const buttons = [button];
+    busyActions.set(name, buttons);
+    button.disabled = true;
+    await Promise.all([runAction(name, action), sleep(REPEAT_INTERVAL_MS)]);
+    busyActions.delete(name);
+    for (const element of buttons) element.disabled = false;
   };
   const disabled = session.isReadOnly || busyActions.has(name);
   const button = createButton(text, runOnce, { ...properties, name, disabled });
+  if (!session.isReadOnly) busyActions.get(name)?.push(button);
   return button;
 }
 

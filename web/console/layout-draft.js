@@ -17,7 +17,8 @@ export class LayoutDraft {
   conflicts = [];
   /** The saved layout from which `layout` started. */
   #base = structuredClone(this.layout);
-  #isSaving = false;
+  /** @type {Set<{layout: Layout}>} What `layout` was at each click whose save has not ended. */
+  #pendingSaves = new Set();
   #session;
   #host;
 
@@ -55,34 +56,44 @@ export class LayoutDraft {
   /** Takes in the changes of others, unless they conflict with the draft. */
   mergeSavedLayout() {
     const saved = this.findSavedLayout();
-    if (!saved || this.#isSaving) return;
+    if (!saved || this.#pendingSaves.size > 0) return;
     const { layout, conflicts } = mergeLayouts(this.#base, this.layout, saved);
     this.conflicts = conflicts;
     if (conflicts.length === 0) [this.#base, this.layout] = [saved, layout];
   }
 
   /**
-   * Saves the changes made so far. Those made during the save stay in the draft.
+   * Saves the changes made so far. Later ones stay in the draft, also if the save has to wait.
    *
    * @param {SourceChange} [sourceChange] Enters the draft only once it is saved.
    */
   async saveChanges(sourceChange) {
     const error = this.findError();
     if (error) throw new Error(`Not saved: ${error}`);
-    const snapshot = structuredClone(this.layout);
-    let sent = snapshot;
-    this.#isSaving = true;
+    const pendingSave = { layout: structuredClone(this.layout) };
+    this.#pendingSaves.add(pendingSave);
     try {
-      const isSaved = await this.#session.saveChange((manifest) => {
-        const change = this.#buildChange(manifest, snapshot, sourceChange);
-        sent = change.layout;
-        return change;
-      });
-      if (isSaved)
-        [this.#base, this.layout] = [sent, mergeLayouts(snapshot, this.layout, sent).layout];
+      await this.#session.enqueueWrite(() => this.#saveSnapshot(pendingSave.layout, sourceChange));
     } finally {
-      this.#isSaving = false;
+      this.#pendingSaves.delete(pendingSave);
     }
+  }
+
+  /**
+   * @param {Layout} snapshot
+   * @param {SourceChange} [sourceChange]
+   */
+  async #saveSnapshot(snapshot, sourceChange) {
+    let sent = snapshot;
+    const isSaved = await this.#session.saveChange((manifest) => {
+      const change = this.#buildChange(manifest, snapshot, sourceChange);
+      sent = change.layout;
+      return change;
+    });
+    if (!isSaved) return;
+    this.#base = sent;
+    for (const copy of [this, ...this.#pendingSaves])
+      copy.layout = mergeLayouts(snapshot, copy.layout, sent).layout;
   }
 
   /**
@@ -123,7 +134,7 @@ export class LayoutDraft {
     if (!isEqual(layout, saved)) operations.push({ op: "set_layout", host, layout });
     const question =
       conflicts.length > 0 &&
-      `Someone else has changed ${formatList(conflicts, 5)} in the layout of ${host}. Replace their change?`;
-    return { layout, operations, question };
+      `Someone else has changed ${formatList([...new Set(conflicts)], 5)} in the layout of ${host}. Replace their change?`;
+    return { layout, operations, question, questionSubject: saved };
   }
 }

@@ -3,6 +3,9 @@
 /** @import { Layout, Slot } from "../common/protocol.js" */
 
 const SLOT_FIELDS = /** @type {const} */ (["source", "region", "crop", "chroma_key", "label"]);
+/** These are chosen for one source. */
+const SOURCE_FIELDS = /** @type {const} */ (["crop", "chroma_key", "label"]);
+const ORDER_NAME = "the order of the slots";
 
 /** @type {(first: unknown, second: unknown) => boolean} */
 export const isEqual = (first, second) => JSON.stringify(first) === JSON.stringify(second);
@@ -36,14 +39,25 @@ export function mergeLayouts(base, draft, saved) {
   const [baseOrder, draftOrder, savedOrder] = [baseNames, draftNames, savedNames].map((names) =>
     names.filter(isShared),
   );
-  const order = mergeValue("the order of the slots", baseOrder, draftOrder, savedOrder);
+  const order = mergeValue(ORDER_NAME, baseOrder, draftOrder, savedOrder);
   const names = [...order];
-  // Each other slot goes directly above the one that is below it in its own version.
+  // Each other slot goes directly above all that are below it in its own version.
   for (const versionNames of [savedNames, draftNames]) {
     versionNames.forEach((name, index) => {
-      if (!names.includes(name)) names.splice(names.indexOf(versionNames[index - 1]) + 1, 0, name);
+      const lowerNames = versionNames.slice(0, index);
+      const lowerIndex = names.findLastIndex((other) => lowerNames.includes(other));
+      if (!names.includes(name)) names.splice(lowerIndex + 1, 0, name);
     });
   }
+  /** @param {string[]} versionNames */
+  const hasRaisedNewSlot = (versionNames) =>
+    versionNames.some(
+      (name, index) =>
+        !baseNames.includes(name) &&
+        versionNames.slice(index).some((upper) => names.indexOf(upper) < names.indexOf(name)),
+    );
+  if (conflicts.length === 0 && [savedNames, draftNames].some(hasRaisedNewSlot))
+    conflicts.push(ORDER_NAME);
   const slots = names.flatMap((name) => {
     const [old, own, other] = versions.map((layout) => findSlot(layout, name));
     if (!old || !own || !other) return mergeValue(`the slot "${name}"`, old, own, other) ?? [];
@@ -56,6 +70,10 @@ export function mergeLayouts(base, draft, saved) {
         other[field],
       ),
     ]);
+    const isChanged = (/** @type {keyof Slot} */ field) =>
+      !isEqual(own[field], old[field]) && !isEqual(own[field], other[field]);
+    if (own.source === old.source && other.source !== old.source && SOURCE_FIELDS.some(isChanged))
+      conflicts.push(`the source of "${name}"`);
     return /** @type {Slot} */ ({ ...other, ...Object.fromEntries(fields) });
   });
   return { layout: structuredClone({ ...saved, slots }), conflicts };

@@ -4,6 +4,7 @@ import { createElement } from "../common/dom.js";
 import { ApiError, getToken, listSessions, setToken } from "./api.js";
 import { createButton, createForm } from "./buttons.js";
 import { createField, createTable } from "./elements.js";
+import { trackDisplacements } from "./pointer-guard.js";
 import { Session } from "./session.js";
 import { showSummary } from "./summary.js";
 import { createEditsView } from "./views/edits.js";
@@ -136,7 +137,11 @@ function showSession(name, viewName) {
     view.update();
     if (!view.element.isConnected) main.replaceChildren(view.element);
   };
-  session.run(navigation.signal, showState, (error) => showConnectionError(error, "Retrying."));
+  session.run(
+    navigation.signal,
+    () => trackDisplacements(showState),
+    (error) => trackDisplacements(() => showConnectionError(error, "Retrying.")),
+  );
 }
 
 /**

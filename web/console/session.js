@@ -3,9 +3,11 @@
 import { ApiError, callApi, listSessions } from "./api.js";
 import { describeVerdict } from "./format.js";
 import { showNotice } from "./notice.js";
+import { waitForRelease } from "./pointer-guard.js";
 import { sleep } from "./sleep.js";
+import { hasImminentEdit } from "./tally.js";
 
-/** @import { Change, Edit, Manifest, Operation, Preview, SessionState, Status } from "./types.js" */
+/** @import { Change, Edit, HistoryEntry, Manifest, Operation, Preview, SessionState, Status } from "./types.js" */
 
 /**
  * The console polls the revision instead of following the event feed, because all tabs of a browser
@@ -20,6 +22,8 @@ const STALE_TIMEOUT_MS = 1500;
 const REACTION_TIME_MS = 400;
 const HISTORY_LENGTH = 100;
 const MAX_SAVE_ATTEMPTS = 20;
+/** Covers a change of replica. A later save would no longer be what the user expects. */
+const QUEUE_TIMEOUT_MS = 4000;
 
 export class Session {
   /** Set before the first call of `handleState`. */
@@ -36,6 +40,8 @@ export class Session {
   #lastRefresh = Promise.resolve();
   /** @type {Promise<unknown>} */
   #lastWrite = Promise.resolve();
+  /** The `created_at_us` of the session that was shown at the click of the running write. */
+  #writeCreatedAtUs = 0;
 
   /** @param {string} name */
   constructor(name) {
@@ -70,7 +76,7 @@ export class Session {
         hasRole = true;
         const summary = await callApi(this.#path);
         const isDue = performance.now() - refreshedAt >= MEASUREMENT_INTERVAL_MS;
-        if (summary.revision !== revision || isDue) {
+        if (summary.revision !== revision || isDue || hasImminentEdit(this.state)) {
           [revision, refreshedAt] = [summary.revision, performance.now()];
           await this.#refreshState();
         }
@@ -86,7 +92,10 @@ export class Session {
   /** Refreshes follow one another, so that an older state never replaces a newer one. */
   #refreshState() {
     const refresh = this.#lastRefresh.then(async () => {
-      this.state = await this.#fetchState();
+      const state = await this.#fetchState();
+      await waitForRelease();
+      if (state.status.created_at_us !== this.state.status?.created_at_us) this.#ownVersions = [];
+      this.state = state;
       this.#handleState();
     });
     this.#lastRefresh = refresh.catch(() => {});
@@ -97,16 +106,9 @@ export class Session {
   async #fetchState() {
     /** @type {Status} */
     const status = await callApi(`${this.#path}/status`);
-    // A lower version belongs to a new session of the same name.
     /** @type {Partial<SessionState>} */
-    const previous =
-      this.state.status?.manifest_version <= status.manifest_version ? this.state : {};
-    const oldHistory = previous.history ?? [];
-    const afterVersion = Math.max(
-      oldHistory.at(-1)?.version ?? 0,
-      status.manifest_version - HISTORY_LENGTH,
-    );
-    const [manifest, plan, { edits }, { changes }] = await Promise.all([
+    const previous = this.state.status?.created_at_us === status.created_at_us ? this.state : {};
+    const [manifest, plan, { edits }, history] = await Promise.all([
       previous.manifest?.version === status.manifest_version
         ? previous.manifest
         : callApi(`${this.#path}/manifest`),
@@ -114,17 +116,28 @@ export class Session {
         ? previous.plan
         : callApi(`${this.#path}/plan`),
       callApi(`${this.#path}/edits`),
-      afterVersion < status.manifest_version
-        ? callApi(`${this.#path}/history?after_version=${afterVersion}&limit=${HISTORY_LENGTH}`)
-        : { changes: [] },
+      this.#fetchHistory(previous.history ?? [], status.manifest_version),
     ]);
-    return {
-      status,
-      manifest,
-      plan,
-      edits,
-      history: [...oldHistory, ...changes].slice(-HISTORY_LENGTH),
-    };
+    return { status, manifest, plan, edits, history };
+  }
+
+  /**
+   * Extends `known` only if the directors still list its last entry, which a restore may have lost.
+   *
+   * @param {HistoryEntry[]} known
+   * @param {number} version
+   * @returns {Promise<HistoryEntry[]>}
+   */
+  async #fetchHistory(known, version) {
+    const lastVersion = known.at(-1)?.version ?? 0;
+    if (lastVersion === version) return known;
+    const path = `${this.#path}/history?limit=${HISTORY_LENGTH}`;
+    if (lastVersion > 0) {
+      const [first, ...added] = (await callApi(`${path}&after_version=${lastVersion - 1}`)).changes;
+      if (first?.version === lastVersion && added.at(-1)?.version >= version)
+        return [...known, ...added].slice(-HISTORY_LENGTH);
+    }
+    return (await callApi(path)).changes;
   }
 
   /**
@@ -140,38 +153,67 @@ export class Session {
     return (/** @type {Manifest} */ manifest) => {
       const isNew = (/** @type {number} */ version) =>
         version > seen.version && version <= manifest.version;
+      const ownCount = this.#ownVersions.filter(isNew).length;
       return (
-        this.#ownVersions.filter(isNew).length !== manifest.version - seen.version &&
+        (ownCount === 0 || ownCount !== manifest.version - seen.version) &&
         JSON.stringify(selectValue(manifest)) !== JSON.stringify(selectValue(seen))
       );
     };
   }
 
   /**
-   * Runs `write` after the writes of earlier clicks.
+   * Runs `write` after the writes of earlier clicks, or fails if those take too long.
    *
    * @template Result
    * @param {() => Promise<Result>} write
    */
   enqueueWrite(write) {
-    const result = this.#lastWrite.then(write);
-    this.#lastWrite = result.catch(() => {});
+    const { created_at_us: createdAtUs } = this.state.status;
+    const timeout = sleep(QUEUE_TIMEOUT_MS).then(() => {
+      throw new Error(`Not saved: an earlier change was unfinished after ${QUEUE_TIMEOUT_MS} ms`);
+    });
+    const result = Promise.race([this.#lastWrite, timeout]).then(() => {
+      this.#writeCreatedAtUs = createdAtUs;
+      return write();
+    });
+    this.#lastWrite = Promise.allSettled([this.#lastWrite, result]).then(() => {});
     return result;
+  }
+
+  /**
+   * Fails if another session has taken the name, because that repeats versions and edit IDs.
+   *
+   * @param {number} createdAtUs
+   */
+  async #checkIdentity(createdAtUs) {
+    /** @type {Status} */
+    const status = await readBeforeWrite(`${this.#path}/status`);
+    if (status.created_at_us !== createdAtUs)
+      throw new Error("Not saved: the session has ended, and a new one has its name");
   }
 
   /**
    * Saves a change against the version from which it was built. If another change is saved first,
    * builds it again. Returns false if the user declines its question.
    *
-   * @param {(manifest: Manifest) => Change} buildChange
+   * @param {(manifest: Manifest) => Change | Promise<Change>} buildChange
    */
   async saveChange(buildChange) {
     let { manifest } = this.state;
     let acceptedQuestion;
     for (let attempt = 1; attempt <= MAX_SAVE_ATTEMPTS; attempt++) {
-      const { operations, question } = buildChange(manifest);
-      if (question && question !== acceptedQuestion && !confirm(question)) return false;
-      acceptedQuestion = question;
+      const { operations, question, questionSubject } = await buildChange(manifest);
+      const questionKey = JSON.stringify([question, questionSubject]);
+      const isNewQuestion = question && questionKey !== acceptedQuestion;
+      if (isNewQuestion && !confirm(question)) return false;
+      acceptedQuestion = questionKey;
+      if (attempt === 1 || isNewQuestion) await this.#checkIdentity(this.#writeCreatedAtUs);
+      if (operations.length === 0) {
+        // That nothing needs saving follows only from the newest version.
+        const { version } = manifest;
+        manifest = await readBeforeWrite(`${this.#path}/manifest`);
+        if (attempt === 1 && manifest.version !== version) continue;
+      }
       try {
         if (operations.length > 0) await this.#postChange(operations, manifest.version);
         await this.#refreshAfterWrite();
@@ -180,9 +222,7 @@ export class Session {
         if (!(error instanceof ApiError)) throw error;
         if (error.code !== "version_conflict") throw new Error(`Not saved: ${error.message}`);
       }
-      manifest = await callApi(`${this.#path}/manifest`).catch((error) => {
-        throw new Error(`Not saved: ${error.message}`);
-      });
+      manifest = await readBeforeWrite(`${this.#path}/manifest`);
     }
     throw new Error(`Not saved: other changes came first ${MAX_SAVE_ATTEMPTS} times. Try again.`);
   }
@@ -219,6 +259,7 @@ export class Session {
    * @param {number} [offsetUs] The next frame if absent.
    */
   async submitEdit(track, operation, offsetUs) {
+    if (operation.type === "clear") await this.#checkIdentity(this.state.status.created_at_us);
     /** @type {Edit} */
     const edit = await callApi(`${this.#path}/edits`, { track, operation, offset_us: offsetUs });
     showNotice(
@@ -227,6 +268,13 @@ export class Session {
     );
     await this.#refreshAfterWrite();
   }
+}
+
+/** @param {string} path */
+function readBeforeWrite(path) {
+  return callApi(path).catch((error) => {
+    throw new Error(`Not saved: ${error.message}`);
+  });
 }
 
 /** A browser slows the timers of a hidden tab, so the wait also ends when the tab is shown. */

@@ -8,10 +8,14 @@ import { describeCause } from "./format.js";
 /**
  * @typedef {object} Tally
  * @property {string[]} onAirAt
- * @property {string[]} unconfirmedAt Routed, but the director has no report on the encoder.
+ * @property {string[]} unconfirmedAt Routed, but the director has no report on the encoder, or no
+ *   verdict on the `clear` of its `blank` or `mute`.
  * @property {string[]} exposedAt The hosts at which none of `removals` certainly applies.
  * @property {Map<string, string[]>} missingAt The hosts, by cause.
- * @property {{id: number, endUs?: ?number}[]} removals The `blank` and `mute` edits that apply.
+ * @property {{id: number, endUs?: ?number}[]} removals The `blank` and `mute` edits that apply or
+ *   are imminent.
+ * @property {boolean} isRemoved One of `removals` applies already.
+ * @property {boolean} isRestorePending
  * @property {string | undefined} sourceFault Why the publisher sends no rendition.
  */
 
@@ -40,10 +44,29 @@ export function getTallies(state) {
   return tallies;
 }
 
+/**
+ * Returns whether the tallies are about to change without a new revision.
+ *
+ * @param {SessionState} state
+ */
+export function hasImminentEdit({ status, edits }) {
+  return edits.some((edit) => {
+    const remainingUs = (edit.target_timestamp_us ?? 0) - status.timestamp_us;
+    return isRemoval(edit) && remainingUs > 0 && remainingUs <= NEXT_FRAME_MARGIN_US;
+  });
+}
+
 /** @param {SessionState} state */
 function computeTallies({ manifest, status, plan, edits }) {
   const hosts = new Map(status.hosts.map((entry) => [entry.host, entry]));
-  const appliedEdits = listAppliedEdits(edits, status.timestamp_us + NEXT_FRAME_MARGIN_US);
+  const horizonUs = status.timestamp_us + NEXT_FRAME_MARGIN_US;
+  const appliedEdits = listAppliedEdits(edits, horizonUs);
+  // The publisher applies a `clear` before the director has its verdict.
+  const possiblyEndedIds = edits.flatMap(({ verdict, operation, target_timestamp_us: targetUs }) =>
+    verdict === "pending" && operation.type === "clear" && (targetUs ?? 0) <= horizonUs
+      ? operation.edit_id
+      : [],
+  );
   /** @type {<Entry extends {track: string}>(entries: Entry[]) => Map<string, Entry[]>} */
   const groupByTrack = (entries) => Map.groupBy(entries, ({ track }) => track);
   const subscriptions = groupByTrack(manifest.subscriptions);
@@ -54,22 +77,29 @@ function computeTallies({ manifest, status, plan, edits }) {
   const computeTally = (track, kind) => {
     const publisher = hosts.get(getPublisher(track));
     const subscribers = subscriptions.get(track) ?? [];
-    const removals = appliedEdits.filter((edit) => edit.track === track && isRemoval(edit));
+    const uncleared = appliedEdits.filter((edit) => edit.track === track && isRemoval(edit));
+    const removals = uncleared.filter(({ id }) => !possiblyEndedIds.includes(id));
+    const started = removals.filter(
+      (edit) => (edit.target_timestamp_us ?? 0) <= status.timestamp_us,
+    );
     /** @type {Tally} */
     const tally = {
       onAirAt: [],
       unconfirmedAt: [],
       missingAt: new Map(),
-      exposedAt: (removals[0]?.exposed_hosts ?? []).filter((host) =>
-        removals.every((edit) => edit.exposed_hosts?.includes(host)),
+      exposedAt: (started[0]?.exposed_hosts ?? []).filter((host) =>
+        started.every((edit) => edit.exposed_hosts?.includes(host)),
       ),
       removals: removals.map(({ id }) => ({
         id,
         endUs: findClear(edits, id)?.target_timestamp_us,
       })),
+      isRemoved: started.length > 0,
+      isRestorePending: started.length === 0 && removals.length < uncleared.length,
       sourceFault: findSourceFault(publisher, track),
     };
-    if (tally.removals.length > 0) return tally;
+    if (tally.isRemoved) return tally;
+    const isConfirmed = publisher?.measurement && !tally.isRestorePending;
     const users =
       kind === "audio"
         ? subscribers.filter(({ standby }) => !standby)
@@ -90,8 +120,7 @@ function computeTallies({ manifest, status, plan, edits }) {
         (shedCause && `it is shed, because ${describeCause(shedCause)}`) ||
         (rendition !== undefined && findSourceFault(publisher, track, rendition));
       if (cause) tally.missingAt.set(cause, [...(tally.missingAt.get(cause) ?? []), host]);
-      else if (rendition !== undefined)
-        tally[publisher?.measurement ? "onAirAt" : "unconfirmedAt"].push(host);
+      else if (rendition !== undefined) tally[isConfirmed ? "onAirAt" : "unconfirmedAt"].push(host);
     }
     return tally;
   };

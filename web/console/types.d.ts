@@ -75,6 +75,7 @@ export interface HostStatus {
 
 export interface Status extends Degradations {
   timestamp_us: number;
+  created_at_us: number;
   manifest_version: number;
   plan_version: number;
   hosts: HostStatus[];
@@ -124,6 +125,8 @@ export interface Change {
   operations: Operation[];
   /** The user must confirm it first, because the operations replace someone else's work. */
   question?: string | false;
+  /** The saved value that `question` is about. If it changes again, the user is asked again. */
+  questionSubject?: unknown;
 }
 export interface HistoryEntry {
   version: number;

@@ -2,6 +2,10 @@
 const ADTS_SAMPLE_RATES = [
   96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350,
 ];
+/** 120 dB raises the faintest sound to the limiter's threshold, so more would change nothing. */
+const MAX_GAIN = 1e6;
+/** Only a corrupt frame decodes to more, or to NaN. Either could make the whole mix NaN for good. */
+const MAX_SAMPLE = 1e6;
 
 /**
  * Returns the decoder configuration for one ADTS frame of AAC or, otherwise, one Opus packet.
@@ -19,7 +23,8 @@ export function readDecoderConfig(payload) {
   return {
     codec: `mp4a.40.${(payload[2] >> 6) + 1}`,
     sampleRate: ADTS_SAMPLE_RATES[(payload[2] >> 2) & 0xf],
-    numberOfChannels: channelConfiguration === 7 ? 8 : channelConfiguration,
+    // With 0, the decoder takes the layout from the frame and needs only a valid count.
+    numberOfChannels: channelConfiguration === 7 ? 8 : channelConfiguration || 2,
   };
 }
 
@@ -39,11 +44,14 @@ export function convertToStereo(audio, gain) {
       return samples;
     },
   );
+  /** @param {number} sample */
+  const scaleSample = (sample) =>
+    Math.abs(sample) <= MAX_SAMPLE ? sample * Math.min(gain, MAX_GAIN) : 0;
   for (let index = 0; index < left.length; index++) {
     let shared = 0;
     for (const samples of others) shared += samples[index] / 2;
-    left[index] = (left[index] + shared) * gain;
-    right[index] = (right[index] + shared) * gain;
+    left[index] = scaleSample(left[index] + shared);
+    right[index] = scaleSample(right[index] + shared);
   }
   return [left, right];
 }

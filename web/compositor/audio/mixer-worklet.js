@@ -13,6 +13,8 @@ const DC_OFFSET = 2 ** -11;
 class Mixer extends AudioWorkletProcessor {
   /** @type {Map<string, PlayoutBuffer>} By track. */
   #buffers = new Map();
+  /** @type {string[]} The other buffers are on standby. */
+  #mixedTracks = [];
   /** The playout clock minus the audio context's time. */
   #clockOffsetUs = -Infinity;
   #limiterGain = 1;
@@ -30,8 +32,8 @@ class Mixer extends AudioWorkletProcessor {
     for (const samples of channels) samples.fill(DC_OFFSET);
     const playoutUs = this.#getPlayoutUs();
     if (Number.isFinite(playoutUs)) {
-      for (const buffer of this.#buffers.values())
-        buffer.mixSamples(channels, sampleRate, playoutUs);
+      for (const track of this.#mixedTracks)
+        this.#buffers.get(track)?.mixSamples(channels, sampleRate, playoutUs);
       this.#limitPeaks(channels);
     }
     return true;
@@ -47,6 +49,8 @@ class Mixer extends AudioWorkletProcessor {
       request.decoderPort.onmessage = this.port.onmessage;
     } else if (request.type === "clock") {
       this.#clockOffsetUs = request.playoutUs - request.contextTimeUs;
+    } else if (request.type === "mix") {
+      this.#mixedTracks = request.tracks;
     } else if (request.type === "remove") {
       this.#buffers.delete(request.track);
     } else {

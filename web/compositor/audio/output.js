@@ -3,8 +3,10 @@
 /** Plays the mix. Samples pass from a decoding worker to the mixer without touching this thread. */
 export class AudioOutput {
   #context = new AudioContext({ sampleRate: 48_000 });
-  #worker = new Worker(new URL("decoder-worker.js", import.meta.url), { type: "module" });
-  #channel = new MessageChannel();
+  /** @type {Worker | undefined} Absent after an uncaught exception or a failed load. */
+  #worker;
+  /** @type {string[]} */
+  #decodedTracks = [];
   /** @type {AudioWorkletNode | undefined} */
   #mixer;
   #playback;
@@ -12,8 +14,6 @@ export class AudioOutput {
   /** @param {Playback} playback */
   constructor(playback) {
     this.#playback = playback;
-    this.#worker.onmessage = ({ data }) => playback.onStatus(data);
-    this.#sendToWorker({ type: "open", mixerPort: this.#channel.port1 }, [this.#channel.port1]);
     addEventListener("click", () => this.#context.resume());
   }
 
@@ -29,16 +29,46 @@ export class AudioOutput {
       outputChannelCount: [2],
     });
     this.#mixer.connect(this.#context.destination);
-    this.#sendToMixer({ type: "open", decoderPort: this.#channel.port2 }, [this.#channel.port2]);
+    this.#startWorker();
   }
 
-  /** @param {string[]} tracks */
-  setTracks(tracks) {
-    this.#sendToWorker({ type: "tracks", addresses: tracks.map(this.#playback.getAddress) });
+  /**
+   * Standby tracks are decoded too, because a sample arrives `delay_ms` before it is due.
+   *
+   * @param {string[]} tracks
+   * @param {string[]} standbyTracks
+   */
+  setTracks(tracks, standbyTracks) {
+    this.#sendToMixer({ type: "mix", tracks });
+    this.#decodedTracks = [...tracks, ...standbyTracks];
+    this.#sendTracks();
   }
 
-  /** Tells the mixer when one of its samples left the device, which includes output latency. */
+  #sendTracks() {
+    const addresses = this.#decodedTracks.map(this.#playback.getAddress);
+    this.#sendToWorker({ type: "tracks", addresses });
+  }
+
+  #startWorker() {
+    const worker = new Worker(new URL("decoder-worker.js", import.meta.url), { type: "module" });
+    worker.onmessage = ({ data }) => this.#playback.onStatus(data);
+    worker.onerror = () => {
+      worker.terminate();
+      this.#worker = undefined;
+    };
+    this.#worker = worker;
+    const { port1, port2 } = new MessageChannel();
+    this.#sendToWorker({ type: "open", mixerPort: port1 }, [port1]);
+    this.#sendToMixer({ type: "open", decoderPort: port2 }, [port2]);
+    this.#sendTracks();
+  }
+
+  /**
+   * Tells the mixer when one of its samples left the device, which includes output latency. Also
+   * replaces a worker that has failed.
+   */
   sendClock() {
+    if (!this.#worker) this.#startWorker();
     const { contextTime, performanceTime } = this.#context.getOutputTimestamp();
     if (!contextTime || !performanceTime) return;
     const playoutUs = this.#playback.clock.getPlayoutUs(performanceTime);
@@ -47,7 +77,7 @@ export class AudioOutput {
 
   /** @type {(request: AudioRequest, transfer?: Transferable[]) => void} */
   #sendToWorker(request, transfer) {
-    this.#worker.postMessage(request, { transfer });
+    this.#worker?.postMessage(request, { transfer });
   }
 
   /** @type {(request: MixerRequest, transfer?: Transferable[]) => void} */

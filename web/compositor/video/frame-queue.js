@@ -6,6 +6,10 @@ import { H264Adapter } from "./h264.js";
 const MAX_DECODED_FRAMES = 3;
 /** More than the longest playout delay at 120 frames/s. */
 const MAX_ENCODED_FRAMES = 512;
+/** A track in no slot passes older frames to the decoder, because later ones refer to them. */
+const MAX_BUFFERED_FRAMES = 384;
+/** A request for a keyframe, or that keyframe, can be lost. */
+const KEYFRAME_REQUEST_INTERVAL_US = 1_000_000;
 
 /**
  * @typedef {object} DecodedFrame
@@ -18,6 +22,8 @@ const MAX_ENCODED_FRAMES = 512;
 export class FrameQueue {
   /** @type {EncodedFrame[]} */
   #encodedFrames = [];
+  /** @type {EncodedFrame[]} The latest frames that were decoded under `assumesNoBFrames`. */
+  #processedFrames = [];
   /** @type {Map<number, AppliedEdit[]>} The edits of the frames in the decoder, by timestamp. */
   #pendingEdits = new Map();
   /** @type {DecodedFrame[]} */
@@ -27,7 +33,8 @@ export class FrameQueue {
   /** @type {string | null} The configured codec; null while a keyframe is needed. */
   #codec = null;
   #adapter = new H264Adapter();
-  #hasRequestedKeyframe = false;
+  /** The timestamp of the frame that caused the unanswered request for a keyframe. */
+  #requestTimestampUs = -Infinity;
   #takenTimestampUs = -Infinity;
   #listener;
 
@@ -57,7 +64,9 @@ export class FrameQueue {
 
   /** @param {EncodedFrame} frame */
   pushFrame(frame) {
-    if (!frame.keyframe && frame.payload.length > 0) this.#adapter.inspectDeltaFrame(frame.payload);
+    const isBFrame =
+      !frame.keyframe && frame.payload.length > 0 && this.#adapter.inspectDeltaFrame(frame.payload);
+    if (isBFrame && this.#adapter.assumesNoBFrames) this.#restartSequence();
     if (this.#encodedFrames.push(frame) > MAX_ENCODED_FRAMES) this.#skipFrames(MAX_ENCODED_FRAMES);
   }
 
@@ -75,25 +84,42 @@ export class FrameQueue {
       [dueFrame] = this.#decodedFrames.splice(0, 1);
       this.#takenTimestampUs = dueFrame.timestampUs;
     }
-    while (
-      this.#decodedFrames.length + (this.#decoder?.decodeQueueSize ?? 0) <
-      MAX_DECODED_FRAMES
-    ) {
-      const frame = this.#encodedFrames.shift();
-      if (!frame) break;
-      this.#processFrame(frame);
-    }
+    this.#supplyDecoder(0);
     return dueFrame;
   }
 
   /**
-   * Decodes nothing, and keeps only the frames with which `takeDueFrame` can catch up later.
+   * Keeps only what `takeDueFrame` needs to catch up later, and decodes as little as possible.
    *
    * @param {number} timestampUs
    */
   bufferFrames(timestampUs) {
-    for (const { image } of this.#decodedFrames.splice(0)) image?.close();
+    if (this.#encodedFrames.length === 0) return;
+    this.#discardDecodedFrames();
     if (this.#skipToKeyframe(timestampUs)) this.#discardDecoder(null);
+    this.#supplyDecoder(MAX_BUFFERED_FRAMES);
+  }
+
+  /** Decodes again from the keyframe, whose SPS must now allow reordering. */
+  #restartSequence() {
+    this.#adapter.assumesNoBFrames = false;
+    this.#encodedFrames.unshift(...this.#processedFrames);
+    this.#discardDecodedFrames();
+    this.#discardDecoder(null);
+  }
+
+  #discardDecodedFrames() {
+    for (const { image } of this.#decodedFrames.splice(0)) image?.close();
+  }
+
+  /** @param {number} retainedCount The number of newest frames that stay encoded. */
+  #supplyDecoder(retainedCount) {
+    while (
+      this.#encodedFrames.length > retainedCount &&
+      this.#decodedFrames.length + (this.#decoder?.decodeQueueSize ?? 0) < MAX_DECODED_FRAMES
+    ) {
+      this.#processFrame(/** @type {EncodedFrame} */ (this.#encodedFrames.shift()));
+    }
   }
 
   /**
@@ -120,24 +146,33 @@ export class FrameQueue {
     const isBlank = frame.payload.length === 0;
     if (frame.gap || isBlank) this.#endSequence();
     if (isBlank) {
-      this.#hasRequestedKeyframe = false;
+      this.#requestTimestampUs = -Infinity;
       this.#insertFrame({ timestampUs: frame.timestamp_us, edits: frame.edits, image: null });
     } else if (frame.keyframe || this.#codec !== null) {
       try {
         this.#decodeFrame(frame);
+        this.#retainFrame(frame);
       } catch (error) {
         this.#discardDecoder(/** @type {Error} */ (error));
       }
-    } else if (!this.#hasRequestedKeyframe) {
-      this.#hasRequestedKeyframe = true;
+    } else if (frame.timestamp_us - this.#requestTimestampUs >= KEYFRAME_REQUEST_INTERVAL_US) {
+      this.#requestTimestampUs = frame.timestamp_us;
       this.#listener.onKeyframeNeeded();
     }
+  }
+
+  /** @param {EncodedFrame} frame */
+  #retainFrame(frame) {
+    if (frame.keyframe) this.#processedFrames = [];
+    if (!this.#adapter.assumesNoBFrames) return;
+    if (this.#processedFrames.push(frame) > MAX_BUFFERED_FRAMES) this.#processedFrames.shift();
   }
 
   /** Drains the frames that the decoder holds for reordering, and waits for a keyframe. */
   #endSequence() {
     // The decoder's `error` callback receives the reason for a rejected flush.
     if (this.#codec !== null) this.#decoder?.flush().catch(() => {});
+    this.#processedFrames = [];
     this.#codec = null;
   }
 
@@ -149,7 +184,7 @@ export class FrameQueue {
       payload = data;
       if (codec !== this.#codec) this.#decoder.configure({ codec, optimizeForLatency: true });
       this.#codec = codec;
-      this.#hasRequestedKeyframe = false;
+      this.#requestTimestampUs = -Infinity;
     }
     if (this.#pendingEdits.set(timestamp, edits).size > MAX_ENCODED_FRAMES) {
       throw new Error(`the decoder returned no image for ${MAX_ENCODED_FRAMES} frames`);
@@ -174,6 +209,7 @@ export class FrameQueue {
     this.#decoder = null;
     this.#codec = null;
     this.#pendingEdits.clear();
+    this.#processedFrames = [];
     this.#listener.onErrorChanged(error?.message ?? null);
   }
 

@@ -16,12 +16,14 @@ const MIN_FRAMES_WITHOUT_B_SLICE = 30;
 
 /** Adapts the access units of one track to browsers' decoders. The pictures do not change. */
 export class H264Adapter {
+  /** True if the latest keyframe was declared free of reordering, although it allows B-frames. */
+  assumesNoBFrames = false;
   #sequenceSetKey = "";
   /** Since the SPS last changed; `-Infinity` after a B-frame. */
   #framesWithoutBSlice = 0;
 
   /**
-   * Records the picture type of a frame that is not a keyframe.
+   * Records the picture type of a frame that is not a keyframe. Returns whether it is a B-frame.
    *
    * @param {Uint8Array} accessUnit
    */
@@ -31,6 +33,7 @@ export class H264Adapter {
     reader.readUnsigned(); // first_mb_in_slice
     const isBSlice = reader.readUnsigned() % 5 === B_SLICE_TYPE;
     this.#framesWithoutBSlice += isBSlice ? -Infinity : 1;
+    return isBSlice;
   }
 
   /**
@@ -49,6 +52,7 @@ export class H264Adapter {
     const sequenceSetKey = sequenceSets.join();
     if (sequenceSetKey !== this.#sequenceSetKey) this.#framesWithoutBSlice = 0;
     this.#sequenceSetKey = sequenceSetKey;
+    this.assumesNoBFrames = false;
 
     // Chromium fails on a PPS or a buffering period SEI that precedes the SPS to which it refers.
     const leadingUnits = [
@@ -79,6 +83,7 @@ export class H264Adapter {
     if (!sequenceSet || sequenceSet.hasRestriction) return unit;
     const hasBFrames =
       sequenceSet.allowsBFrames && this.#framesWithoutBSlice < MIN_FRAMES_WITHOUT_B_SLICE;
+    this.assumesNoBFrames ||= sequenceSet.allowsBFrames && !hasBFrames;
     return hasBFrames ? unit : declareNoReordering(unit, sequenceSet);
   }
 }

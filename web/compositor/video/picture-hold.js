@@ -42,9 +42,14 @@ export class PictureHold {
     this.#sinceArrivalMs = 0;
   }
 
-  /** Starts the wait for a first frame, for a track that was not decoded until now. */
-  restartWait() {
+  /**
+   * Follows a track that is not decoded. A cut to it shows no frame before `timestampUs`.
+   *
+   * @param {number} timestampUs
+   */
+  restartWait(timestampUs) {
     this.#heldMs = this.#sinceArrivalMs;
+    this.#discardEndedEdits(timestampUs);
   }
 
   /**
@@ -56,6 +61,11 @@ export class PictureHold {
    */
   replaceFrame(timestampUs, playoutUs) {
     this.#heldMs = Math.max(0, Math.min(this.#sinceArrivalMs, (playoutUs - timestampUs) / 1000));
+    this.#discardEndedEdits(timestampUs);
+  }
+
+  /** @param {number} timestampUs A frame from this time on carries the edits that precede it. */
+  #discardEndedEdits(timestampUs) {
     for (const [key, edit] of this.#laterEdits) {
       if (edit.target_timestamp_us <= timestampUs) this.#laterEdits.delete(key);
     }

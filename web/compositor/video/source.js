@@ -100,9 +100,8 @@ class VideoSource {
   /** @param {SourceSettings} settings */
   #applySettings({ views, isStandby, isPublisherAbsent }) {
     this.#hold.isPublisherAbsent = isPublisherAbsent;
-    if (!this.#isDecoding) this.#hold.restartWait();
     this.#isDecoding = isStandby || views.length > 0;
-    if (!this.#isDecoding) this.#replaceFrame(undefined);
+    this.#restrictHeldFrame(this.#clock.getPlayoutUs());
     const previous = this.#renderers;
     this.#renderers = views.map(
       (view) =>
@@ -119,6 +118,10 @@ class VideoSource {
     const playoutUs = this.#clock.getPlayoutUs();
     if (!this.#isDecoding) {
       this.#queue.bufferFrames(playoutUs);
+      this.#hold.restartWait(Math.min(playoutUs, this.#newestTimestampUs) - MAX_LATENESS_US);
+      // A still picture has no successor that a cut could decode.
+      if (this.#currentFrame?.timestampUs !== this.#newestTimestampUs)
+        this.#replaceFrame(undefined);
       return;
     }
     const frame = this.#queue.takeDueFrame(playoutUs + RENDER_LEAD_US);

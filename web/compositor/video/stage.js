@@ -31,6 +31,10 @@ export class Stage {
   #selection;
   /** @type {number | null} Set while `#selection` is not on screen yet. */
   #pendingSinceMs = null;
+  /** @type {Map<string | null, number>} When pending layouts first waited for each source. */
+  #waitStartsMs = new Map();
+  /** @type {WeakMap<SlotPresenter, number>} When each slot on screen lost its reason to stay. */
+  #removalStartsMs = new WeakMap();
 
   /** @param {Playback} playback */
   constructor(playback) {
@@ -51,7 +55,13 @@ export class Stage {
       if (!this.#listPresenters().includes(presenter)) presenter.discardPictures();
     }
     // The first layout replaces nothing, so it does not wait.
-    this.#pendingSinceMs ??= this.#selection ? performance.now() : -Infinity;
+    const startMs = this.#selection ? performance.now() : -Infinity;
+    this.#pendingSinceMs = startMs;
+    this.#waitStartsMs = new Map(
+      this.#targetPresenters
+        .filter((presenter) => !this.#shownPresenters.includes(presenter))
+        .map(({ slot: { source } }) => [source, this.#waitStartsMs.get(source) ?? startMs]),
+    );
     this.#selection = selection;
     this.#updateSources();
   }
@@ -86,7 +96,7 @@ export class Stage {
     requestAnimationFrame(() => this.#runAnimationFrame());
     const playoutUs = this.#playback.clock.getPlayoutUs();
     if (this.#selection && this.#pendingSinceMs !== null) {
-      this.#advanceLayout(this.#selection, performance.now() - this.#pendingSinceMs, playoutUs);
+      this.#advanceLayout(this.#selection, this.#pendingSinceMs, playoutUs);
     }
     for (const presenter of this.#shownPresenters) presenter.presentPicture(playoutUs);
   }
@@ -97,28 +107,40 @@ export class Stage {
    * no picture yet.
    *
    * @param {Selection} selection
-   * @param {number} pendingMs
+   * @param {number} pendingSinceMs
    * @param {number} playoutUs
    */
-  #advanceLayout({ background, isReceived }, pendingMs, playoutUs) {
+  #advanceLayout({ background, isReceived }, pendingSinceMs, playoutUs) {
+    const nowMs = performance.now();
     const incomplete = this.#targetPresenters.filter(
       (presenter) =>
         isReceived(presenter.slot.source) &&
         !this.#shownPresenters.includes(presenter) &&
         !presenter.findDuePicture(playoutUs),
     );
-    if (incomplete.length === 0 || pendingMs >= LAYOUT_TIMEOUT_MS) {
+    /** @param {SlotPresenter} presenter */
+    const hasTimedOut = ({ slot }) =>
+      nowMs - (this.#waitStartsMs.get(slot.source) ?? pendingSinceMs) >= LAYOUT_TIMEOUT_MS;
+    if (incomplete.every(hasTimedOut)) {
       this.#pendingSinceMs = null;
+      this.#waitStartsMs.clear();
+      this.#removalStartsMs = new WeakMap();
       this.element.style.background = background ?? "";
       this.#showPresenters(this.#targetPresenters);
-    } else if (pendingMs >= REMOVAL_TIMEOUT_MS) {
+    } else {
       /** @param {SlotPresenter} presenter */
       const shouldStay = ({ slot: { source, region } }) =>
         isReceived(source) &&
         (this.#targetPresenters.some(({ slot }) => slot.source === source) ||
           incomplete.some(({ slot }) => intersectRegions([slot.region, region])));
+      const startsMs = this.#removalStartsMs;
+      for (const presenter of this.#shownPresenters) {
+        if (this.#targetPresenters.includes(presenter) || shouldStay(presenter))
+          startsMs.delete(presenter);
+        else if (!startsMs.has(presenter)) startsMs.set(presenter, pendingSinceMs);
+      }
       const remaining = this.#shownPresenters.filter(
-        (presenter) => this.#targetPresenters.includes(presenter) || shouldStay(presenter),
+        (presenter) => nowMs - (startsMs.get(presenter) ?? nowMs) < REMOVAL_TIMEOUT_MS,
       );
       if (remaining.length < this.#shownPresenters.length) this.#showPresenters(remaining);
     }
@@ -146,10 +168,13 @@ export class Stage {
       if (tracks.has(track) && !source.hasFailed) continue;
       source.close();
       this.#sources.delete(track);
-      // No worker is left to expire or edit these pictures.
-      for (const presenter of this.#targetPresenters) {
-        if (presenter.slot.source === track) presenter.clearPicture();
-      }
+    }
+    // Only the worker that rendered a picture can expire or edit it. Without that worker, only a
+    // slot that goes within `REMOVAL_TIMEOUT_MS` keeps it.
+    for (const presenter of presenters) {
+      const track = presenter.slot.source ?? "";
+      const mayStay = tracks.has(track) || this.#targetPresenters.includes(presenter);
+      if (mayStay && !this.#sources.has(track)) presenter.clearPicture();
     }
     for (const track of tracks) {
       const source = this.#sources.get(track) ?? this.#openSource(track);

@@ -24,7 +24,7 @@ export function createHistoryView(session) {
 
   function update() {
     const entries = session.state.history.toReversed();
-    renderChildren(element, entries[0]?.version ?? 0, () => {
+    renderChildren(element, [entries[0]?.version, entries[0]?.timestamp_us], () => {
       const rows = entries.map((entry) => [
         entry.version,
         formatDateTime(entry.timestamp_us),

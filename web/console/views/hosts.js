@@ -36,7 +36,9 @@ export function createHostsView(session) {
       .filter(({ host }) => filter.matches(host))
       .map((host) => {
         const cells = [host.host, createBadge(formatIdentifier(host.state), host.state)];
-        if (!host.measurement || host.state !== "up") return [...cells, "", "", "", ""];
+        if (host.state !== "up") return [...cells, "", "", "", ""];
+        if (!host.measurement)
+          return [...cells, "", "", "", createBox("problem", "no current report")];
         const { send_rate_bps: sendRateBps, uplink_estimate_bps: estimateBps } = host.measurement;
         const losses = status.packet_losses.filter(({ sender, receiver }) =>
           [sender, receiver].includes(host.host),

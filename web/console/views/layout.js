@@ -18,7 +18,7 @@ import { createSlotFields } from "./slot-fields.js";
  * @returns {import("../types.js").View}
  */
 export function createLayoutView(session) {
-  const host = createElement("select", { onchange: update });
+  const host = createElement("select", { onchange: updateSelection });
   const [canvas, badges, sources] = ["canvas", "fields", "toolbar"].map((className) =>
     createBox(className),
   );
@@ -51,7 +51,7 @@ export function createLayoutView(session) {
         slot,
         layout.slots.filter((other) => other !== slot),
       );
-    update();
+    updateSelection();
   }
 
   function addSlot() {
@@ -75,11 +75,18 @@ export function createLayoutView(session) {
   function saveDraft(track) {
     const draft = getDraft();
     const sourceChange = track ? draft.createSourceChange(selectedName, track) : undefined;
-    return session.enqueueWrite(() => draft.saveChanges(sourceChange)).finally(update);
+    return draft.saveChanges(sourceChange).finally(update);
   }
 
   function discardDraft() {
     drafts.delete(host.value);
+    updateSelection();
+  }
+
+  /** Only the user's own action selects another slot, so that no input goes to the wrong one. */
+  function updateSelection() {
+    getDraft().mergeSavedLayout();
+    if (!getSelectedSlot()) selectedName = "";
     update();
   }
 
@@ -118,6 +125,7 @@ export function createLayoutView(session) {
     const entries = [
       [draft.isModified() && "not saved", "pending"],
       [host.value && draft.findError(), "bad"],
+      [selectedName && !getSelectedSlot() && `someone else has removed "${selectedName}"`, "bad"],
       [
         draft.conflicts.length > 0 && `someone else has changed ${formatList(draft.conflicts, 2)}`,
         "bad",
@@ -132,7 +140,7 @@ export function createLayoutView(session) {
   /** Marks the saved source, not that of the draft, and in red only if it is delivered. */
   function renderSources() {
     const videoTracks = session.state.manifest.tracks.filter(({ kind }) => kind === "video");
-    const tracks = getSelectedSlot() ? videoTracks.map(({ track }) => track).sort() : [];
+    const tracks = selectedName ? videoTracks.map(({ track }) => track).sort() : [];
     const source = findSlot(getDraft().findSavedLayout(), selectedName)?.source ?? "";
     const tally = getTallies(session.state).get(source);
     const className = tally?.onAirAt.includes(host.value) ? "on-air" : "selected";
@@ -147,10 +155,9 @@ export function createLayoutView(session) {
     const performers = listPerformers(session.state.manifest);
     setOptions(host, [...new Set([...performers, ...listUnsavedHosts()])]);
     const draft = getDraft();
-    draft.mergeSavedLayout();
-    // A selected slot that someone else removes is not replaced under the user's typing.
-    if (!getSelectedSlot() && !isDragging && !document.activeElement?.matches("fieldset input"))
-      selectedName = draft.layout.slots.at(-1)?.name ?? "";
+    // A drag continues from the region at its press, so a later change of that is a conflict.
+    if (!isDragging) draft.mergeSavedLayout();
+    selectedName ||= draft.layout.slots.at(-1)?.name ?? "";
     const slot = getSelectedSlot();
     fields.hidden = !slot;
     if (slot) slotFields.showSlot(slot);

@@ -4,7 +4,10 @@ import { createElement } from "../../common/dom.js";
 import { createButton, createForm, createWriteButton } from "../buttons.js";
 import { createBadge, createBox, createField, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList, formatMbps } from "../format.js";
+import { trackDisplacements } from "../pointer-guard.js";
 import { createDegradationTable } from "./degradations.js";
+
+/** @import { Manifest, Preview } from "../types.js" */
 
 /**
  * @param {import("../session.js").Session} session
@@ -18,14 +21,21 @@ export function createScenesPanel(session) {
   async function storeScene() {
     const text = nameInput.value;
     const name = text.trim();
+    const scene = captureScene(session.state.manifest);
+    const hasJustChanged = session.watchValue(captureScene)(session.state.manifest);
     const isSaved = await session.enqueueWrite(() =>
-      session.saveChange((manifest) => {
-        const oldName = Object.keys(manifest.scenes).find(
-          (other) => foldName(other) === foldName(name),
-        );
+      session.saveChange(({ scenes }) => {
+        const oldName = Object.keys(scenes).find((other) => foldName(other) === foldName(name));
+        const sentences = [
+          hasJustChanged && "Someone else has just changed the subscriptions or layouts.",
+          oldName
+            ? `The scene "${oldName}" already exists. Replace it?`
+            : hasJustChanged && "Store them anyway?",
+        ];
         return {
-          operations: [{ op: "set_scene", name, scene: captureScene(manifest) }],
-          question: oldName && `The scene "${oldName}" already exists. Replace it?`,
+          operations: [{ op: "set_scene", name, scene }],
+          question: sentences.filter(Boolean).join(" "),
+          questionSubject: oldName && scenes[oldName],
         };
       }),
     );
@@ -37,35 +47,59 @@ export function createScenesPanel(session) {
     const operations = [{ op: "take_scene", name }];
     const isReplaced = session.watchValue(({ scenes }) => scenes[name]);
     const isPreempted = session.watchValue((manifest) => manifest.current_scene);
-    const saveTake = () => {
-      warning.replaceChildren();
-      return session.saveChange((manifest) => ({
+    /** The demand that fits, or that the user has accepted. */
+    let approvedDemand = "";
+
+    /** @param {Manifest} manifest */
+    const buildChange = async (manifest) => {
+      const demand = serializeDemand(manifest, name);
+      if (demand !== approvedDemand) {
+        const preview = await session.previewChange(operations).catch((error) => {
+          throw new Error(`"${name}" was not taken: ${error.cause ?? error.message}`);
+        });
+        if (!preview.fits) {
+          showWarning(name, preview, () => {
+            approvedDemand = demand;
+            return saveTake();
+          });
+          return { operations: [] };
+        }
+        approvedDemand = demand;
+      }
+      trackDisplacements(() => warning.replaceChildren());
+      return {
         operations,
         question: isReplaced(manifest)
           ? `Someone else has just changed the scene "${name}". Take it anyway?`
           : isPreempted(manifest) &&
             ![name, null].includes(manifest.current_scene) &&
             `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`,
-      }));
+        questionSubject: [manifest.scenes[name], manifest.current_scene],
+      };
     };
-    return session.enqueueWrite(async () => {
-      const preview = await session.previewChange(operations).catch((error) => {
-        throw new Error(`"${name}" was not taken: ${error.cause ?? error.message}`);
-      });
-      if (preview.fits) return saveTake();
+    /** @type {() => Promise<boolean>} */
+    const saveTake = () => session.enqueueWrite(() => session.saveChange(buildChange));
+    return saveTake();
+  }
+
+  /**
+   * @param {string} name
+   * @param {Preview} preview
+   * @param {() => unknown} takeAnyway
+   */
+  function showWarning(name, preview, takeAnyway) {
+    trackDisplacements(() =>
       warning.replaceChildren(
         createElement("strong", {}, `"${name}" does not fit the uplinks, and was not taken.`),
         createDegradationTable(preview.plan),
         createBox("hint", describeAssumedUplinks(preview)),
         createBox(
           "toolbar",
-          createWriteButton(session, "Take anyway", () => session.enqueueWrite(saveTake), {
-            className: "warning",
-          }),
+          createWriteButton(session, "Take anyway", takeAnyway, { className: "warning" }),
           createButton("Cancel", () => warning.replaceChildren()),
         ),
-      );
-    });
+      ),
+    );
   }
 
   /** @param {string} name */
@@ -75,6 +109,7 @@ export function createScenesPanel(session) {
       session.saveChange((manifest) => ({
         operations: [{ op: "remove_scene", name }],
         question: `${isReplaced(manifest) ? "Someone else has just changed it. " : ""}Delete the scene "${name}"?`,
+        questionSubject: manifest.scenes[name],
       })),
     );
   }
@@ -126,7 +161,23 @@ function foldName(name) {
     .trim();
 }
 
-/** @param {import("../types.js").Preview} preview */
+/**
+ * Returns the parts of `manifest` that decide whether a take of the scene `name` fits.
+ *
+ * @param {Manifest} manifest
+ * @param {string} name
+ */
+function serializeDemand({ hosts, tracks, subscriptions, scenes }, name) {
+  const sceneHosts = scenes[name]?.hosts ?? {};
+  return JSON.stringify([
+    hosts.map((host) => ({ ...host, layout: null })),
+    tracks,
+    sceneHosts,
+    subscriptions.filter(({ host }) => !Object.hasOwn(sceneHosts, host)),
+  ]);
+}
+
+/** @param {Preview} preview */
 function describeAssumedUplinks({ assumed_uplinks: uplinks = [] }) {
   const items = uplinks.map(
     ({ host, uplink_bps: uplinkBps, source }) =>
@@ -138,7 +189,7 @@ function describeAssumedUplinks({ assumed_uplinks: uplinks = [] }) {
 }
 
 /**
- * @param {import("../types.js").Manifest} manifest
+ * @param {Manifest} manifest
  * @returns {import("../types.js").Scene}
  */
 function captureScene({ hosts, subscriptions }) {

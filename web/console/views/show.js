@@ -51,7 +51,9 @@ export function createShowView(session) {
         // A change of the tally must not replace a button that is being pressed.
         const [label, buttons] = rows[index].children;
         renderChildren(label, [tally, [...tally.missingAt]], () => createLabel(track, tally));
-        renderChildren(buttons, tally.removals, () => createButtons(session, track, kind, tally));
+        renderChildren(buttons, [tally.removals, tally.isRemoved, tally.exposedAt.length > 0], () =>
+          createButtons(session, track, kind, tally),
+        );
       });
     });
     const entries = listAlarms(session.state);
@@ -82,6 +84,9 @@ function listAlarms(state) {
     ...state.edits
       .filter((edit) => edit.verdict === "pending" && isRemoval(edit))
       .map(({ track, operation }) => [track, `The ${operation.type} is not confirmed yet`]),
+    ...tallies
+      .filter(([, { isRestorePending }]) => isRestorePending)
+      .map(([track]) => [track, "May be on air again: the restore is not confirmed yet"]),
     ...tallies
       .filter(([, { exposedAt }]) => exposedAt.length > 0)
       .map(([track, { exposedAt }]) => [
@@ -134,11 +139,12 @@ function createLabel(track, { onAirAt, unconfirmedAt, exposedAt, missingAt, sour
  * @param {string} kind
  * @param {Tally} tally
  */
-function createButtons(session, track, kind, { removals }) {
-  const [type, text, doneText] =
+function createButtons(session, track, kind, { removals, isRemoved, exposedAt }) {
+  const [type, text, imminentText, removedText] =
     kind === "video"
-      ? /** @type {const} */ (["blank", "Blank", "Blanked"])
-      : /** @type {const} */ (["mute", "Mute", "Muted"]);
+      ? /** @type {const} */ (["blank", "Blank", "Blanking", "Blanked"])
+      : /** @type {const} */ (["mute", "Mute", "Muting", "Muted"]);
+  const doneText = !isRemoved ? imminentText : exposedAt.length > 0 ? "Uncertain" : removedText;
   // An edit takes only one `clear`.
   const clearable = removals.filter(({ endUs }) => !endUs);
   if (clearable.length > 0) {

@@ -164,6 +164,11 @@ impl Leader {
         self.sessions.get(&session).map(|leader| leader.get_measurements(now)).unwrap_or_default()
     }
 
+    /// Returns only current reports, without the estimates of [`Self::get_measurements`].
+    pub fn get_reports(&self, now: MonotonicTime, session: SessionId) -> Measurements {
+        self.sessions.get(&session).map(|leader| leader.get_reports(now)).unwrap_or_default()
+    }
+
     fn update_session<T>(
         &mut self,
         id: SessionId,

@@ -81,18 +81,28 @@ pub(super) fn find_blocking_timeout(
     timeouts.max().filter(|timeout| *timeout > now)
 }
 
+fn list_usable_hosts(hosts: &HostTrackers) -> impl Iterator<Item = (&HostId, &HostTracker)> {
+    hosts.iter().filter(|(_, host)| host.is_up && (host.is_planned || !host.is_connecting))
+}
+
+/// Returns the reports that have not expired, as the hosts sent them.
+pub(super) fn collect_reports(now: MonotonicTime, hosts: &HostTrackers) -> Measurements {
+    list_usable_hosts(hosts)
+        .filter_map(|(id, host)| Some((*id, host.get_fresh_measurement(now)?.clone())))
+        .collect()
+}
+
 pub(super) fn collect_measurements(
     now: MonotonicTime,
     session: &Session,
     hosts: &HostTrackers,
 ) -> Measurements {
-    let usable_hosts =
-        hosts.iter().filter(|(_, host)| host.is_up && (host.is_planned || !host.is_connecting));
-    let mut measurements = Measurements::from_iter(usable_hosts.filter_map(|(id, host)| {
-        let reported = host.get_fresh_measurement(now).cloned();
-        let estimate = || estimate_measurement(now, session, hosts, *id).map(Arc::new);
-        Some((*id, reported.or_else(estimate)?))
-    }));
+    let mut measurements =
+        Measurements::from_iter(list_usable_hosts(hosts).filter_map(|(id, host)| {
+            let reported = host.get_fresh_measurement(now).cloned();
+            let estimate = || estimate_measurement(now, session, hosts, *id).map(Arc::new);
+            Some((*id, reported.or_else(estimate)?))
+        }));
     for (reporter, peer) in list_hidden_outages(now, hosts) {
         if let Some(measurement) = measurements.get_mut(&reporter) {
             Arc::make_mut(measurement).links.entry(peer).and_modify(|link| link.reachable = true);

@@ -13,9 +13,9 @@ use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
 use super::liveness::{find_next_vote_time, find_status_changes};
 use super::plan_input::{
-    CONNECT_TIMEOUT, collect_measurements, estimate_drain_time, find_blocking_timeout,
-    find_quality_change, has_additional_link, have_renditions_changed, list_connected_hosts,
-    list_retirable_routes,
+    CONNECT_TIMEOUT, collect_measurements, collect_reports, estimate_drain_time,
+    find_blocking_timeout, find_quality_change, has_additional_link, have_renditions_changed,
+    list_connected_hosts, list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
@@ -118,6 +118,10 @@ impl SessionLeader {
 
     pub fn get_plan_queue_key(&self) -> Option<(PlanPriority, MonotonicTime)> {
         self.schedule.get_queue_key()
+    }
+
+    pub fn get_reports(&self, now: MonotonicTime) -> Measurements {
+        collect_reports(now, &self.hosts)
     }
 
     pub fn get_measurements(&self, now: MonotonicTime) -> Measurements {

@@ -24,7 +24,7 @@ pub(super) async fn get_status(
     access: SessionAccess,
 ) -> Result<Json<SessionStatus>, Problem> {
     let session = access.read_session(&api).await?;
-    let measurements = api.driver.fetch_measurements(session.id).await?;
+    let measurements = api.driver.fetch_reports(session.id).await?;
     let (manifest, loads) = (&session.manifest, compute_host_loads(&session.plan));
     let hosts = manifest.hosts.iter().map(|(id, host)| {
         let (state, incarnation) = get_host_state(&session, *id);
@@ -43,6 +43,7 @@ pub(super) async fn get_status(
     Ok(Json(SessionStatus {
         session: access.session,
         timestamp_us: api.driver.get_timestamp(),
+        created_at_us: session.created_at,
         manifest_version: manifest.version,
         plan_version: session.plan.version,
         current_scene: manifest.current_scene.clone(),

@@ -8,7 +8,7 @@ use trackmesh_protocol::codec::encode_wire;
 
 use super::Driver;
 use super::leader_task::LeaderTask;
-use super::replica_messages::ShardMessage;
+use super::replica_messages::{MeasurementSource, ShardMessage};
 use crate::consensus::{Applied, Leadership};
 
 pub(super) struct EventLoop {
@@ -123,8 +123,12 @@ impl EventLoop {
             (ShardMessage::Reports(reports), Some(leader)) => {
                 reports.into_iter().for_each(|report| leader.core.handle_report(now, report));
             }
-            (ShardMessage::GetMeasurements { session, reply }, Some(leader)) => {
-                reply.send(encode_wire(&leader.core.get_measurements(now, session))).ok();
+            (ShardMessage::GetMeasurements { session, source, reply }, Some(leader)) => {
+                let measurements = match source {
+                    MeasurementSource::Reports => leader.core.get_reports(now, session),
+                    MeasurementSource::PlannerInput => leader.core.get_measurements(now, session),
+                };
+                reply.send(encode_wire(&measurements)).ok();
             }
             (_, None) => {}
         }

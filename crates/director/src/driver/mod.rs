@@ -24,7 +24,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 
 use self::admission::Admission;
 use self::event_loop::EventLoop;
-use self::replica_messages::DriverMessage;
+use self::replica_messages::{DriverMessage, MeasurementSource};
 use self::session_hub::SessionHub;
 use crate::consensus::{Consensus, ConsensusError, ReplicaMessage, ReplicatedState};
 use crate::platform::Platform;
@@ -155,7 +155,20 @@ impl Driver {
         &self,
         session: SessionId,
     ) -> Result<Measurements, ConsensusError> {
-        let request = encode_wire(&DriverMessage::GetMeasurements(session));
+        self.request_measurements(session, MeasurementSource::PlannerInput).await
+    }
+
+    /// Asks the leader for the current reports, which contain no estimate.
+    pub async fn fetch_reports(&self, session: SessionId) -> Result<Measurements, ConsensusError> {
+        self.request_measurements(session, MeasurementSource::Reports).await
+    }
+
+    async fn request_measurements(
+        &self,
+        session: SessionId,
+        source: MeasurementSource,
+    ) -> Result<Measurements, ConsensusError> {
+        let request = encode_wire(&DriverMessage::GetMeasurements(session, source));
         decode(&self.inner.consensus.call_leader(request).await?)
             .map_err(ConsensusError::from_rejection)
     }

@@ -25,15 +25,26 @@ pub(super) enum DriverMessage {
     /// From the leader to all replicas.
     Notices(Vec<Notice>),
     /// The leader replies with the session's `Measurements`.
-    GetMeasurements(SessionId),
+    GetMeasurements(SessionId, MeasurementSource),
     /// From each replica to all, so that their session clocks agree without writes.
     Clock(SessionTimestamp),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum MeasurementSource {
+    Reports,
+    /// Includes estimates for hosts without a current report.
+    PlannerInput,
 }
 
 /// The part of a `DriverMessage` that concerns the event loop of one shard.
 pub(super) enum ShardMessage {
     Reports(Vec<ForwardedReport>),
-    GetMeasurements { session: SessionId, reply: oneshot::Sender<Vec<u8>> },
+    GetMeasurements {
+        session: SessionId,
+        source: MeasurementSource,
+        reply: oneshot::Sender<Vec<u8>>,
+    },
 }
 
 /// Passes notices to the host connections, and other messages to the shard of their session.
@@ -57,9 +68,9 @@ pub(super) async fn route_messages(
                     shards[shard].send(ShardMessage::Reports(batch)).await.ok();
                 }
             }
-            Ok(DriverMessage::GetMeasurements(session)) => {
+            Ok(DriverMessage::GetMeasurements(session, source)) => {
                 let Some(reply) = reply else { continue };
-                let message = ShardMessage::GetMeasurements { session, reply };
+                let message = ShardMessage::GetMeasurements { session, source, reply };
                 shards[find_shard(session)].send(message).await.ok();
             }
             Ok(DriverMessage::Clock(timestamp)) => driver.observe_lower_bound(timestamp),

@@ -18,6 +18,9 @@ pub struct ClockResponse {
 pub struct SessionStatus {
     pub session: String,
     pub timestamp_us: SessionTimestamp,
+    /// Distinguishes the session from an ended one of the same name.
+    #[serde(default)]
+    pub created_at_us: SessionTimestamp,
     pub manifest_version: u64,
     pub plan_version: u64,
     pub current_scene: Option<String>,
@@ -51,7 +54,7 @@ pub struct HostStatusView {
     pub planned_bps: u64,
     /// The most that the failure of one other host adds to `planned_bps`.
     pub reserve_bps: u64,
-    /// Null until the current leader has a report from the host.
+    /// Null unless the current leader has a report of the last 5 s from the host.
     pub measurement: Option<MeasurementView>,
 }
 
