@@ -1,16 +1,19 @@
 //! Every release opens the data directories of earlier ones. Never regenerate a released fixture.
 //!
 //! An archive holds a one-replica group with test keys, and in `expected.json` the replies that
-//! its release gave.
+//! its release gave. Later archives add a `backup` of that state, and keyed requests with their
+//! results in `retries.json`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::net::SocketAddr;
 
+use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
-use tokio::process::Command;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
 use trackmesh_lab::cluster::reserve_port;
 
-use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, send_request};
+use crate::fixture::{EXECUTABLE, send_request, wait_until};
 
 /// Both the snapshot and the log contain changes, joins, plans, edits and tokens.
 #[tokio::test]
@@ -25,61 +28,150 @@ async fn a_log_of_release_0_1_3_replays_by_the_rules_of_that_release() {
     check_archive("director-0.1.3-refusals").await;
 }
 
+/// Release 0.1.3 wrote the archive. See [`check_oversized_archive`].
+#[tokio::test]
+async fn oversized_commands_of_rules_version_1_keep_their_results() {
+    check_oversized_archive("director-rules-1-oversized").await;
+}
+
+#[tokio::test]
+async fn oversized_commands_of_rules_version_2_keep_their_results() {
+    check_oversized_archive("director-rules-2-oversized").await;
+}
+
 async fn check_archive(name: &str) {
-    let archive = &format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    let directory = tempfile::tempdir().unwrap();
-    assert!(
-        Command::new("tar")
-            .args(["-xzf", archive])
-            .current_dir(&directory)
-            .status()
-            .await
-            .unwrap()
-            .success()
-    );
-    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
-
-    let port = reserve_port().unwrap();
-    let _director = Command::new(EXECUTABLE)
-        .args([
-            "director",
-            "--group-file=group.toml",
-            "--data-directory=data",
-            "--advertise=127.0.0.1:7400",
-        ])
-        .arg(format!("--listen={}", port.address))
-        .current_dir(&directory)
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
-    let format_url = |path: &str| format!("http://{}{path}", port.address);
-    let wait_until_ready = async {
-        while !client
-            .get(format_url("/readyz"))
-            .send()
-            .await
-            .is_ok_and(|reply| reply.status() == 200)
-        {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(WAIT_TIMEOUT, wait_until_ready).await.unwrap();
-
-    let token = read_file("admin.token").trim().to_owned();
-    let expected: BTreeMap<String, Value> =
-        serde_json::from_str(&read_file("expected.json")).unwrap();
+    let archive = Archive::extract(name).await;
+    let expected = archive.read_expected_replies();
     assert_eq!(expected.len(), 5);
-    for (path, body) in expected {
-        let (status, mut reply) =
-            send_request(client.get(format_url(&path)).bearer_auth(&token)).await;
-        remove_later_fields(&mut reply, &body);
-        assert_eq!((status, reply), (200, body), "path={path}");
+    let director = archive.start_director("group.toml", "data").await;
+    director.check_replies(expected).await;
+}
+
+/// The snapshot has the session `earlier`, and the log the session `show`. Both received the same
+/// commands: valid and invalid ones, names of up to 300 KB, other spellings of sessions and
+/// tokens, 20,001 operations, and a cost above the limit.
+async fn check_oversized_archive(name: &str) {
+    let archive = Archive::extract(name).await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=offline")
+        .await;
+    let mut expected = archive.read_expected_replies();
+    assert_eq!(expected.len(), 8);
+    let director = archive.start_director("group.toml", "data").await;
+    let retries: Vec<Value> = serde_json::from_str(&archive.read_file("retries.json")).unwrap();
+    assert!(retries.len() >= 30);
+    for retry in retries {
+        let [method, path, key] =
+            ["method", "path", "key"].map(|name| retry[name].as_str().unwrap());
+        let mut request =
+            director.build_request(method.parse().unwrap(), path).header("idempotency-key", key);
+        if !retry["body"].is_null() {
+            request = request.json(&retry["body"]);
+        }
+        let (status, reply) = send_request(request).await;
+        assert_eq!(status, retry["status"], "key={key} reply={reply}");
+        for (field, value) in retry["reply"].as_object().unwrap() {
+            assert_eq!(&reply[field], value, "key={key}");
+        }
     }
-    let change = json!({"operations": [{"op": "add_host", "host": "new"}]});
-    let request =
-        client.post(format_url("/v1/sessions/show/changes")).bearer_auth(&token).json(&change);
-    assert_eq!(send_request(request).await.0, 200);
+    director.check_replies(expected.clone()).await;
+
+    // A restore advances versions and revisions, and appends an entry to the history.
+    expected.remove("/v1/sessions");
+    expected.values_mut().for_each(|body| _ = body.as_object_mut().unwrap().remove("version"));
+    for session in ["earlier", "show"] {
+        let (path, body) =
+            expected.remove_entry(&format!("/v1/sessions/{session}/history")).unwrap();
+        let limit = body["changes"].as_array().unwrap().len();
+        expected.insert(format!("{path}?after_version=0&limit={limit}"), body);
+    }
+    for backup in ["backup", "offline"] {
+        let (group_file, data_directory) = (format!("{backup}.toml"), format!("{backup}-data"));
+        archive
+            .run_command(&format!(
+                "restore --backup-file={backup} --group-file={group_file} --token-file=admin.token \
+                 --data-directory={data_directory} --replica=127.0.0.1:7400"
+            ))
+            .await;
+        let director = archive.start_director(&group_file, &data_directory).await;
+        director.check_replies(expected.clone()).await;
+    }
+}
+
+struct Archive(TempDir);
+
+impl Archive {
+    async fn extract(name: &str) -> Self {
+        let archive = &format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let directory = tempfile::tempdir().unwrap();
+        let status = Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status();
+        assert!(status.await.unwrap().success());
+        Self(directory)
+    }
+
+    fn read_file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.0.path().join(name)).unwrap()
+    }
+
+    fn read_expected_replies(&self) -> BTreeMap<String, Value> {
+        serde_json::from_str(&self.read_file("expected.json")).unwrap()
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.arg("director").args(arguments.split(' ')).current_dir(&self.0).kill_on_drop(true);
+        command
+    }
+
+    async fn run_command(&self, arguments: &str) {
+        let output = self.build_command(arguments).output().await.unwrap();
+        assert!(output.status.success(), "arguments={arguments:?} output={output:?}");
+    }
+
+    async fn start_director(&self, group_file: &str, data_directory: &str) -> Director {
+        let port = reserve_port().unwrap();
+        let address = port.address;
+        let arguments = format!(
+            "--group-file={group_file} --data-directory={data_directory} \
+             --advertise=127.0.0.1:7400 --listen={address}"
+        );
+        let director = Director {
+            _process: self.build_command(&arguments).spawn().unwrap(),
+            address,
+            token: self.read_file("admin.token").trim().to_owned(),
+        };
+        wait_until(async || {
+            let reply = director.build_request(Method::GET, "/readyz").send().await;
+            reply.is_ok_and(|reply| reply.status() == 200)
+        })
+        .await;
+        director
+    }
+}
+
+struct Director {
+    _process: Child,
+    address: SocketAddr,
+    token: String,
+}
+
+impl Director {
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
+        client.request(method, format!("http://{}{path}", self.address)).bearer_auth(&self.token)
+    }
+
+    /// Also checks that the director then accepts a change.
+    async fn check_replies(self, expected: BTreeMap<String, Value>) {
+        for (path, body) in expected {
+            let (status, mut reply) = send_request(self.build_request(Method::GET, &path)).await;
+            remove_later_fields(&mut reply, &body);
+            assert_eq!((status, reply), (200, body), "path={path}");
+        }
+        let change = json!({"operations": [{"op": "add_host", "host": "new"}]});
+        let request = self.build_request(Method::POST, "/v1/sessions/show/changes").json(&change);
+        assert_eq!(send_request(request).await.0, 200);
+    }
 }
 
 /// Removes the fields that the release of `expected` did not have. Scenes are keyed by name, so
