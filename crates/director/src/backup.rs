@@ -16,7 +16,16 @@ const HEADER: &[u8] = b"trackmesh director backup 1\n";
 #[derive(Serialize, Deserialize)]
 pub struct Backup<S> {
     pub tls: TlsIdentity,
+    #[serde(default)]
+    pub console_origins: Vec<String>,
     pub state: S,
+}
+
+impl<S> Backup<S> {
+    /// Takes the settings of `group` that a restore keeps.
+    pub fn new(group: &GroupFile, state: S) -> Self {
+        Self { tls: group.tls.clone(), console_origins: group.console_origins.clone(), state }
+    }
 }
 
 /// Atomically creates or replaces `path`, with mode 0600.
@@ -46,6 +55,6 @@ pub fn read_data_directory<S: ReplicatedState>(
     data_directory: &Path,
 ) -> anyhow::Result<S> {
     let describe_empty = || format!("data_directory={data_directory:?} holds no replicated state");
-    ensure!(Disk::exists_in(data_directory), describe_empty());
+    Disk::check_files_exist(data_directory).with_context(describe_empty)?;
     Disk::open_directory(data_directory)?.replay_log(&group.group_id)?.with_context(describe_empty)
 }

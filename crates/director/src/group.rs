@@ -18,6 +18,8 @@ use crate::consensus::storage::Disk;
 use crate::consensus::{ReplicaId, ReplicatedState};
 
 const GROUP_FILE_VERSION: u32 = 1;
+/// Holds the initial state, inside the data directory, until it is complete.
+const STAGING_DIRECTORY_NAME: &str = "incomplete";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,7 +31,7 @@ pub struct GroupFile {
     pub group_key: Secret,
     #[serde(with = "hex")]
     administrator_token_sha256: [u8; 32],
-    /// The first membership. Later it only tells a replica or a command whom to contact first.
+    /// The first membership. Later, whom a command contacts and a starting replica waits for.
     pub replicas: Vec<String>,
     /// Where browsers reach the replicas, if not at their own addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -134,18 +136,20 @@ impl NewGroup {
         let addresses = parse_replica_addresses(&self.replicas)?;
         let host_names = (addresses.iter().filter_map(|address| address.rsplit_once(':')))
             .map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
-        self.write_files(initial_state, TlsIdentity::generate_self_signed(host_names.collect())?)
+        let tls = TlsIdentity::generate_self_signed(host_names.collect())?;
+        self.write_files(initial_state, tls, Vec::new())
     }
 
     /// Keeps the TLS identity of `backup`, so that its invitations remain valid.
     pub fn restore_backup<S: ReplicatedState>(&self, backup: Backup<S>) -> anyhow::Result<()> {
-        self.write_files(&backup.state, backup.tls)
+        self.write_files(&backup.state, backup.tls, backup.console_origins)
     }
 
     fn write_files(
         &self,
         initial_state: &impl ReplicatedState,
         tls: TlsIdentity,
+        console_origins: Vec<String>,
     ) -> anyhow::Result<()> {
         let Self { group_file, token_file, data_directory, replicas } = self;
         let replicas = parse_replica_addresses(replicas)?;
@@ -163,15 +167,35 @@ impl NewGroup {
             group_key: generate_secret(),
             administrator_token_sha256: load_or_create_secret(token_file)?.compute_hash().0,
             replicas,
-            console_origins: Vec::new(),
+            console_origins,
             tls,
         };
-        write_secret_file(group_file, &toml::to_string(&group)?)?;
-        let result = Disk::open_directory(data_directory).and_then(|disk| {
-            disk.store_initial_state(&group.group_id, ReplicaId::generate_random(), initial_state)
-        });
-        // Without the initial state the group could never form, and the file would block a retry.
-        result.inspect_err(|_| drop(std::fs::remove_file(group_file)))
+        let staging_directory = data_directory.join(STAGING_DIRECTORY_NAME);
+        // An attempt that was killed has left it behind.
+        std::fs::remove_dir_all(&staging_directory).ok();
+        let attempt_directory = staging_directory.join(&group.group_id);
+        let result = self.store_group(&group, initial_state, &attempt_directory);
+        std::fs::remove_dir_all(attempt_directory).ok();
+        std::fs::remove_dir(staging_directory).ok();
+        result
+    }
+
+    /// Does the long writes first, in `staging_directory`, where a failure blocks no repetition.
+    fn store_group(
+        &self,
+        group: &GroupFile,
+        initial_state: &impl ReplicatedState,
+        staging_directory: &Path,
+    ) -> anyhow::Result<()> {
+        let (group_file, text) = (&self.group_file, toml::to_string(group)?);
+        let disk = Disk::open_directory(staging_directory)?;
+        disk.store_initial_state(&group.group_id, ReplicaId::generate_random(), initial_state)?;
+        // Of two concurrent commands, only one continues.
+        std::fs::File::create_new(group_file)
+            .with_context(|| format!("cannot write group_file={group_file:?}"))?;
+        write_secret_file(group_file, &text)
+            .and_then(|()| Disk::move_files(staging_directory, &self.data_directory))
+            .inspect_err(|_| drop(std::fs::remove_file(group_file)))
     }
 }
 

@@ -276,14 +276,15 @@ async fn online_and_offline_backups_restore_the_state() {
     let client = group.create_client();
     let state: ValueList = retry_until_ok(async || client.fetch_state().await).await;
     drop(replicas);
-    let config = group.create_config(1);
+    let mut config = group.create_config(1);
+    config.group.console_origins = vec!["https://crew.example".to_owned()];
     assert_eq!(
         read_data_directory::<ValueList>(&config.group, &config.data_directory).unwrap(),
         state
     );
 
     let backup_file = group.directory.path().join("backup");
-    write_backup_file(&backup_file, &Backup { tls: config.group.tls.clone(), state }).unwrap();
+    write_backup_file(&backup_file, &Backup::new(&config.group, state)).unwrap();
     let restored = Group::reserve_addresses();
     restored
         .describe_files()
@@ -291,6 +292,7 @@ async fn online_and_offline_backups_restore_the_state() {
         .unwrap();
     let restored_group = restored.create_config(0).group;
     assert_eq!(restored_group.tls.compute_pin().unwrap(), config.group.tls.compute_pin().unwrap());
+    assert_eq!(restored_group.console_origins, config.group.console_origins);
     assert_ne!(restored_group.group_key, config.group.group_key);
     assert_eq!(restored.start_replicas().await[2].read_values().await, [1, 2]);
 
@@ -334,4 +336,50 @@ async fn wrong_key_used_port_locked_directory_and_second_init_are_refused() {
         assert_error_contains(files.create_files(&ValueList::default()), expected);
     }
     assert!(!files.group_file.exists());
+}
+
+#[tokio::test]
+async fn a_directory_that_lost_a_file_gives_no_backup() {
+    let group = Group::create_files(&ValueList(vec![1]));
+    group.start_replicas().await[1].write_value(2).await;
+    let config = group.create_config(1);
+    let read_state = || read_data_directory::<ValueList>(&config.group, &config.data_directory);
+    for name in ["snapshot.redb", "log.redb"] {
+        let path = config.data_directory.join(name);
+        let contents = std::fs::read(&path).unwrap();
+        std::fs::write(&path, []).unwrap();
+        assert_error_contains(read_state(), "holds no replicated state");
+        std::fs::remove_file(&path).unwrap();
+        assert_error_contains(read_state(), "holds no replicated state");
+        if name == "log.redb" {
+            // A start creates the file, which must not make the directory appear complete.
+            assert_error_contains(ReplicaServer::<ValueList>::open(&config), "log.redb was lost");
+            assert_error_contains(read_state(), "log.redb was lost");
+        }
+        std::fs::write(&path, contents).unwrap();
+    }
+    assert_eq!(read_state().unwrap().0.last(), Some(&2));
+}
+
+#[test]
+fn a_failed_creation_of_a_group_can_be_repeated() {
+    /// Fails while it is stored, as on a full disk.
+    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+    enum UnwritableState {
+        #[default]
+        #[serde(skip_serializing)]
+        Value,
+    }
+    impl ReplicatedState for UnwritableState {
+        type Command = ();
+        type Response = ();
+        type Update = ();
+
+        fn apply_command(&mut self, (): ()) -> ((), Vec<()>) {
+            ((), Vec::new())
+        }
+    }
+    let group = Group::reserve_addresses();
+    group.describe_files().create_files(&UnwritableState::Value).unwrap_err();
+    group.describe_files().create_files(&ValueList(vec![1])).unwrap();
 }

@@ -205,7 +205,7 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
                 Some(directory) => read_data_directory(&group, &directory)?,
                 None => OperatorClient::new(&group)?.fetch_state().await?,
             };
-            write_backup_file(&backup_file, &Backup { tls: group.tls, state })?;
+            write_backup_file(&backup_file, &Backup::new(&group, state))?;
             println!("Wrote the backup to {}.", backup_file.display());
         }
         DirectorCommand::Urls(group) => {

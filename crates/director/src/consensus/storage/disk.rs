@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures_util::future::BoxFuture;
-use redb::{Database, ReadableTable, Table, TableDefinition};
+use redb::{Database, ReadableTable, Table, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
@@ -23,6 +23,8 @@ const LOG_FILE_NAME: &str = "log.redb";
 const SNAPSHOT_FILE_NAME: &str = "snapshot.redb";
 /// The log and the state are in memory, so the page cache only serves B-tree updates.
 const CACHE_BYTES: usize = 4 << 20;
+/// Ends a value that has a checksum. Values of releases before 0.2.0 have none.
+const CHECKSUM_MARKER: &[u8] = b"\xc1\xffcrc32\xc1";
 
 /// Runs jobs that block on the disk or use the CPU for long.
 pub(crate) trait BlockingExecutor: Send + Sync {
@@ -58,6 +60,25 @@ impl Disk {
         [LOG_FILE_NAME, SNAPSHOT_FILE_NAME].iter().any(|name| data_directory.join(name).exists())
     }
 
+    /// Fails unless both files have contents. Opening would replace a lost one with a new database.
+    pub fn check_files_exist(data_directory: &Path) -> anyhow::Result<()> {
+        for name in [LOG_FILE_NAME, SNAPSHOT_FILE_NAME] {
+            let metadata = data_directory.join(name).metadata();
+            let length = metadata.with_context(|| format!("cannot read {name}"))?.len();
+            ensure!(length > 0, "{name} is empty");
+        }
+        Ok(())
+    }
+
+    /// Durably moves the closed databases to another directory of the same file system.
+    pub fn move_files(source_directory: &Path, data_directory: &Path) -> anyhow::Result<()> {
+        for name in [LOG_FILE_NAME, SNAPSHOT_FILE_NAME] {
+            std::fs::rename(source_directory.join(name), data_directory.join(name))
+                .with_context(|| format!("cannot move {name} to {data_directory:?}"))?;
+        }
+        sync_directory(data_directory)
+    }
+
     /// Opens and locks the databases in `data_directory`, creating what is missing.
     pub fn open_directory(data_directory: &Path) -> anyhow::Result<Self> {
         Self::open_on_platform(data_directory, &SystemPlatform)
@@ -88,22 +109,60 @@ impl Disk {
             snapshot_database: open_database(SNAPSHOT_FILE_NAME)?,
             executor: Arc::new(ThreadPoolExecutor),
         };
-        // A new file survives a power loss only after its directory entry is synced.
-        #[cfg(unix)]
+        sync_directory(data_directory)?;
+        Ok(disk)
+    }
+}
+
+/// A new file survives a power loss only after its directory entry is synced.
+fn sync_directory(data_directory: &Path) -> anyhow::Result<()> {
+    if cfg!(unix) {
         for directory in [data_directory, &data_directory.join("..")] {
             std::fs::File::open(directory)
                 .and_then(|file| file.sync_all())
                 .with_context(|| format!("cannot sync directory={directory:?}"))?;
         }
-        Ok(disk)
     }
+    Ok(())
+}
+
+/// Commits `transaction` so that no later recovery can undo it.
+///
+/// After a crash, redb takes a bad checksum in its last commit for a torn write, and silently uses
+/// the commit before. An empty commit puts the data in both, so corrupt data fails to open. redb's
+/// two-phase commit also takes two syncs, but selects the commit by a bit that has no checksum.
+pub(super) fn commit_irreversibly(
+    database: &Database,
+    transaction: WriteTransaction,
+) -> anyhow::Result<()> {
+    transaction.commit()?;
+    Ok(database.begin_write()?.commit()?)
+}
+
+/// Appends a checksum. redb does not verify a page that it reads in order to modify it, so its own
+/// checksum of the new page also covers whatever was corrupt in the old one.
+pub(super) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encode_stored(value);
+    bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
+    bytes.extend(CHECKSUM_MARKER);
+    bytes
+}
+
+pub(super) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let parts = bytes.strip_suffix(CHECKSUM_MARKER).and_then(<[u8]>::split_last_chunk);
+    let Some((encoded, checksum)) = parts else { return Ok(decode(bytes)?) };
+    ensure!(
+        crc32fast::hash(encoded) == u32::from_be_bytes(*checksum),
+        "the value is corrupt: its checksum does not match"
+    );
+    Ok(decode(encoded)?)
 }
 
 pub(super) fn read_record<T: DeserializeOwned>(
     records: &impl ReadableTable<&'static str, &'static [u8]>,
     key: &str,
 ) -> anyhow::Result<Option<T>> {
-    let record = records.get(key)?.map(|value| decode(value.value())).transpose();
+    let record = records.get(key)?.map(|value| decode_value(value.value())).transpose();
     record.with_context(|| format!("cannot decode the stored record with key={key}"))
 }
 
@@ -112,7 +171,7 @@ pub(super) fn write_record(
     key: &str,
     value: &impl Serialize,
 ) -> anyhow::Result<()> {
-    records.insert(key, encode_stored(value).as_slice())?;
+    records.insert(key, encode_value(value).as_slice())?;
     Ok(())
 }
 

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
-use redb::{Database, ReadableTable, TableDefinition};
-use trackmesh_protocol::codec::{decode, encode_stored};
+use anyhow::{Context, ensure};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
-use super::disk::{RECORDS, check_format_version, initialize_record, read_record, write_record};
+use super::disk::{
+    RECORDS, check_format_version, commit_irreversibly, decode_value, encode_value,
+    initialize_record, read_record, write_record,
+};
 use crate::consensus::types::{Entry, LogId, ReplicaId, Vote};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -33,6 +35,11 @@ pub(super) enum LogWrite {
     PurgeThrough(LogId),
 }
 
+/// Returns whether [`load_log`] has assigned `database` to a group.
+pub(super) fn is_initialized(database: &Database) -> anyhow::Result<bool> {
+    Ok(database.begin_read()?.list_tables()?.next().is_some())
+}
+
 /// Reads the log. An empty database is assigned to `group_id` and `new_replica_id`.
 pub(super) fn load_log(
     database: &Database,
@@ -56,10 +63,12 @@ pub(super) fn load_log(
     let first_index = contents.last_purged.map_or(0, |log_id| log_id.index + 1);
     for row in transaction.open_table(ENTRIES)?.range(first_index..)? {
         let (index, entry) = row?;
-        contents.entries.insert(index.value(), decode(entry.value())?);
+        let entry = decode_value(entry.value())
+            .with_context(|| format!("cannot decode the log entry with index={}", index.value()))?;
+        contents.entries.insert(index.value(), entry);
     }
     drop(records);
-    transaction.commit()?;
+    commit_irreversibly(database, transaction)?;
     Ok((replica_id, contents))
 }
 
@@ -74,7 +83,7 @@ pub(super) fn commit_writes(database: &Database, writes: &[LogWrite]) -> anyhow:
             LogWrite::SaveVote(vote) => write_record(&mut records, VOTE_KEY, vote)?,
             LogWrite::Append(appended) => {
                 for entry in appended {
-                    entries.insert(entry.log_id.index, encode_stored(entry).as_slice())?;
+                    entries.insert(entry.log_id.index, encode_value(entry).as_slice())?;
                     max_deleted_count += 1;
                 }
             }
@@ -88,5 +97,5 @@ pub(super) fn commit_writes(database: &Database, writes: &[LogWrite]) -> anyhow:
         entries.retain_in(..=last_deleted_index, |_, _| false)?;
     }
     drop((records, entries));
-    Ok(transaction.commit()?)
+    commit_irreversibly(database, transaction)
 }

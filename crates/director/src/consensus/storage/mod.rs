@@ -17,11 +17,21 @@ pub(crate) use disk::Disk;
 pub(crate) use log_store::LogStore;
 pub(crate) use state_machine::StateMachine;
 
+use anyhow::ensure;
 use openraft::LogIdOptionExt;
 use snapshot_store::SnapshotStore;
 use trackmesh_protocol::codec::write_stored;
 
 use super::types::{ReplicaId, ReplicatedState, SnapshotMeta};
+
+const LOST_LOG_MESSAGE: &str = "snapshot.redb has no log: log.redb was lost, and with it the \
+    changes after the snapshot. Use another replica's data, and give this one an empty directory";
+
+fn check_log_exists(database: &redb::Database, snapshot: &SnapshotMeta) -> anyhow::Result<()> {
+    let has_log = log_database::is_initialized(database)?;
+    ensure!(has_log || snapshot.last_log_id.is_none(), LOST_LOG_MESSAGE);
+    Ok(())
+}
 
 impl Disk {
     /// Stores `state` as a snapshot without a log ID, from which this replica creates the group.
@@ -38,9 +48,10 @@ impl Disk {
 
     /// Returns the state after every stored entry, committed or not; `None` without a log.
     pub fn replay_log<S: ReplicatedState>(self, group_id: &str) -> anyhow::Result<Option<S>> {
+        let state_machine = StateMachine::<S>::open(self.snapshot_database, self.executor)?;
+        check_log_exists(&self.log_database, &state_machine.get_meta())?;
         let (_, log) =
             log_database::load_log(&self.log_database, group_id, ReplicaId::generate_random())?;
-        let state_machine = StateMachine::<S>::open(self.snapshot_database, self.executor)?;
         let snapshot_log_id = state_machine.get_meta().last_log_id;
         if let Some(last_purged) = log.last_purged.filter(|log_id| Some(*log_id) > snapshot_log_id)
         {
@@ -50,6 +61,8 @@ impl Disk {
                 last_purged.index
             );
         }
+        // Releases before 0.2.0 initialized a new log in place of a lost one.
+        ensure!(snapshot_log_id.is_none() || log.vote.is_some(), LOST_LOG_MESSAGE);
         for entry in log.entries.into_values().filter(|entry| Some(entry.log_id) > snapshot_log_id)
         {
             state_machine.apply_entry(entry)?;
@@ -63,8 +76,9 @@ impl Disk {
         group_id: &str,
         new_replica_id: ReplicaId,
     ) -> anyhow::Result<(LogStore, StateMachine<S>)> {
-        let log_store =
-            LogStore::open(self.log_database, self.executor.clone(), group_id, new_replica_id)?;
-        Ok((log_store, StateMachine::open(self.snapshot_database, self.executor)?))
+        let state_machine = StateMachine::open(self.snapshot_database, self.executor.clone())?;
+        check_log_exists(&self.log_database, &state_machine.get_meta())?;
+        let log_store = LogStore::open(self.log_database, self.executor, group_id, new_replica_id)?;
+        Ok((log_store, state_machine))
     }
 }

@@ -51,7 +51,7 @@ impl<S: ReplicatedState> StateMachine<S> {
     pub fn open(database: Database, executor: Arc<dyn BlockingExecutor>) -> anyhow::Result<Self> {
         let snapshot_store = SnapshotStore::open(database)?;
         let applied = match snapshot_store.open_snapshot()? {
-            Some(stored) => {
+            Some(mut stored) => {
                 AppliedState { state: decode(&stored.read_encoded_state()?)?, meta: stored.meta }
             }
             None => AppliedState::default(),
@@ -145,11 +145,11 @@ async fn stream_snapshot(
     stored: StoredSnapshot,
     executor: Arc<dyn BlockingExecutor>,
 ) -> io::Result<ByteStream> {
-    let count_bytes = move || Ok((stored.count_bytes()?, Arc::new(stored)));
-    let (length, stored) = run_blocking(&*executor, count_bytes).await?;
-    let chunks = stream::try_unfold(0, move |min_key| {
-        let (stored, executor) = (stored.clone(), executor.clone());
-        async move { run_blocking(&*executor, move || stored.read_chunk(min_key)).await }
+    let length = stored.expected_digest.length;
+    let chunks = stream::try_unfold(stored, move |mut stored| {
+        let executor = executor.clone();
+        let read_chunk = move || Ok(stored.read_next_chunk()?.map(|chunk| (chunk, stored)));
+        async move { run_blocking(&*executor, read_chunk).await }
     });
     Ok(ByteStream { length, chunks: Box::pin(chunks) })
 }

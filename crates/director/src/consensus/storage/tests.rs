@@ -1,3 +1,6 @@
+use std::path::Path;
+
+use futures_util::TryStreamExt;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::testing::{blank_ent, log_id};
@@ -5,6 +8,7 @@ use openraft::{EntryPayload, RaftLogReader, RaftSnapshotBuilder, StorageError};
 use trackmesh_protocol::codec::encode_stored;
 
 use super::disk::{FORMAT_VERSION, FORMAT_VERSION_KEY, RECORDS, write_record};
+use super::log_database::load_log;
 use super::{Disk, LogStore, StateMachine};
 use crate::consensus::simulation::disk::SimulatedDisk;
 use crate::consensus::simulation::value_list::ValueList;
@@ -137,5 +141,84 @@ async fn a_snapshot_of_several_chunks_stays_readable_after_the_next_is_built() {
         let (actual, expected) = (stored.snapshot.await.unwrap(), encode_stored(&state));
         assert_eq!(actual.length, expected.len());
         assert!(actual.collect_bytes().await.unwrap() == expected, "meta={}", stored.meta);
+    }
+}
+
+/// Occurs in a file only where a test has stored it.
+const MARKED_VALUE: u64 = 0x0123_4567_89ab_cdef;
+
+fn create_command_entry(index: u64, value: u64) -> Entry {
+    let payload = EntryPayload::Normal(EncodedCommand::new(&value));
+    Entry { payload, ..blank_ent::<TypeConfig>(1, ReplicaId(1), index) }
+}
+
+fn list_marked_offsets(contents: &[u8]) -> Vec<usize> {
+    let windows = contents.windows(8).enumerate();
+    windows.filter(|(_, bytes)| *bytes == MARKED_VALUE.to_be_bytes()).map(|row| row.0).collect()
+}
+
+fn corrupt_marked_value(path: &Path) {
+    let mut contents = std::fs::read(path).unwrap();
+    list_marked_offsets(&contents).into_iter().for_each(|offset| contents[offset] ^= 2);
+    std::fs::write(path, contents).unwrap();
+}
+
+/// Every page is read from its file, as after an eviction from the cache.
+fn open_without_cache(directory: &Path) -> (LogStore, StateMachine<ValueList>) {
+    let executor = Disk::open_directory(directory).unwrap().executor;
+    let [log_database, snapshot_database] = ["log.redb", "snapshot.redb"].map(|name| {
+        redb::Database::builder().set_cache_size(0).create(directory.join(name)).unwrap()
+    });
+    Disk { log_database, snapshot_database, executor }.load_stores("group", ReplicaId(1)).unwrap()
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_corrupted_after_the_start_is_not_sent() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, mut state_machine) = open_without_cache(directory.path());
+    state_machine.apply_entry(create_command_entry(0, MARKED_VALUE)).unwrap();
+    state_machine.build_snapshot().await.unwrap();
+    corrupt_marked_value(&directory.path().join("snapshot.redb"));
+
+    let stored = state_machine.get_current_snapshot().await.unwrap().unwrap();
+    // The receiver installs a snapshot once it has the last chunk, so that chunk must fail.
+    let error = stored.snapshot.await.unwrap().chunks.try_next().await.unwrap_err();
+    assert!(error.to_string().contains("snapshot is corrupt"), "{error}");
+}
+
+#[tokio::test]
+async fn a_corrupt_entry_is_refused_after_its_page_was_rewritten() {
+    let [directory, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let path = directory.path().join("log.redb");
+    let (mut log, _) = open_without_cache(directory.path());
+    log.blocking_append([create_command_entry(0, MARKED_VALUE)]).await.unwrap();
+    corrupt_marked_value(&path);
+    log.blocking_append([create_command_entry(1, 1)]).await.unwrap();
+
+    std::fs::copy(path, copy.path().join("log.redb")).unwrap();
+    let disk = Disk::open_directory(copy.path()).unwrap();
+    let error = disk.load_stores::<ValueList>("group", ReplicaId(1)).err().expect("corrupt entry");
+    assert!(format!("{error:#}").contains("index=0: the value is corrupt"), "{error:#}");
+}
+
+#[tokio::test]
+async fn a_flipped_bit_after_a_crash_never_drops_the_last_commit() {
+    let [directory, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut log, _) = open_without_cache(directory.path());
+    for (index, value) in (0..).zip((0..29).chain([MARKED_VALUE])) {
+        log.blocking_append([create_command_entry(index, value)]).await.unwrap();
+    }
+    let image = std::fs::read(directory.path().join("log.redb")).unwrap();
+
+    // redb's header has its flags at offset 9, and two commit slots of 128 bytes from offset 64.
+    let offsets = (72..320).step_by(32).chain(list_marked_offsets(&image));
+    for (offset, mask) in offsets.map(|offset| (offset, 1)).chain([(9, 1), (9, 2), (9, 4)]) {
+        let mut contents = image.clone();
+        contents[offset] ^= mask;
+        std::fs::write(copy.path().join("log.redb"), contents).unwrap();
+        if let Ok(disk) = Disk::open_directory(copy.path()) {
+            let (_, log) = load_log(&disk.log_database, "group", ReplicaId(1)).unwrap();
+            assert_eq!(log.entries.len(), 30, "offset={offset} mask={mask}");
+        }
     }
 }

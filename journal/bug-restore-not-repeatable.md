@@ -1,0 +1,15 @@
+# A failed restore blocked its repetition, and a restore dropped `console_origins`
+
+**Found by** an independent tester (a model), who also read the install steps against the archive.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a full disk, the next `restore` said "already holds the data of a replica". A killed one left a group that never formed | The group file was written first, and the state in place | The state is written to a subdirectory, then the group file is created exclusively, then the files are renamed |
+| The console lost its failover after a restore | The backup had no `console_origins` | It has them; older backups open without |
+| `cp packaging/systemd/...` failed in the archive, and the relay steps lacked `/etc/trackmesh` | The steps assumed a checkout and a director on the same machine | The steps name both locations and create the directory |
+
+A kill between the creation of the group file and the two renames still leaves files to delete by hand.
+
+**Cost.** None.
+
+**Tests.** `a_failed_creation_of_a_group_can_be_repeated`, `online_and_offline_backups_restore_the_state`. The install steps have none.
