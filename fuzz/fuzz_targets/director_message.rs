@@ -88,13 +88,13 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
             ciphertext: vec![0; 32],
         }),
         DirectorMessage::Snapshot(Box::new(snapshot)),
-        DirectorMessage::Pong { sent_at: network.now, timestamp },
+        DirectorMessage::Pong { sent_at: network.now, timestamp, signature: 0 },
         DirectorMessage::EditQueries(vec![EditQuery {
             revision,
             edit: Edit { target: Some(timestamp), ..edit },
         }]),
     ];
-    templates.extend(updates.map(|update| DirectorMessage::Update { revision, timestamp, update }));
+    templates.extend(updates.map(|update| DirectorMessage::Update { revision, timestamp, update, proof: Default::default() }));
     templates
 }
 

@@ -138,6 +138,8 @@ pub enum Event {
         backup_version: u64,
         backup_age_us: i64,
     },
+    /// No replica has kept running, so the next change of each session may skip versions.
+    GroupStopped,
     /// A host or a director showed a manifest with `version`. `digest` is a hash of its content.
     ManifestDigestObserved {
         session: SessionIndex,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::change::ChangeError;
-use trackmesh_protocol::control::{Checkpoint, FenceConfirmation, InstanceId, Rejection};
+use trackmesh_protocol::control::{
+    Checkpoint, FenceConfirmation, InstanceId, Rejection, RetainedState,
+};
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::keys::{PublicKey, SecretHash};
@@ -17,7 +19,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
 use crate::state::{CrewToken, DirectorState, EditRecord, SessionId, Uplink};
-use crate::{Measurements, RulesVersion};
+use crate::{CheckpointSigner, Measurements, RulesVersion};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
@@ -101,6 +103,15 @@ pub enum Action {
         #[serde(default)]
         instance: Option<InstanceId>,
         addresses: Vec<SocketAddr>,
+        /// The proposing replica has verified its checkpoint.
+        #[serde(default)]
+        retained: Option<Box<RetainedState>>,
+    },
+    /// The first command after all replicas were stopped, when their disks may have been rolled back.
+    StartGroup {
+        /// Differs from that of each earlier start.
+        start_id: u32,
+        signer: CheckpointSigner,
     },
     /// Starts a new epoch of the session if `host` has applied an update that the log has lost.
     StartEpoch {

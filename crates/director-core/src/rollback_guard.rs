@@ -1,6 +1,7 @@
 //! Keeps a group that has just started from issuing versions before a host can reveal a rollback.
 //!
-//! A host's first report shows that it has resumed, and so that the session's state is not older
+//! The start of the group skips the lost versions only if its clock is not behind. A host's first
+//! report shows that it has resumed, and so that neither the session's state nor the clock is older
 //! than its own. See `journal/epochs.md`.
 
 use std::time::Duration;

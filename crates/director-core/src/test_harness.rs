@@ -68,6 +68,8 @@ impl Replica {
     }
 
     pub fn connect_host(&mut self, hello: &Hello) -> Result<HostConnection, Rejection> {
+        let proven_timestamp = find_proven_timestamp(&self.state, hello);
+        self.timestamp = self.timestamp.max(proven_timestamp.unwrap_or_default());
         if let Some(join) = prepare_hello(&self.state, hello, self.timestamp)? {
             self.apply_action(join).unwrap();
         }
@@ -76,14 +78,23 @@ impl Replica {
 
     /// Returns a `Hello` that continues the current incarnation of a host at the current revision.
     pub fn create_resume(&self, index: u32) -> Hello {
+        let intent = HelloIntent::Resume(self.create_checkpoint(index));
+        Hello { intent, ..create_join(index, 0) }
+    }
+
+    pub fn create_checkpoint(&self, index: u32) -> Checkpoint {
         let session = self.get_session();
-        let checkpoint = Checkpoint {
+        let signer = session.derive_host_signer(HostId(index)).unwrap_or_default();
+        let mut checkpoint = Checkpoint {
             incarnation: session.members[&HostId(index)].peer.incarnation,
             revision: session.revision,
             manifest_version: session.manifest.version,
             timestamp: session.updated_at,
+            ..Checkpoint::default()
         };
-        Hello { intent: HelloIntent::Resume(checkpoint), ..create_join(index, 0) }
+        checkpoint.proof.start_id = session.find_start_id(session.revision).unwrap_or_default();
+        checkpoint.proof.signature = signer.sign_checkpoint(&checkpoint);
+        checkpoint
     }
 
     pub fn drain_messages(&self, connection: &mut HostConnection) -> Vec<DirectorMessage> {
@@ -164,5 +175,6 @@ pub fn create_join(index: u32, nonce: u64) -> Hello {
             instance: InstanceId(0),
             addresses: vec![([127, 0, 0, 1], 1 + index as u16).into()],
         },
+        retained: None,
     }
 }

@@ -24,7 +24,7 @@ pub async fn run_director(
     trackmesh_support::raise_open_file_limit();
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
     let _stun_server = stun_server::start_udp_server(config.listen_address)?;
-    let driver = Driver::start(server.consensus.clone(), messages, config.platform);
+    let driver = Driver::start(server.consensus.clone(), messages, config);
     let token_hash = config.group.administrator_token_hash();
     let router = api::create_router(
         server.consensus.clone(),

@@ -49,7 +49,7 @@ async fn start_replica_on_platform(
         ServerConfig { group, data_directory, listen_address, advertised_address: None, platform };
     let (server, messages) = ReplicaServer::open(&config).unwrap();
     let mut leadership = server.consensus.watch_leadership();
-    let driver = Driver::start(server.consensus.clone(), messages, config.platform);
+    let driver = Driver::start(server.consensus.clone(), messages, &config);
     tokio::spawn(server.serve(driver.create_control_router(), std::future::pending()));
     leadership.wait_for(|leadership| leadership.is_leader).await.unwrap();
     driver.submit_action(Action::CreateSession { session: "show".into() }).await.unwrap();
@@ -92,6 +92,7 @@ async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent
         public_key: PublicKey([1; 32]),
         key_proof: Secret("proof".into()),
         intent,
+        retained: None,
     };
     socket.send(Message::binary(encode_wire(&HostMessage::Hello(hello.into())))).await.unwrap();
     socket
@@ -133,6 +134,8 @@ async fn host_joins_resumes_and_is_fenced() {
             revision: snapshot.revision,
             manifest_version: snapshot.manifest.version,
             timestamp: snapshot.timestamp,
+            proof: snapshot.proof,
+            ..Checkpoint::default()
         }),
     )
     .await;

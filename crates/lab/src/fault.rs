@@ -291,11 +291,14 @@ impl ActiveFault {
             FaultTarget::Partition(nodes) => nodes.list_scopes(workload),
             _ => vec![self.get_scope()],
         };
-        scopes.into_iter().map(|scope| {
+        let stops_group = (self.kind == FaultKind::DirectorCrash || self.kind.affects_disk())
+            && matches!(&self.target, FaultTarget::Replicas(replicas) if replicas.len() == workload.replica_count);
+        let starts = scopes.into_iter().map(|scope| {
             Event::FaultStarted(Box::new(trackmesh_checker::Fault {
                 scope,
                 ..self.to_recorded_fault()
             }))
-        })
+        });
+        starts.chain(stops_group.then_some(Event::GroupStopped))
     }
 }

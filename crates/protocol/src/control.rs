@@ -47,6 +47,27 @@ pub struct Hello {
     /// See [`crate::keys::PrivateKey::derive_key_proof`].
     pub key_proof: Secret,
     pub intent: HelloIntent,
+    /// Present in the join of a process that had applied a snapshot before.
+    pub retained: Option<RetainedState>,
+}
+
+/// What a process keeps when its incarnation ends, because the directors may have lost it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RetainedState {
+    pub checkpoint: Checkpoint,
+    /// By the track's name without the host prefix. At most [`MAX_RETAINED_EDITS`] edits in total.
+    pub tracks: BTreeMap<String, RetainedEdits>,
+}
+
+/// Bounds the size of a `Hello`.
+pub const MAX_RETAINED_EDITS: usize = 128;
+
+/// The edits that were in force on a track or scheduled for it, and that no `clear` had ended.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RetainedEdits {
+    pub edits: Vec<Edit>,
+    /// The greatest ID and the earliest target of the edits that hide media and are not in `edits`.
+    pub omitted: Option<(EditId, SessionTimestamp)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +92,34 @@ pub struct Checkpoint {
     pub manifest_version: u64,
     /// The `timestamp` of the snapshot or update with that `revision`.
     pub timestamp: SessionTimestamp,
+    /// The `proof` of that snapshot or update.
+    #[serde(default)]
+    pub proof: CheckpointProof,
+    /// From the `Pong` with the greatest timestamp.
+    #[serde(default)]
+    pub clock_reading: ClockReading,
+}
+
+impl Checkpoint {
+    /// Returns the latest session time that the host has received from a director.
+    pub fn get_latest_timestamp(&self) -> SessionTimestamp {
+        self.timestamp.max(self.clock_reading.timestamp)
+    }
+}
+
+/// Shows a replica that a director sent the state of a [`Checkpoint`], also if the log has lost it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointProof {
+    /// Identifies the start of the director group after which the revision was committed.
+    pub start_id: u32,
+    pub signature: u64,
+}
+
+/// A value that the directors' session clock has reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub timestamp: SessionTimestamp,
+    pub signature: u64,
 }
 
 /// States that a host delivers no more frames of the incarnations that had ended by `revision`.
@@ -141,10 +190,13 @@ pub enum DirectorMessage {
         /// No update up to `revision` was committed later.
         timestamp: SessionTimestamp,
         update: SessionUpdate,
+        proof: CheckpointProof,
     },
     Pong {
         sent_at: MonotonicTime,
         timestamp: SessionTimestamp,
+        /// See [`ClockReading`].
+        signature: u64,
     },
     /// A new leader asks for the host's `Measurement` and `RoutesAdopted`.
     /// Before the `Welcome`, it only keeps a host with a queued join connected.
@@ -178,6 +230,7 @@ pub struct HostSnapshot {
     pub revision: u64,
     /// No update up to `revision` was committed later.
     pub timestamp: SessionTimestamp,
+    pub proof: CheckpointProof,
     pub manifest: Arc<Manifest>,
     /// This host, and each joined host to which it may link.
     pub peers: BTreeMap<HostId, Peer>,
@@ -205,6 +258,8 @@ pub enum SessionUpdate {
     /// The operations that turn manifest `version - 1` into `version`. Sent to all hosts.
     /// Peers, routes and edits of removed hosts and tracks end with them.
     ManifestChanged { version: u64, operations: Arc<[Operation]> },
+    /// As `ManifestChanged`, for the first change after a start of the group, which skips versions.
+    ManifestChangedAfterGap { previous_version: u64, version: u64, operations: Arc<[Operation]> },
     /// A host joined, changed its addresses or ended an incarnation. Sent to all hosts.
     PeerChanged {
         host: HostId,

@@ -71,6 +71,10 @@ pub struct TlsIdentity {
 }
 
 impl TlsIdentity {
+    pub fn get_private_key(&self) -> &Secret {
+        &self.private_key
+    }
+
     /// Only browsers compare `host_names` with the URL; pinning clients ignore them.
     pub fn generate_self_signed(host_names: Vec<String>) -> anyhow::Result<Self> {
         // The default curve, P-384, would take most of the CPU time of a handshake.

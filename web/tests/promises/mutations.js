@@ -79,6 +79,9 @@ export const MUTATIONS = {
     "a retry that is saved twice": mutateLast("changes", isSaved, ({ attempts }) =>
       attempts.push({ status: 200, body: { version: 1e6 } }),
     ),
+    "a skipped version": mutateLast("changes", isSaved, ({ attempts }) => {
+      for (const { body } of attempts) if (body?.version) body.version += 1e9;
+    }),
     "two changes with one version": ({ changes }) => ({ changes: [...changes, changes[0]] }),
   },
   checkExpectedVersions: {

@@ -19,9 +19,13 @@ struct Session<'a> {
     /// In order of version.
     saved: Vec<(u64, &'a ChangeResult<'a>)>,
     unresolved: Vec<&'a ChangeResult<'a>>,
+    /// For each stop of the group, the saved versions before and after those that it may have skipped.
+    gaps: BTreeMap<u64, u64>,
 }
 
 pub fn check_manifest(analysis: &Analysis, observations: &Observations, findings: &mut Findings) {
+    let stops = analysis.run.events().filter(|(_, event)| matches!(event, Event::GroupStopped));
+    let stop_times_us = Vec::from_iter(stops.map(|(time_us, _)| time_us));
     for (index, observations) in observations {
         let steps = analysis.changes.sessions.get(index).map_or(&[][..], Vec::as_slice);
         let results = || steps.iter().filter(|result| !result.is_restore);
@@ -31,8 +35,11 @@ pub fn check_manifest(analysis: &Analysis, observations: &Observations, findings
             steps,
             saved: results().filter_map(|result| Some((result.version()?, result))).collect(),
             unresolved: results().filter(|result| result.version().is_none()).collect(),
+            gaps: BTreeMap::new(),
         };
         session.saved.sort_by_key(|(version, _)| *version);
+        session.gaps =
+            stop_times_us.iter().filter_map(|time_us| session.find_gap(*time_us)).collect();
         session.check_unique_versions(findings);
         session.check_version_origins(findings);
         session.check_real_time_order(findings);
@@ -71,15 +78,38 @@ impl Session<'_> {
         }
     }
 
-    /// Counts the versions up to that of `observation` that no reply named, from the first saved
-    /// one of its epoch. The version jumps between epochs.
+    /// Returns the most distant pair of adjacent saved versions between which the group may have
+    /// stopped at `stop_us`.
+    fn find_gap(&self, stop_us: i64) -> Option<(u64, u64)> {
+        let is_saved_later = |result: &ChangeResult| result.timing.saved_us >= stop_us;
+        let pairs = self.saved.iter().enumerate().filter_map(|(index, (version, result))| {
+            let next = self.saved.get(index + 1);
+            (result.timing.submitted_us <= stop_us
+                && next.is_none_or(|next| is_saved_later(next.1)))
+            .then(|| (*version, next.map(|next| next.0)))
+        });
+        let (version, next) =
+            pairs.max_by_key(|(version, next)| next.map(|next| next - version))?;
+        Some((version, next.unwrap_or(u64::MAX)))
+    }
+
+    /// Counts the versions after `first` and up to `last` that are in a gap.
+    fn count_skipped_versions(&self, first: u64, last: u64) -> u64 {
+        let gaps = self.gaps.range(first..=last);
+        gaps.map(|(before, after)| last.min(after - 1).saturating_sub(*before)).sum()
+    }
+
+    /// Counts the versions up to that of `observation` that no reply named and no gap has, from the
+    /// first saved one of its epoch. The version jumps between epochs.
     fn count_unattributed_versions(&self, observation: &Observation) -> u64 {
         let first_index =
             self.saved.partition_point(|(_, result)| result.epoch < observation.epoch);
         let saved = &self.saved[first_index..];
         match saved.partition_point(|(version, _)| *version <= observation.version) {
             0 => 0,
-            count => (observation.version - saved[0].0).saturating_sub(count as u64 - 1),
+            count => (observation.version - saved[0].0).saturating_sub(
+                count as u64 - 1 + self.count_skipped_versions(saved[0].0, observation.version),
+            ),
         }
     }
 
@@ -141,8 +171,9 @@ impl Session<'_> {
                 result.change.apply(&mut expected);
             }
             // A jump of the version can hide that of an unresolved change.
-            let may_include_unresolved =
-                observation.epoch > 0 || self.count_unattributed_versions(observation) > 0;
+            let may_include_unresolved = observation.epoch > 0
+                || self.count_skipped_versions(0, read.version) > 0
+                || self.count_unattributed_versions(observation) > 0;
             let actual = read.subscriptions.iter().copied().collect();
             let mismatches: Vec<_> = expected
                 .symmetric_difference(&actual)

@@ -55,3 +55,15 @@ fn one_version_names_one_manifest() {
     run.add_event(300, build_event(11));
     run.assert_violates(Rule::P1, "names two manifests");
 }
+
+#[test]
+fn versions_jump_only_once_after_a_stop_of_the_group() {
+    let mut run = Fixture::new();
+    run.save_change(3000, 2, build_empty_change(1));
+    run.save_change(5000, 900, build_empty_change(2));
+    run.assert_violates(Rule::P1, "too few changes");
+    run.add_event(4000, Event::GroupStopped);
+    run.assert_passes();
+    run.save_change(6000, 902, build_empty_change(3));
+    run.assert_violates(Rule::P1, "too few changes");
+}

@@ -16,8 +16,7 @@ use trackmesh_director::operator::OperatorClient;
 use trackmesh_director::platform::Platform;
 use trackmesh_director::server::ServerConfig;
 use trackmesh_director::{DirectorState, run_director};
-use trackmesh_protocol::time::SessionTimestamp;
-use trackmesh_support::{read_unix_time_us, wait_for_shutdown_signal};
+use trackmesh_support::wait_for_shutdown_signal;
 
 #[derive(Args)]
 #[command(
@@ -195,7 +194,7 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
         DirectorCommand::Restore { backup_file, new_group } => {
             let new_group = NewGroup::from(new_group);
             let mut backup: Backup<DirectorState> = read_backup_file(&backup_file)?;
-            backup.state.start_epochs(SessionTimestamp(read_unix_time_us().cast_unsigned()));
+            backup.state.mark_restored();
             new_group.restore_backup(backup)?;
             print_new_group(&new_group);
         }

@@ -4,7 +4,8 @@
 //! so a slow host costs no memory and delays nobody; if it falls behind the log, it gets a snapshot.
 
 use trackmesh_protocol::control::{
-    DirectorMessage, EditQuery, HelloIntent, HostMessage, HostReport, Rejection, SessionUpdate,
+    Checkpoint, CheckpointProof, DirectorMessage, EditQuery, HelloIntent, HostMessage, HostReport,
+    Rejection, SessionUpdate,
 };
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
@@ -13,7 +14,7 @@ use super::edit_batch::EditBatch;
 use super::handshake::resolve_incarnation;
 use super::query_batch::QueryBatch;
 use super::visibility::{build_snapshot, select_update};
-use super::{ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
+use super::{CheckpointSigner, ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
 use crate::{MemberStatus, Session, SessionId};
 
 #[derive(Debug)]
@@ -23,6 +24,10 @@ pub(super) struct HostChannel {
     pub incarnation: Incarnation,
     /// The latest revision sent, batched or skipped; `None` before the snapshot that follows a join.
     revision: Option<u64>,
+    /// The version that the host has after the messages sent so far.
+    manifest_version: u64,
+    /// `None` if the host resumed from a checkpoint that is not authentic.
+    signer: Option<CheckpointSigner>,
     /// The `Welcome`, and later a `Pong`.
     reply: Option<DirectorMessage>,
     is_report_requested: bool,
@@ -40,15 +45,22 @@ impl HostChannel {
         timestamp: SessionTimestamp,
     ) -> Result<Self, Rejection> {
         let incarnation = resolve_incarnation(session, host, intent)?;
-        let revision = match intent {
-            HelloIntent::Join { .. } => None,
-            HelloIntent::Resume(checkpoint) => Some(checkpoint.revision),
+        let signer = session.derive_host_signer(host);
+        let (revision, manifest_version, signer) = match *intent {
+            HelloIntent::Join { .. } => (None, 0, signer),
+            HelloIntent::Resume(checkpoint) => (
+                Some(checkpoint.revision),
+                checkpoint.manifest_version,
+                signer.filter(|signer| signer.verify_checkpoint(checkpoint).is_some()),
+            ),
         };
         let channel = Self {
             session: session.id,
             host,
             incarnation,
             revision,
+            manifest_version,
+            signer,
             reply: Some(DirectorMessage::Welcome { host, incarnation, timestamp }),
             is_report_requested: revision.is_some(),
             edit_batch: EditBatch::default(),
@@ -75,7 +87,8 @@ impl HostChannel {
                 return Some(ForwardedReport { session, host, incarnation, report });
             }
             HostMessage::Ping { sent_at } => {
-                self.reply.get_or_insert(DirectorMessage::Pong { sent_at, timestamp });
+                let signature = self.signer.map_or(0, |signer| signer.sign_timestamp(timestamp));
+                self.reply.get_or_insert(DirectorMessage::Pong { sent_at, timestamp, signature });
             }
             HostMessage::Report(_) | HostMessage::Hello(_) | HostMessage::Proxied(_) => {}
         }
@@ -105,12 +118,46 @@ impl HostChannel {
             return self.reply.take();
         }
         match self.check_membership(session) {
-            Ok(session) => self.poll_update(session).or_else(|| self.poll_notice(session.revision)),
+            Ok(session) => match self.poll_update(session) {
+                Some(message) => Some(self.sign_message(session, message)),
+                None => self.poll_notice(session.revision),
+            },
             Err(rejection) => {
                 self.is_closed = true;
                 Some(DirectorMessage::Rejected(rejection))
             }
         }
+    }
+
+    /// Fills in the proof of the checkpoint that the host has after a snapshot or an update.
+    fn sign_message(&mut self, session: &Session, mut message: DirectorMessage) -> DirectorMessage {
+        let (revision, timestamp, proof) = match &mut message {
+            DirectorMessage::Snapshot(snapshot) => {
+                self.manifest_version = snapshot.manifest.version;
+                (snapshot.revision, snapshot.timestamp, &mut snapshot.proof)
+            }
+            DirectorMessage::Update { revision, timestamp, update, proof } => {
+                if let SessionUpdate::ManifestChanged { version, .. }
+                | SessionUpdate::ManifestChangedAfterGap { version, .. } = *update
+                {
+                    self.manifest_version = version;
+                }
+                (*revision, *timestamp, proof)
+            }
+            _ => return message,
+        };
+        let start_id = session.find_start_id(revision).unwrap_or_default();
+        *proof = CheckpointProof { start_id, signature: 0 };
+        let checkpoint = Checkpoint {
+            incarnation: self.incarnation,
+            revision,
+            manifest_version: self.manifest_version,
+            timestamp,
+            proof: *proof,
+            ..Checkpoint::default()
+        };
+        proof.signature = self.signer.map_or(0, |signer| signer.sign_checkpoint(&checkpoint));
+        message
     }
 
     fn check_membership<'a>(&self, session: Option<&'a Session>) -> Result<&'a Session, Rejection> {
@@ -158,7 +205,8 @@ impl HostChannel {
                     self.edit_batch.push_edit(revision, timestamp, self.incarnation, edit)
                 }
                 Some(update) => {
-                    return Some(DirectorMessage::Update { revision, timestamp, update });
+                    let proof = CheckpointProof::default();
+                    return Some(DirectorMessage::Update { revision, timestamp, update, proof });
                 }
                 None => {}
             }

@@ -65,6 +65,6 @@ impl EditBatch {
             _ => SessionUpdate::EditsChanged(edits),
         };
         let (revision, timestamp) = self.position;
-        Some(DirectorMessage::Update { revision, timestamp, update })
+        Some(DirectorMessage::Update { revision, timestamp, update, proof: Default::default() })
     }
 }

@@ -1,6 +1,6 @@
 //! Authenticates a `Hello` and finds the incarnation that it joins or resumes.
 
-use trackmesh_protocol::control::{Checkpoint, Hello, HelloIntent, Rejection};
+use trackmesh_protocol::control::{Checkpoint, Hello, HelloIntent, Rejection, RetainedState};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
@@ -33,20 +33,47 @@ pub fn prepare_hello(
         HelloIntent::Resume(checkpoint) => {
             let has_conflicting_update = session.has_conflicting_update(&checkpoint);
             let is_behind = session.is_behind_host(host, &checkpoint, has_conflicting_update);
+            if !is_behind {
+                return Ok(None);
+            }
+            // A claim without a proof ends only the incarnation of the host that makes it.
+            let checkpoint = find_proven_checkpoint(session, hello).ok_or(Rejection::Expired)?;
             let session = session.id;
-            let action = Action::StartEpoch { session, host, checkpoint, has_conflicting_update };
-            return Ok(is_behind.then_some(action));
+            return Ok(Some(Action::StartEpoch {
+                session,
+                host,
+                checkpoint,
+                has_conflicting_update,
+            }));
         }
     };
     validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
         .map_err(|error| Rejection::Unauthorized(error.to_string()))?;
+    let retained = hello.retained.as_ref().zip(find_proven_checkpoint(session, hello));
     Ok(Some(Action::Join {
         session: hello.session.clone(),
         credentials: derive_credentials(hello),
         nonce,
         instance: Some(instance),
         addresses: addresses.clone(),
+        retained: retained
+            .map(|(state, checkpoint)| Box::new(RetainedState { checkpoint, ..state.clone() })),
     }))
+}
+
+/// Returns a time that the session clock has reached, if `hello` proves one. Make it a lower bound
+/// of the replica's clock, which is behind it if all replicas have restarted with slow system clocks.
+pub fn find_proven_timestamp(state: &DirectorState, hello: &Hello) -> Option<SessionTimestamp> {
+    let checkpoint = find_proven_checkpoint(state.find_session(&hello.session)?, hello)?;
+    Some(checkpoint.get_latest_timestamp())
+}
+
+fn find_proven_checkpoint(session: &Session, hello: &Hello) -> Option<Checkpoint> {
+    let checkpoint = match hello.intent {
+        HelloIntent::Join { .. } => hello.retained.as_ref()?.checkpoint,
+        HelloIntent::Resume(checkpoint) => checkpoint,
+    };
+    session.signer.derive_host_signer(&derive_credentials(hello)).verify_checkpoint(checkpoint)
 }
 
 pub(super) fn authenticate_hello<'a>(
@@ -60,8 +87,10 @@ pub(super) fn authenticate_hello<'a>(
         Rejection::Unauthorized(InvalidValue::new("session", &hello.session, reason).to_string())
     };
     let session = state.find_session(&hello.session).ok_or_else(reject)?;
-    let host =
-        session.authenticate_host(timestamp, &derive_credentials(hello)).ok_or_else(reject)??;
+    let first_use_at = find_proven_checkpoint(session, hello).is_none().then_some(timestamp);
+    let host = session
+        .authenticate_host(first_use_at, &derive_credentials(hello))
+        .ok_or_else(reject)??;
     Ok((session, host))
 }
 

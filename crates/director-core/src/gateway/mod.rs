@@ -6,6 +6,7 @@ mod edit_batch;
 mod handshake;
 mod proxied_connection;
 mod query_batch;
+mod signer;
 #[cfg(test)]
 mod tests;
 mod visibility;
@@ -16,7 +17,8 @@ use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 
 pub use self::connection::HostConnection;
-pub use self::handshake::prepare_hello;
+pub use self::handshake::{find_proven_timestamp, prepare_hello};
+pub use self::signer::CheckpointSigner;
 use crate::SessionId;
 
 /// UDP addresses that one host may advertise.

@@ -114,8 +114,9 @@ fn revocation_disconnects_the_host_from_directors_and_peers() {
         peer: None,
         ended_incarnation: Incarnation(1),
     };
-    let timestamp = replica.timestamp;
-    assert_eq!(replica.drain_messages(&mut other), [Update { revision: 5, timestamp, update }]);
+    let (timestamp, proof) = (replica.timestamp, replica.create_checkpoint(1).proof);
+    let expected = Update { revision: 5, timestamp, update, proof };
+    assert_eq!(replica.drain_messages(&mut other), [expected]);
     assert!(replica.connect_host(&create_join(0, 2)).is_err());
 }
 

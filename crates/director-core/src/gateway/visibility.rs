@@ -41,6 +41,7 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
     HostSnapshot {
         revision: session.revision,
         timestamp: session.updated_at,
+        proof: Default::default(),
         manifest: session.manifest.clone(),
         peers: peers.map(|(id, member)| (*id, member.peer.clone())).collect(),
         ended_incarnations: (session.members.iter())

@@ -161,7 +161,7 @@ impl EditStore {
     pub(super) fn upsert(&mut self, now: SessionTimestamp, record: EditRecord) {
         let edit @ Edit { id, track, verdict, .. } = record.edit;
         if self.records.insert(id, Arc::new(record)).is_none() {
-            self.last_id = id;
+            self.skip_ids_through(id);
             self.active.entry(track).or_default().insert(id);
         }
         if self.find_active(track, id).is_some() {
@@ -172,6 +172,17 @@ impl EditStore {
             _ => self.pending.remove(&id),
         };
         self.finish_edits(track, self.find_obsolete_edits(now, &edit));
+    }
+
+    /// Removes the records of the pending edits that were submitted up to `timestamp`.
+    pub(super) fn discard_pending_edits(&mut self, timestamp: SessionTimestamp) {
+        let discarded = self.list_pending().filter(|record| record.submitted_at <= timestamp);
+        for Edit { id, track, .. } in Vec::from_iter(discarded.map(|record| record.edit)) {
+            self.pending.remove(&id);
+            self.finish_edits(track, vec![id]);
+            self.records.remove(&id);
+        }
+        self.finished.retain(|id| self.records.contains_key(id));
     }
 
     fn index_clear(&mut self, edit: &Edit) {

@@ -1,30 +1,90 @@
-//! Continues a session whose latest commands were lost, by a restore or a rollback of all disks.
+//! Continues a session whose latest commands may be lost, by a restore or a rollback of all disks.
 //!
-//! Hosts and clients may have seen the lost manifest versions, edit IDs and incarnations. A new
-//! epoch moves each counter above any value that it can have had, so that none is used twice.
-//! See `journal/epochs.md`.
+//! Hosts and clients may have seen the lost manifest versions, edit IDs and incarnations. Nothing on
+//! the disks shows a rollback, so each start of the group skips every value that a counter can have
+//! had. Once a loss is known, a new epoch also makes the hosts join again. See `journal/epochs.md`.
 
 use std::sync::Arc;
 
-use trackmesh_protocol::control::Checkpoint;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::control::{Checkpoint, RetainedEdits, RetainedState};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::{ChangeRecord, MemberStatus, Session};
+use super::{ChangeRecord, DirectorState, MemberStatus, Session};
+use crate::{CheckpointSigner, RulesVersion};
 
-/// The author of the history entry that starts an epoch.
-const EPOCH_AUTHOR: &str = "restore";
-/// A fifth of the time that the rate limit requires for each change or edit.
-const MIN_REQUEST_INTERVAL_US: u64 = 1_000;
+/// The author of the history entry that starts an epoch, and of the edits that hosts retained.
+pub(super) const EPOCH_AUTHOR: &str = "restore";
+/// At this rate, the burst that the rate limit admits takes less time than a start of the group.
+const MIN_CHANGE_INTERVAL_US: u64 = 100;
+/// Less than a commit takes, because some edits have no rate limit.
+const MIN_EDIT_INTERVAL_US: u64 = 10;
+/// Replaces both intervals before `RulesVersion::V3`.
+const V2_MIN_REQUEST_INTERVAL_US: u64 = 1_000;
 /// A tenth of the time that one replica's rate limit requires for each join of a host.
 const MIN_JOIN_INTERVAL_US: u64 = 100_000;
 /// Bounds how far one host's `Checkpoint::timestamp` can move the counters.
 const MAX_CHECKPOINT_LEAD_US: u64 = 24 * 3600 * 1_000_000;
+const MAX_START_IDS: usize = 64;
+
+/// What a session stores to detect a loss of commands and to continue after it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RecoveryState {
+    /// The latest starts of the group, by the first revision after each.
+    start_ids: OrdMap<u64, u32>,
+    /// The counters exceed every value that was issued before this time.
+    skipped_at: SessionTimestamp,
+    /// The least version of the next change.
+    pub min_version: u64,
+    /// The first version of the current epoch.
+    epoch_version: Option<u64>,
+    /// What each host retained for tracks that the manifest lacks, until a change adds them again.
+    pub retained_edits: OrdMap<HostId, OrdMap<String, RetainedEdits>>,
+}
+
+impl DirectorState {
+    /// Prepares the state of a backup for a new group, whose start begins an epoch of each session.
+    pub fn mark_restored(&mut self) {
+        self.is_restored = true;
+        self.rules_version = RulesVersion::CURRENT;
+    }
+
+    pub(super) fn start_group(
+        &mut self,
+        rules_version: RulesVersion,
+        start_id: u32,
+        signer: CheckpointSigner,
+    ) {
+        let (now, is_restored) = (self.clock_floor, std::mem::take(&mut self.is_restored));
+        self.signer = signer;
+        for (id, session) in self.sessions.clone() {
+            let mut session =
+                Session { updated_at: now, rules_version, signer, ..Session::clone(&session) };
+            let start_ids = &mut session.recovery.start_ids;
+            start_ids.insert(session.revision + 1, start_id);
+            *start_ids = start_ids.skip(start_ids.len().saturating_sub(MAX_START_IDS));
+            if is_restored {
+                session.edits.discard_pending_edits(now);
+                session.start_epoch(now);
+            } else {
+                session.skip_counters(now);
+            }
+            self.sessions.insert(id, Arc::new(session));
+        }
+    }
+}
 
 impl Session {
     /// Returns whether a host at `checkpoint` belongs to an earlier epoch.
     pub(crate) fn is_of_earlier_epoch(&self, checkpoint: &Checkpoint) -> bool {
         checkpoint.revision < self.epoch_revision
+    }
+
+    /// Returns the ID of the last start of the group before `revision`, if it is retained.
+    pub(crate) fn find_start_id(&self, revision: u64) -> Option<u32> {
+        self.recovery.start_ids.get_prev(&revision).map(|(_, start_id)| *start_id)
     }
 
     /// Returns whether the update with the revision of `checkpoint` is not the one that the host
@@ -42,45 +102,87 @@ impl Session {
         checkpoint: &Checkpoint,
         has_conflicting_update: bool,
     ) -> bool {
-        let Checkpoint { incarnation, revision, manifest_version, timestamp } = *checkpoint;
-        let change = self.history.get(manifest_version);
+        let Checkpoint { incarnation, revision, manifest_version, timestamp, .. } = *checkpoint;
         // A lagging replica also admits a host that this state has removed.
-        self.manifest.hosts.contains_key(&host)
-            && !self.is_of_earlier_epoch(checkpoint)
-            && (has_conflicting_update
-                || revision > self.revision
-                || manifest_version > self.manifest.version
-                || self
-                    .members
-                    .get(&host)
-                    .is_none_or(|member| incarnation > member.peer.incarnation)
-                || change.is_some_and(|change| change.timestamp > timestamp))
+        if !self.manifest.hosts.contains_key(&host) {
+            return false;
+        }
+        if self.is_of_earlier_epoch(checkpoint) {
+            // The epoch skipped too few versions if it began on a clock that was behind.
+            return self.recovery.epoch_version.is_some_and(|first| manifest_version >= first);
+        }
+        has_conflicting_update
+            || revision > self.revision
+            || manifest_version > self.manifest.version
+            || self.find_start_id(revision).is_some_and(|id| id != checkpoint.proof.start_id)
+            || self.members.get(&host).is_none_or(|member| incarnation > member.peer.incarnation)
+            || self.history.get(manifest_version).is_some_and(|change| change.timestamp > timestamp)
+    }
+
+    /// Call it before `host` joins again, so that nothing goes backward for it.
+    pub(super) fn merge_retained_state(&mut self, host: HostId, retained: &RetainedState) {
+        let checkpoint = &retained.checkpoint;
+        if self.is_behind_host(host, checkpoint, false) {
+            self.start_epoch_after(checkpoint);
+        }
+        if !self.is_of_earlier_epoch(checkpoint) {
+            return;
+        }
+        if checkpoint.get_latest_timestamp() > self.recovery.skipped_at {
+            self.skip_counters(self.updated_at);
+        }
+        self.epoch_incarnation = self.epoch_incarnation.max(checkpoint.incarnation);
+        self.recovery.retained_edits.insert(host, OrdMap::from_iter(retained.tracks.clone()));
+        self.reinstate_edits();
     }
 
     /// Starts an epoch after the lost update that a host applied at `checkpoint`.
     pub(super) fn start_epoch_after(&mut self, checkpoint: &Checkpoint) {
+        if self.rules_version >= RulesVersion::V3 {
+            // Their verdicts may be among the lost commands.
+            self.edits.discard_pending_edits(checkpoint.timestamp);
+            self.revision = self.revision.max(checkpoint.revision);
+            let min_version = &mut self.recovery.min_version;
+            *min_version = (checkpoint.manifest_version + 1).max(*min_version);
+        }
         let max_timestamp = self.updated_at.0.saturating_add(MAX_CHECKPOINT_LEAD_US);
         self.start_epoch(
             checkpoint.timestamp.clamp(self.updated_at, SessionTimestamp(max_timestamp)),
         );
     }
 
+    /// Makes each counter continue above any value that it can have reached by `now`.
+    fn skip_counters(&mut self, now: SessionTimestamp) {
+        let age_us = now.0.saturating_sub(self.created_at.0);
+        let (change_interval_us, edit_interval_us) = if self.rules_version >= RulesVersion::V3 {
+            (MIN_CHANGE_INTERVAL_US, MIN_EDIT_INTERVAL_US)
+        } else {
+            (V2_MIN_REQUEST_INTERVAL_US, V2_MIN_REQUEST_INTERVAL_US)
+        };
+        let max_join_count = u32::try_from(age_us / MIN_JOIN_INTERVAL_US).unwrap_or(u32::MAX / 2);
+        self.epoch_incarnation = self.epoch_incarnation.max(Incarnation(max_join_count));
+        self.edits.skip_ids_through(EditId(age_us / edit_interval_us));
+        let max_change_count = age_us / change_interval_us;
+        self.recovery.min_version = self.recovery.min_version.max(max_change_count + 1);
+        self.recovery.skipped_at = now;
+        if self.rules_version >= RulesVersion::V3 {
+            Arc::make_mut(&mut self.plan).version = self.plan.version.max(max_change_count);
+        }
+    }
+
     /// Ends every incarnation, because hosts must not apply this epoch's updates to their state.
     /// No lost command is later than `now`.
-    pub(super) fn start_epoch(&mut self, now: SessionTimestamp) {
-        let age_us = now.0.saturating_sub(self.created_at.0);
-        let max_request_count = age_us / MIN_REQUEST_INTERVAL_US;
-        let max_join_count = u32::try_from(age_us / MIN_JOIN_INTERVAL_US).unwrap_or(u32::MAX / 2);
+    fn start_epoch(&mut self, now: SessionTimestamp) {
         let joined_hosts = self.members.iter().filter(|(_, member)| member.status.is_joined());
         for host in Vec::from_iter(joined_hosts.map(|(host, _)| *host)) {
             self.set_member_status(host, MemberStatus::Expired);
         }
-        self.epoch_incarnation = self.epoch_incarnation.max(Incarnation(max_join_count));
-        self.edits.skip_ids_through(EditId(max_request_count));
-        self.revision = self.revision.max(age_us) + 1;
+        self.skip_counters(now);
+        self.revision = self.revision.max(now.0.saturating_sub(self.created_at.0)) + 1;
         self.epoch_revision = self.revision;
-        let version = self.manifest.version.max(max_request_count) + 1;
+        let version = self.recovery.min_version.max(self.manifest.version + 1);
         Arc::make_mut(&mut self.manifest).version = version;
+        self.recovery.epoch_version = (self.rules_version >= RulesVersion::V3).then_some(version);
         let record = ChangeRecord {
             version,
             timestamp: self.updated_at,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::control::{InstanceId, Peer, Rejection, SessionUpdate};
+use trackmesh_protocol::control::{InstanceId, Peer, Rejection, RetainedState, SessionUpdate};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::proxy::ProxyKeys;
@@ -14,10 +14,10 @@ use trackmesh_protocol::validation::InvalidValue;
 
 use super::fences::Fence;
 use super::{Audience, Session};
-use crate::Measurements;
 use crate::command::{
     CommandError, CommandResult, HostCredentials, MemberChange, MemberUpdate, Response,
 };
+use crate::{CheckpointSigner, Measurements};
 
 /// Nonces retained per host, so that a delayed duplicate of an old join fences no later one.
 const MAX_JOIN_NONCES: usize = 8;
@@ -112,10 +112,11 @@ impl Session {
         joined.map(|(id, _)| *id).filter(|id| !measurements.contains_key(id)).collect()
     }
 
-    /// Returns `None` if the session has no such invitation.
+    /// Returns `None` if the session has no such invitation. `first_use_at` is the current time, or
+    /// `None` if the host has proved an earlier use, which this state may have lost.
     pub(crate) fn authenticate_host(
         &self,
-        now: SessionTimestamp,
+        first_use_at: Option<SessionTimestamp>,
         credentials: &HostCredentials,
     ) -> Option<Result<HostId, Rejection>> {
         let mut invitations = self.invitations.iter();
@@ -125,7 +126,7 @@ impl Session {
             Some(bound) if bound != credentials => {
                 "the invitation was already used with another host key".to_owned()
             }
-            None if now >= invitation.expires_at => {
+            None if first_use_at >= Some(invitation.expires_at) => {
                 format!("the invitation expired at timestamp_us={}", invitation.expires_at)
             }
             _ => return Some(Ok(*host)),
@@ -138,6 +139,11 @@ impl Session {
         let credentials = self.invitations.get(&host)?.bound_to?;
         let incarnation = self.members.get(&host)?.peer.incarnation;
         Some(ProxyKeys::derive(credentials.key_proof_hash, host, incarnation))
+    }
+
+    /// Returns `None` unless `host` has used its invitation.
+    pub(crate) fn derive_host_signer(&self, host: HostId) -> Option<CheckpointSigner> {
+        Some(self.signer.derive_host_signer(&self.invitations.get(&host)?.bound_to?))
     }
 
     pub(super) fn create_invitation(
@@ -170,14 +176,20 @@ impl Session {
         nonce: u64,
         instance: Option<InstanceId>,
         addresses: &[SocketAddr],
+        retained: Option<&RetainedState>,
     ) -> CommandResult {
+        let first_use_at = retained.is_none().then_some(self.updated_at);
         let host =
-            self.authenticate_host(self.updated_at, credentials).ok_or(Rejection::Removed)??;
+            self.authenticate_host(first_use_at, credentials).ok_or(Rejection::Removed)??;
         let previous = self.members.get(&host);
         let mut join_nonces = previous.map(|member| member.join_nonces.clone()).unwrap_or_default();
         if join_nonces.contains(&nonce) {
             return Ok(Response::Done);
         }
+        if let Some(retained) = retained {
+            self.merge_retained_state(host, retained);
+        }
+        let previous = self.members.get(&host);
         join_nonces.push(nonce);
         join_nonces.drain(..join_nonces.len().saturating_sub(MAX_JOIN_NONCES));
         let last = previous.map_or(self.removed_incarnation, Member::get_publisher_incarnation);

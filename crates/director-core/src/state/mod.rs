@@ -14,6 +14,7 @@ mod membership;
 mod packed_operations;
 #[cfg(test)]
 mod request_tests;
+mod retained_edits;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -38,8 +39,8 @@ pub use self::membership::{Member, MemberStatus, Uplink};
 pub use self::packed_operations::PackedOperations;
 pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
 pub use self::token::{CrewToken, Role};
-use crate::RulesVersion;
 use crate::command::{Action, Command, CommandError, CommandResult, Response};
+use crate::{CheckpointSigner, RulesVersion};
 
 const MAX_SESSIONS: usize = 10_000;
 const MAX_TOKENS: usize = 100_000;
@@ -60,20 +61,17 @@ pub struct DirectorState {
     #[serde(default)]
     detached_keys: idempotency::DetachedKeys,
     clock_floor: SessionTimestamp,
+    #[serde(default)]
+    signer: CheckpointSigner,
+    /// Whether this state comes from a backup, and its group has not started yet.
+    #[serde(default)]
+    is_restored: bool,
 }
 
 /// A response, and the session that the command concerned.
 type Outcome = Result<(Response, Option<SessionId>), CommandError>;
 
 impl DirectorState {
-    /// Prepares a restored state, which may lack any command up to `now`, for a new group.
-    pub fn start_epochs(&mut self, now: SessionTimestamp) {
-        for (id, mut session) in self.sessions.clone() {
-            Arc::make_mut(&mut session).start_epoch(now);
-            self.sessions.insert(id, session);
-        }
-    }
-
     pub fn get_session(&self, id: SessionId) -> Option<&Arc<Session>> {
         self.sessions.get(&id)
     }
@@ -162,11 +160,21 @@ impl DirectorState {
                     session.submit_edit(&request.author, &track, target, *operation)
                 })
             }
-            Action::Join { session, credentials, nonce, instance, addresses } => {
+            Action::Join { session, credentials, nonce, instance, addresses, retained } => {
                 let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
                 self.update_session(command, id, |session| {
-                    session.join_host(credentials, *nonce, *instance, addresses)
+                    session.join_host(
+                        credentials,
+                        *nonce,
+                        *instance,
+                        addresses,
+                        retained.as_deref(),
+                    )
                 })
+            }
+            Action::StartGroup { start_id, signer } => {
+                self.start_group(command.rules_version, *start_id, *signer);
+                Ok((Response::Done, None))
             }
             Action::StartEpoch { session, host, checkpoint, has_conflicting_update } => self
                 .update_session(command, *session, |session| {
@@ -229,6 +237,7 @@ impl DirectorState {
             name: name.into(),
             created_at: now,
             updated_at: now,
+            signer: self.signer,
             ..Session::default()
         };
         self.session_ids.insert(session.name.clone(), id);

@@ -12,12 +12,13 @@ use trackmesh_protocol::plan::{Plan, PlanDelta};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::epoch::RecoveryState;
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
 use super::{BoundedLog, EditStore, Member, PackedOperations, Uplink};
-use crate::RulesVersion;
 use crate::command::{CommandError, CommandResult, Response};
 use crate::rate_limit::RequestLimit;
+use crate::{CheckpointSigner, RulesVersion};
 
 /// Changes plus their operations that the history retains.
 const MAX_HISTORY_WEIGHT: usize = 4096;
@@ -68,6 +69,11 @@ pub struct Session {
     /// The first revision of the current epoch.
     #[serde(default)]
     pub epoch_revision: u64,
+    #[serde(default)]
+    pub(super) recovery: RecoveryState,
+    /// That of the group.
+    #[serde(default)]
+    pub(crate) signer: CheckpointSigner,
     pub edits: EditStore,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
@@ -122,7 +128,7 @@ impl Session {
             Some(expected) if expected != current => {
                 Err(CommandError::VersionConflict { expected, current })
             }
-            _ => Ok(self.manifest.apply_operations(operations)?),
+            _ => Ok(self.manifest.apply_with_min_version(operations, self.recovery.min_version)?),
         }
     }
 
@@ -147,7 +153,8 @@ impl Session {
 
     pub(super) fn log_update(&mut self, audience: Audience, update: SessionUpdate) {
         let element_count = match &update {
-            SessionUpdate::ManifestChanged { operations, .. } => operations.len(),
+            SessionUpdate::ManifestChanged { operations, .. }
+            | SessionUpdate::ManifestChangedAfterGap { operations, .. } => operations.len(),
             SessionUpdate::RoutesChanged { routes, .. } => routes.len(),
             SessionUpdate::EditsChanged(edits) => edits.len(),
             SessionUpdate::PeerChanged { .. } | SessionUpdate::EditChanged(_) => 0,
@@ -169,7 +176,7 @@ impl Session {
         expected_version: Option<u64>,
     ) -> Result<Receipt, CommandError> {
         let manifest = Arc::new(self.derive_manifest(operations, expected_version)?);
-        let version = manifest.version;
+        let (previous_version, version) = (self.manifest.version, manifest.version);
         let cost = self.manifest.estimate_change_cost(operations);
         self.saved_requests.record_request(self.updated_at, cost);
         if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
@@ -191,8 +198,14 @@ impl Session {
         };
         let weight = 1 + operations.len() + record.operations.count_size_weight(self.rules_version);
         self.history.push(version, record, weight);
-        let update = SessionUpdate::ManifestChanged { version, operations: operations.clone() };
+        let operations = operations.clone();
+        let update = if version == previous_version + 1 {
+            SessionUpdate::ManifestChanged { version, operations }
+        } else {
+            SessionUpdate::ManifestChangedAfterGap { previous_version, version, operations }
+        };
         self.log_update(Audience::All, update);
+        self.reinstate_edits();
         Ok(Receipt::Change { version })
     }
 

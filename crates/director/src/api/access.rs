@@ -81,6 +81,7 @@ impl Caller {
 
     /// Returns a state that includes every write acknowledged before the request.
     pub async fn read_state(&self, api: &ApiState) -> Result<DirectorState, Problem> {
+        api.driver.wait_until_started().await?;
         if self.is_state_current {
             return Ok(api.consensus.read_local(DirectorState::clone));
         }
@@ -132,6 +133,7 @@ impl FromRequestParts<ApiState> for SessionAccess {
                 format!("token={:?} has no access to session={session:?}", caller.token.name);
             return Err(Problem::new(403, "forbidden", detail));
         }
+        api.driver.wait_until_started().await?;
         Ok(Self { caller, session })
     }
 }

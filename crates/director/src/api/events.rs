@@ -117,15 +117,17 @@ fn create_synchronized_event(session: &Session) -> SessionEvent {
 fn list_events(previous: &Session, current: &Arc<Session>) -> Events {
     let previous_version = previous.manifest.version;
     let lacks_change = current.manifest.version > previous_version
+        && current.history.get(previous_version).is_none()
         && current.history.get(previous_version + 1).is_none();
-    // A new epoch skips versions.
     if lacks_change || current.epoch_revision != previous.epoch_revision {
         return Box::new(iter::once(create_synchronized_event(current)));
     }
     // A change is unpacked only when the reader is ready for it.
-    let session = current.clone();
-    let changes = (previous_version + 1..=current.manifest.version).filter_map(move |version| {
-        Some(SessionEvent::ManifestChanged(describe_change(session.history.get(version)?)))
+    let (session, mut version) = (current.clone(), previous_version);
+    let changes = iter::from_fn(move || {
+        let record = session.history.list_after(version).next()?;
+        version = record.version;
+        Some(SessionEvent::ManifestChanged(describe_change(record)))
     });
     let hosts =
         current.manifest.hosts.iter().filter_map(|(id, host)| {
@@ -152,29 +154,54 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_change_and_a_new_epoch_since_the_last_event_synchronize_the_reader() {
-        let mut state = DirectorState::default();
-        let mut apply_action = |action| {
-            state.apply_command(&Command::new(SessionTimestamp(0), action)).0.unwrap();
-            state.find_session("show").unwrap().clone()
-        };
-        let previous = apply_action(Action::CreateSession { session: "show".into() });
-        apply_action(Action::ChangeManifest {
+    fn apply_action(state: &mut DirectorState, seconds: u64, action: Action) -> Arc<Session> {
+        let command = Command::new(SessionTimestamp(seconds * 1_000_000), action);
+        state.apply_command(&command).0.unwrap();
+        state.find_session("show").unwrap().clone()
+    }
+
+    fn create_change(host: &str) -> Action {
+        Action::ChangeManifest {
             request: CrewRequest {
                 session: "show".into(),
                 author: "crew".into(),
                 idempotency_key: None,
             },
             operations: Arc::new([Operation::AddHost {
-                host: "aoi".into(),
+                host: host.into(),
                 role: HostRole::Performer,
                 private: false,
             }]),
             expected_version: None,
-        });
-        state.start_epochs(SessionTimestamp(1_000_000));
-        let events = Vec::from_iter(list_events(&previous, state.find_session("show").unwrap()));
+        }
+    }
+
+    fn start_group(state: &mut DirectorState) -> Arc<Session> {
+        apply_action(state, 1, Action::StartGroup { start_id: 1, signer: Default::default() })
+    }
+
+    #[test]
+    fn a_change_and_a_new_epoch_since_the_last_event_synchronize_the_reader() {
+        let mut state = DirectorState::default();
+        let previous =
+            apply_action(&mut state, 0, Action::CreateSession { session: "show".into() });
+        apply_action(&mut state, 0, create_change("aoi"));
+        state.mark_restored();
+        let events = Vec::from_iter(list_events(&previous, &start_group(&mut state)));
         assert!(matches!(events[..], [SessionEvent::Synchronized { .. }]), "events={events:?}");
+    }
+
+    #[test]
+    fn a_change_that_skips_versions_is_reported_as_a_change() {
+        let mut state = DirectorState::default();
+        apply_action(&mut state, 0, Action::CreateSession { session: "show".into() });
+        apply_action(&mut state, 0, create_change("aoi"));
+        let previous = start_group(&mut state);
+        let current = apply_action(&mut state, 1, create_change("ren"));
+        let events = Vec::from_iter(list_events(&previous, &current));
+        assert!(
+            matches!(&events[..], [SessionEvent::ManifestChanged(change)] if change.version > 2),
+            "events={events:?}"
+        );
     }
 }

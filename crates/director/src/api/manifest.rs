@@ -134,8 +134,10 @@ pub(super) async fn get_history(
 ) -> Result<Json<History>, Problem> {
     let session = access.read_session(&api).await?;
     let limit = query.limit.unwrap_or(DEFAULT_HISTORY_LIMIT);
-    let after_version =
-        query.after_version.unwrap_or(session.manifest.version.saturating_sub(limit as u64));
+    // Versions are not consecutive.
+    let after_version = query.after_version.unwrap_or_else(|| {
+        session.history.list_after(0).nth_back(limit).map_or(0, |record| record.version)
+    });
     let changes = session.history.list_after(after_version).take(limit).map(describe_change);
     Ok(Json(History { changes: changes.collect() }))
 }

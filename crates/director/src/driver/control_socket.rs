@@ -14,7 +14,7 @@ use futures_util::SinkExt;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 use trackmesh_director_core::{
-    CommandError, DirectorState, HostConnection, RateLimit, prepare_hello,
+    CommandError, DirectorState, HostConnection, RateLimit, find_proven_timestamp, prepare_hello,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, Hello, HostMessage, Rejection};
@@ -24,8 +24,8 @@ use super::{Driver, SubmitError};
 
 /// The library's default of 128 KiB would take 3 GiB for 25,000 hosts.
 const SOCKET_BUFFER_BYTES: usize = 2048;
-/// A measurement of 249 links takes about 3 KiB.
-const MAX_HOST_MESSAGE_BYTES: usize = 16 << 10;
+/// A `Hello` with the greatest number of retained edits and tracks takes about 28 KiB.
+const MAX_HOST_MESSAGE_BYTES: usize = 32 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the silence after which a host tries the next replica.
 const JOIN_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,6 +54,10 @@ impl Driver {
         let consensus = &self.inner.consensus;
         if !consensus.get_leadership().is_ready {
             return Err(Rejection::Unavailable("it is catching up after a restart".to_owned()));
+        }
+        self.wait_until_started().await.map_err(convert_error)?;
+        if let Some(timestamp) = find_proven_timestamp(&self.read_state(), hello) {
+            self.observe_lower_bound(timestamp);
         }
         let state = match prepare_hello(&self.read_state(), hello, self.get_timestamp()) {
             Ok(_) => self.read_state(),

@@ -25,6 +25,7 @@ impl EventLoop {
     }
 
     pub async fn run(mut self, mut messages: mpsc::Receiver<ShardMessage>) {
+        self.driver.inner.started.wait().await;
         let mut leadership = self.driver.inner.consensus.watch_leadership();
         leadership.mark_changed();
         loop {

@@ -6,16 +6,17 @@ mod event_loop;
 mod leader_task;
 mod replica_messages;
 mod session_hub;
+mod startup;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, SetOnce, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
-    Action, Command, CommandError, CommandResult, DirectorState, ForwardedReport, Measurements,
-    Preview, Response, Session, SessionClock, SessionId, SessionShard, preview_change,
+    Action, CheckpointSigner, Command, CommandError, CommandResult, DirectorState, ForwardedReport,
+    GroupClock, Measurements, Preview, Response, Session, SessionId, SessionShard, preview_change,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
@@ -26,8 +27,9 @@ use self::admission::Admission;
 use self::event_loop::EventLoop;
 use self::replica_messages::{DriverMessage, MeasurementSource};
 use self::session_hub::SessionHub;
-use crate::consensus::{Consensus, ConsensusError, ReplicaMessage, ReplicatedState};
+use crate::consensus::{Consensus, ConsensusError, ReplicaId, ReplicaMessage, ReplicatedState};
 use crate::platform::Platform;
+use crate::server::ServerConfig;
 
 /// Holds two reports from each of 25,000 hosts after an election.
 const REPORT_QUEUE_CAPACITY: usize = 65_536;
@@ -72,7 +74,9 @@ struct Shared {
     reports: mpsc::Sender<ForwardedReport>,
     platform: &'static dyn Platform,
     started_at: Instant,
-    clock: Mutex<SessionClock>,
+    clock: Mutex<GroupClock<ReplicaId>>,
+    /// Set by `startup::run_startup`.
+    started: SetOnce<()>,
     admission: Mutex<Admission>,
     preview_workers: Arc<Semaphore>,
     join_permits: Semaphore,
@@ -83,7 +87,7 @@ impl Driver {
     pub fn start(
         consensus: Consensus<DirectorState>,
         messages: mpsc::Receiver<ReplicaMessage>,
-        platform: &'static dyn Platform,
+        config: &ServerConfig,
     ) -> Self {
         let (reports, report_queue) = mpsc::channel(REPORT_QUEUE_CAPACITY);
         tokio::spawn(replica_messages::forward_reports(consensus.clone(), report_queue));
@@ -91,15 +95,17 @@ impl Driver {
             hub: SessionHub::new(consensus.clone()),
             consensus,
             reports,
-            platform,
+            platform: config.platform,
             started_at: Instant::now(),
-            clock: Mutex::new(SessionClock::new(MonotonicTime(0), read_unix_time(platform))),
+            clock: Mutex::new(GroupClock::new(MonotonicTime(0))),
+            started: SetOnce::new(),
             admission: Mutex::default(),
             preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
         };
         let driver = Self { inner: Arc::new(shared) };
-        driver.observe_clock_floor();
+        let signer = CheckpointSigner::new(config.group.tls.get_private_key());
+        tokio::spawn(startup::run_startup(driver.clone(), signer));
         tokio::spawn(replica_messages::broadcast_clock(driver.clone()));
         let count = count_cores().div_ceil(CORES_PER_SHARD).min(MAX_SHARD_COUNT);
         let spawn_shard = |index| {
@@ -125,6 +131,7 @@ impl Driver {
         mut action: Action,
         token_hash: Option<SecretHash>,
     ) -> Result<Response, SubmitError> {
+        self.wait_until_started().await?;
         self.admit_action(&action).await?;
         let (consensus, timestamp) = (&self.inner.consensus, self.get_timestamp());
         if let Some((session, publisher)) =
@@ -142,7 +149,7 @@ impl Driver {
 
     /// Reads this replica's session clock.
     pub fn get_timestamp(&self) -> SessionTimestamp {
-        self.advance_clock(SessionClock::follow_unix_time, read_unix_time(self.inner.platform))
+        self.update_clock(GroupClock::get_timestamp)
     }
 
     /// Follows the local state of a session, from its current value; `None` means that it ended.
@@ -207,20 +214,16 @@ impl Driver {
     }
 
     fn observe_lower_bound(&self, timestamp: SessionTimestamp) {
-        self.advance_clock(SessionClock::observe_lower_bound, timestamp);
+        self.update_clock(|clock, now| clock.observe_lower_bound(now, timestamp));
     }
 
-    /// Reads the monotonic clock after `timestamp` was read, so that a preemption in between
-    /// cannot set the session clock ahead.
-    fn advance_clock(
+    /// Reads the monotonic clock after any timestamp that `update` holds, so that a preemption in
+    /// between cannot set the session clock ahead.
+    fn update_clock<T>(
         &self,
-        advance: fn(&mut SessionClock, MonotonicTime, SessionTimestamp),
-        timestamp: SessionTimestamp,
-    ) -> SessionTimestamp {
-        let mut clock = self.inner.clock.lock();
-        let now = self.get_monotonic_time();
-        advance(&mut clock, now, timestamp);
-        clock.get_timestamp(now)
+        update: impl FnOnce(&mut GroupClock<ReplicaId>, MonotonicTime) -> T,
+    ) -> T {
+        update(&mut self.inner.clock.lock(), self.get_monotonic_time())
     }
 }
 

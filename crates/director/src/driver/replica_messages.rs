@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use trackmesh_director_core::{DirectorState, ForwardedReport, Notice, SessionId, SessionShard};
+use trackmesh_director_core::{
+    ClockReport, DirectorState, ForwardedReport, Notice, SessionId, SessionShard,
+};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::HostReport;
-use trackmesh_protocol::time::SessionTimestamp;
 
-use super::Driver;
-use crate::consensus::{Consensus, ReplicaMessage};
+use super::{Driver, read_unix_time};
+use crate::consensus::{Consensus, ReplicaId, ReplicaMessage};
 
 const MAX_REPORTS_PER_BATCH: usize = 256;
 /// How long periodic reports wait for others with which they share a message.
 const BATCH_DELAY: Duration = Duration::from_millis(10);
 const CLOCK_BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
+const STARTUP_BROADCAST_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum DriverMessage {
@@ -27,7 +29,7 @@ pub(super) enum DriverMessage {
     /// The leader replies with the session's `Measurements`.
     GetMeasurements(SessionId, MeasurementSource),
     /// From each replica to all, so that their session clocks agree without writes.
-    Clock(SessionTimestamp),
+    Clock(ClockReport),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -73,7 +75,7 @@ pub(super) async fn route_messages(
                 let message = ShardMessage::GetMeasurements { session, source, reply };
                 shards[find_shard(session)].send(message).await.ok();
             }
-            Ok(DriverMessage::Clock(timestamp)) => driver.observe_lower_bound(timestamp),
+            Ok(DriverMessage::Clock(report)) => handle_clock_report(&driver, sender, report),
             Err(error) => tracing::warn!(%sender, %error, "ignored a replica message"),
         }
     }
@@ -109,13 +111,32 @@ pub(super) fn broadcast_notices(consensus: &Consensus<DirectorState>, notices: V
 }
 
 pub(super) async fn broadcast_clock(driver: Driver) {
-    let consensus = &driver.inner.consensus;
     loop {
-        let timestamp = driver.get_timestamp();
-        if consensus.get_leadership().is_ready {
-            broadcast_message(consensus, &DriverMessage::Clock(timestamp));
-        }
-        tokio::time::sleep(CLOCK_BROADCAST_INTERVAL).await;
+        broadcast_clock_report(&driver);
+        let interval =
+            if driver.is_started() { CLOCK_BROADCAST_INTERVAL } else { STARTUP_BROADCAST_INTERVAL };
+        tokio::time::sleep(interval).await;
+    }
+}
+
+pub(super) fn broadcast_clock_report(driver: &Driver) {
+    broadcast_message(&driver.inner.consensus, &create_clock_message(driver));
+}
+
+fn create_clock_message(driver: &Driver) -> DriverMessage {
+    DriverMessage::Clock(ClockReport {
+        unix_time: read_unix_time(driver.inner.platform),
+        session_time: driver.is_started().then(|| driver.get_timestamp()),
+    })
+}
+
+fn handle_clock_report(driver: &Driver, sender: ReplicaId, report: ClockReport) {
+    let consensus = &driver.inner.consensus;
+    let voters = consensus.get_status().members.into_iter().filter(|member| member.is_voter);
+    let voters = voters.map(|member| member.replica_id).collect();
+    driver.update_clock(|clock, now| clock.handle_report(now, &voters, sender, report));
+    if report.session_time.is_none() && driver.is_started() {
+        consensus.send_message(sender, encode_wire(&create_clock_message(driver)));
     }
 }
 

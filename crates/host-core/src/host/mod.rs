@@ -3,6 +3,7 @@
 mod member;
 mod proxy_client;
 mod proxy_server;
+mod rejoin;
 mod restart_survey;
 mod session_updates;
 mod traversal;
@@ -21,6 +22,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
+use self::rejoin::EndedIncarnation;
 pub use self::traversal::{Neighbor, Topology};
 use crate::control::{DirectorPaths, compute_acknowledgement_bytes};
 use crate::event::{EventSink, HostEvent};
@@ -60,6 +62,7 @@ impl HostConfig {
                 instance: self.instance,
                 addresses: self.addresses.clone(),
             },
+            retained: None,
         }
     }
 }
@@ -71,6 +74,8 @@ pub struct HostCore {
     outputs: Outputs,
     /// `None` until the director has assigned an incarnation.
     member: Option<Member>,
+    /// The last incarnation of this process that had applied a snapshot and has ended.
+    previous: Option<EndedIncarnation>,
     rejoin_deadline: MonotonicTime,
 }
 
@@ -81,6 +86,7 @@ impl HostCore {
             config,
             outputs: Outputs { director: DirectorPaths::new(now), events },
             member: None,
+            previous: None,
             rejoin_deadline: now + REJOIN_PERIOD,
         }
     }
@@ -90,6 +96,10 @@ impl HostCore {
         let mut hello = self.config.create_join_hello();
         if let Some(checkpoint) = self.member.as_ref().and_then(|member| member.checkpoint) {
             hello.intent = HelloIntent::Resume(checkpoint);
+        } else {
+            // After a restore, the repeated join gets another incarnation than the first attempt.
+            self.member = None;
+            hello.retained = self.previous.as_ref().map(|previous| previous.state.clone());
         }
         self.outputs.director.direct.handle_connected(now, connect_duration, hello);
     }
@@ -103,7 +113,13 @@ impl HostCore {
         self.charge_director_bytes(compute_acknowledgement_bytes(&message));
         match message {
             DirectorMessage::Rejected(rejection) => return self.handle_rejection(now, rejection),
+            _ if self.previous.as_ref().is_some_and(|ended| ended.is_reverted_by(&message)) => {
+                self.outputs.events.counters.malformed_messages += 1;
+                return self.handle_rejection(now, Rejection::Expired);
+            }
             DirectorMessage::Welcome { host, incarnation, timestamp } if self.member.is_none() => {
+                let min_timestamp = self.previous.iter().map(|ended| ended.get_min_timestamp(now));
+                let timestamp = min_timestamp.fold(timestamp, SessionTimestamp::max);
                 self.member = Some(Member::new(&self.config, host, incarnation, timestamp, now));
             }
             _ => {}
@@ -140,6 +156,8 @@ impl HostCore {
     /// this process, which must then win, so a later fence is final.
     fn end_incarnation(&mut self, now: MonotonicTime) {
         self.rejoin_deadline = now;
+        let ended = self.member.as_ref().and_then(|member| EndedIncarnation::new(now, member));
+        self.previous = ended.or(self.previous.take());
         (self.member, self.outputs.director.proxied) = (None, None);
         self.config.seed = derive_next_seed(&self.config.seed);
     }

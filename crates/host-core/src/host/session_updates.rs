@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::{
-    Checkpoint, DirectorMessage, EditQuery, FenceConfirmation, HostReport, HostSnapshot, Peer,
-    SessionUpdate,
+    Checkpoint, CheckpointProof, ClockReading, DirectorMessage, EditQuery, FenceConfirmation,
+    HostReport, HostSnapshot, Peer, SessionUpdate,
 };
 use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{HostId, Incarnation};
@@ -38,16 +38,24 @@ impl Member {
             DirectorMessage::Snapshot(snapshot) if Some(snapshot.revision) > applied_revision => {
                 self.validate_snapshot(&snapshot)?;
                 self.apply_snapshot(outputs, now, &snapshot);
-                self.record_checkpoint(outputs, snapshot.revision, snapshot.timestamp);
+                self.record_checkpoint(
+                    outputs,
+                    snapshot.revision,
+                    snapshot.timestamp,
+                    snapshot.proof,
+                );
             }
-            DirectorMessage::Update { revision, timestamp, update }
+            DirectorMessage::Update { revision, timestamp, update, proof }
                 if applied_revision.is_some_and(|applied| applied < revision) =>
             {
                 self.apply_update(outputs, now, revision, update)?;
-                self.record_checkpoint(outputs, revision, timestamp);
+                self.record_checkpoint(outputs, revision, timestamp, proof);
             }
-            DirectorMessage::Pong { sent_at, timestamp } => {
+            DirectorMessage::Pong { sent_at, timestamp, signature } => {
                 self.clock.record_exchange(now, sent_at, timestamp);
+                if let Some(Checkpoint { clock_reading, .. }) = &mut self.checkpoint {
+                    *clock_reading = ClockReading { timestamp, signature }.max(*clock_reading);
+                }
             }
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQueries(queries) => self.answer_queries(outputs, now, &queries),
@@ -76,9 +84,16 @@ impl Member {
         outputs: &mut Outputs,
         revision: u64,
         timestamp: SessionTimestamp,
+        proof: CheckpointProof,
     ) {
-        let (incarnation, manifest_version) = (self.incarnation, self.manifest.version);
-        self.checkpoint = Some(Checkpoint { incarnation, revision, manifest_version, timestamp });
+        self.checkpoint = Some(Checkpoint {
+            incarnation: self.incarnation,
+            revision,
+            manifest_version: self.manifest.version,
+            timestamp,
+            proof,
+            ..self.checkpoint.unwrap_or_default()
+        });
         if std::mem::take(&mut self.has_unreported_fence) {
             self.report_fences(outputs);
         }
@@ -165,8 +180,19 @@ impl Member {
         update: SessionUpdate,
     ) -> Result<(), InconsistentMessage> {
         match update {
-            SessionUpdate::ManifestChanged { version, operations } => {
-                let manifest = (self.manifest.apply_operations(&operations).ok())
+            SessionUpdate::ManifestChanged { version, .. }
+                if version.checked_sub(1) != Some(self.manifest.version) =>
+            {
+                return Err(InconsistentMessage);
+            }
+            SessionUpdate::ManifestChangedAfterGap { previous_version, .. }
+                if previous_version != self.manifest.version =>
+            {
+                return Err(InconsistentMessage);
+            }
+            SessionUpdate::ManifestChanged { version, operations }
+            | SessionUpdate::ManifestChangedAfterGap { version, operations, .. } => {
+                let manifest = (self.manifest.apply_with_min_version(&operations, version).ok())
                     .filter(|manifest| manifest.version == version)
                     .ok_or(InconsistentMessage)?;
                 let concerned_hosts = find_concerned_hosts(&self.manifest, &manifest);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_protocol::edit::{AppliedEdit, Edit, EditOperation, Refusal, Verdict};
-use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edit_log::EditChange;
@@ -24,6 +24,8 @@ pub(super) struct EditLedger {
     pub inherited_timestamp: Option<SessionTimestamp>,
     /// Includes scheduled edits and each `clear`.
     in_force: BTreeMap<EditId, AppliedEdit>,
+    /// The edits of `in_force` whose committed verdict is indeterminate.
+    indeterminate: BTreeSet<EditId>,
     /// The edits of `in_force` that are not in the log yet, by target.
     scheduled: BTreeSet<(SessionTimestamp, EditId)>,
     /// Each `clear` of `in_force` by target, with the edit that it ends.
@@ -45,6 +47,7 @@ impl EditLedger {
             newest_timestamp: None,
             inherited_timestamp,
             in_force: BTreeMap::new(),
+            indeterminate: BTreeSet::new(),
             scheduled: BTreeSet::new(),
             clears: BTreeMap::new(),
             newest_removed_clear: None,
@@ -70,6 +73,9 @@ impl EditLedger {
             self.decisions.remove(&edit.id);
             self.inherited.remove(&edit.id);
             self.enforce_verdict(edit, edit.verdict);
+            if matches!(edit.verdict, Verdict::Indeterminate { .. }) {
+                self.indeterminate.insert(edit.id);
+            }
             // A snapshot also lists the edits that have ended recently.
             if let EditOperation::Clear { edit_id } = edit.operation
                 && let Some(target) = edit.verdict.effective_target()
@@ -119,6 +125,7 @@ impl EditLedger {
 
     fn remove_edit(&mut self, id: EditId) {
         let Some(edit) = self.in_force.remove(&id) else { return };
+        self.indeterminate.remove(&id);
         if self.clears.remove(&(edit.target_timestamp_us, id)).is_some() {
             self.newest_removed_clear =
                 self.newest_removed_clear.max(Some(edit.target_timestamp_us));
@@ -133,6 +140,30 @@ impl EditLedger {
         let next_clear = self.clears.range((first, EditId(u64::MAX))..).next();
         self.newest_removed_clear > Some(first)
             || next_clear.is_some_and(|((target, _), _)| *target <= last)
+    }
+
+    /// Lists the edits, other than clears, that no committed `clear` has ended by `timestamp`.
+    pub fn list_uncleared_edits(
+        &self,
+        track: TrackId,
+        timestamp: SessionTimestamp,
+    ) -> impl Iterator<Item = Edit> {
+        let cleared: BTreeSet<_> = (self.clears.range(..=(timestamp, EditId(u64::MAX))))
+            .filter(|((_, clear_id), _)| self.is_committed(*clear_id))
+            .map(|(_, edit_id)| *edit_id)
+            .collect();
+        let uncleared = self.in_force.values().filter(move |edit| {
+            !matches!(edit.operation, EditOperation::Clear { .. }) && !cleared.contains(&edit.id)
+        });
+        uncleared.map(move |&AppliedEdit { id, target_timestamp_us: target, operation }| {
+            let verdict = if self.is_committed(id) && !self.indeterminate.contains(&id) {
+                Verdict::Accepted { target }
+            } else {
+                Verdict::Indeterminate { target }
+            };
+            let incarnation = self.incarnation;
+            Edit { id, track, incarnation, target: Some(target), operation, verdict }
+        })
     }
 
     fn is_committed(&self, id: EditId) -> bool {

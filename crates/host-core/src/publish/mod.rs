@@ -306,6 +306,18 @@ impl Publisher {
         }
     }
 
+    /// Lists the edits that still apply at `session_time` or later, each with the name of its track.
+    pub fn list_uncleared_edits(
+        &self,
+        session_time: SessionTimestamp,
+    ) -> impl Iterator<Item = (&str, Edit)> {
+        let oldest_timestamp = compute_oldest_timestamp(session_time);
+        self.tracks.values().flat_map(move |track| {
+            let edits = track.edits.list_uncleared_edits(track.id, oldest_timestamp);
+            edits.map(|edit| (track.descriptor.local_name(), edit))
+        })
+    }
+
     /// Returns the decisions whose verdict is not committed yet.
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
         self.tracks.values().flat_map(|track| track.edits.iter_decisions())

@@ -199,7 +199,8 @@ impl Network {
     pub fn send_update(&mut self, index: usize, update: SessionUpdate) {
         self.revision += 1;
         let (revision, timestamp) = (self.revision, self.get_timestamp());
-        let message = DirectorMessage::Update { revision, timestamp, update };
+        let message =
+            DirectorMessage::Update { revision, timestamp, update, proof: Default::default() };
         self.hosts[index].core.handle_director_message(self.now, message);
     }
 
@@ -282,7 +283,7 @@ impl Network {
             {
                 host.core.handle_director_message(
                     self.now,
-                    DirectorMessage::Pong { sent_at, timestamp },
+                    DirectorMessage::Pong { sent_at, timestamp, signature: 0 },
                 );
             } else if let HostMessage::Report(report) = message {
                 host.reports.push(report);

@@ -55,8 +55,9 @@ fn send_welcome(network: &mut Network, proxy: usize, index: usize, updates: &[Se
     let hello_sequence = list_requests(network, proxy, index)[0].0;
     let connection = ConnectionId { hello_sequence, opened_at: timestamp };
     let welcome = DirectorMessage::Welcome { host, incarnation: Incarnation(1), timestamp };
-    let updates = (updates.iter().cloned().zip(network.revision..))
-        .map(|(update, revision)| DirectorMessage::Update { revision, timestamp, update });
+    let updates = (updates.iter().cloned().zip(network.revision..)).map(|(update, revision)| {
+        DirectorMessage::Update { revision, timestamp, update, proof: Default::default() }
+    });
     for (message, sequence) in [welcome].into_iter().chain(updates).zip(0..) {
         let chunk = ProxyChunk { connection, ends_message: true, bytes: encode_wire(&message) };
         let envelope = derive_keys(network, index).chunks.seal_envelope(sequence, &chunk);

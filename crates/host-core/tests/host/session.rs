@@ -22,6 +22,7 @@ fn an_older_snapshot_or_a_repeated_update_is_ignored() {
             revision: network.revision,
             timestamp: network.get_timestamp(),
             update,
+            proof: Default::default(),
         },
     ] {
         network.hosts[0].core.handle_director_message(network.now, message);
@@ -41,7 +42,10 @@ fn measure_clock_advance(step_us: i64) -> [u64; 3] {
         (network.now, network.hosts[0].core.get_session_timestamp(network.now).unwrap());
     let core = &mut network.hosts[0].core;
     let timestamp = SessionTimestamp(start.0.saturating_add_signed(step_us));
-    core.handle_director_message(now, DirectorMessage::Pong { sent_at: now, timestamp });
+    core.handle_director_message(
+        now,
+        DirectorMessage::Pong { sent_at: now, timestamp, signature: 0 },
+    );
     let advances_us: [_; 31] = std::array::from_fn(|seconds| {
         let time = now + Duration::from_secs(seconds as u64);
         core.handle_timeout(time);
@@ -99,7 +103,10 @@ fn the_session_clock_is_withheld_after_a_gap_and_omits_a_jump_of_the_monotonic_c
         assert_eq!(core.get_session_timestamp(now), None);
         if let Some(advance_us) = director_advance_us {
             let timestamp = SessionTimestamp(start.0 + advance_us);
-            core.handle_director_message(now, DirectorMessage::Pong { sent_at: now, timestamp });
+            core.handle_director_message(
+                now,
+                DirectorMessage::Pong { sent_at: now, timestamp, signature: 0 },
+            );
             assert_eq!(core.get_session_timestamp(now), Some(timestamp));
         }
         let timestamp = core.get_session_timestamp(now + Duration::from_secs(1)).unwrap();

@@ -102,7 +102,8 @@ impl ControlConnection {
             match decode(&bytes).unwrap() {
                 HostMessage::Ping { sent_at } => {
                     let timestamp = read_director_clock();
-                    self.send_message(DirectorMessage::Pong { sent_at, timestamp }).await;
+                    self.send_message(DirectorMessage::Pong { sent_at, timestamp, signature: 0 })
+                        .await;
                 }
                 HostMessage::Report(report) => reports.push(report),
                 message => panic!("unexpected {message:?}"),

@@ -38,13 +38,21 @@ async fn a_host_resumes_on_the_next_replica_and_exits_when_rejected() {
             incarnation: Incarnation(1),
             revision: 1,
             manifest_version: 1,
-            timestamp
+            timestamp,
+            ..Checkpoint::default()
         })
     );
     connection.admit_host(snapshot).await;
     let operations = [Operation::RemoveHost { host: "bob".into() }].into();
     let update = SessionUpdate::ManifestChanged { version: 2, operations };
-    connection.send_message(DirectorMessage::Update { revision: 2, timestamp, update }).await;
+    connection
+        .send_message(DirectorMessage::Update {
+            revision: 2,
+            timestamp,
+            update,
+            proof: Default::default(),
+        })
+        .await;
     assert_next_version(&mut events, 2).await;
     let metrics = host.fetch_path("/metrics").await.text().await.unwrap();
     assert!(metrics.contains("\ntrackmesh_host_manifest_version 2\n"), "{metrics}");

@@ -175,7 +175,11 @@ impl DirectorGroup {
     }
 
     fn propose_action(&mut self, world: &mut World, action: Action, proposer: Proposer) {
-        let timestamp = self.replicas[self.last_leader].get_timestamp(world);
+        let mut timestamp = self.replicas[self.last_leader].get_timestamp(world);
+        if let Proposer::Join(id, _) = proposer {
+            // The `Hello` may have advanced the clock of the replica that received it.
+            timestamp = timestamp.max(self.replicas[id.replica].get_timestamp(world));
+        }
         let command = Arc::new(Command::new(timestamp, action));
         let id = self.append_command(world, command.clone());
         world.schedule_after(COMMIT_DELAY_US, GroupInput::Commit { id, command, proposer });
@@ -269,12 +273,20 @@ impl DirectorGroup {
     }
 
     fn exchange_clocks(&mut self, world: &World) {
-        let indices = self.current_replicas.iter();
-        let latest = indices.map(|&index| self.replicas[index].get_timestamp(world)).max();
-        for replica in self.replicas.iter_mut().filter(|replica| replica.is_reachable()) {
-            replica
-                .clock
-                .observe_lower_bound(MonotonicTime(world.now_us), latest.unwrap_or_default());
+        let voters = (0..self.replicas.len()).collect();
+        let mut reachable: Vec<_> = self
+            .replicas
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, replica)| replica.is_reachable())
+            .collect();
+        let reports: Vec<_> = (reachable.iter_mut())
+            .map(|(index, replica)| (*index, replica.create_clock_report(world)))
+            .collect();
+        for (_, replica) in reachable {
+            for &(sender, report) in &reports {
+                replica.clock.handle_report(MonotonicTime(world.now_us), &voters, sender, report);
+            }
         }
     }
 
@@ -288,7 +300,7 @@ impl DirectorGroup {
             world.record_event(Event::SessionRestored { session, backup_version, backup_age_us });
         }
         if kind == FaultKind::DirectorRestore {
-            let storage = Storage::restore_backup(state, read_unix_time(world.now_us));
+            let storage = Storage::restore_backup(state);
             self.replicas.iter_mut().for_each(|replica| replica.backup = storage.clone());
         }
         Ok(())

@@ -6,8 +6,9 @@ use std::ops::Range;
 use anyhow::Result;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
-    CommandError, CommandResult, DirectorState, FloorState, ForwardedReport, HostConnection,
-    Notice, RollbackGuard, SessionClock, SessionId, StorageSummary, prepare_hello,
+    ClockReport, CommandError, CommandResult, DirectorState, FloorState, ForwardedReport,
+    GroupClock, HostConnection, Notice, RollbackGuard, SessionId, StorageSummary,
+    find_proven_timestamp, prepare_hello,
 };
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -76,7 +77,7 @@ pub(super) struct Replica {
     connections: BTreeMap<ConnectionId, Connection>,
     /// What arrived during a pause. Hosts stop sending on an unresponsive connection.
     backlog: Vec<GroupInput>,
-    pub clock: SessionClock,
+    pub clock: GroupClock<usize>,
     wall_clock_offset_us: i64,
 }
 
@@ -84,6 +85,8 @@ impl Replica {
     pub fn new(world: &World) -> Self {
         let mut rollback_guard = RollbackGuard::default();
         rollback_guard.handle_ready(MonotonicTime(world.now_us));
+        let mut clock = GroupClock::new(MonotonicTime(world.now_us));
+        clock.observe_lower_bound(MonotonicTime(world.now_us), read_unix_time(world.now_us));
         Self {
             state: DirectorState::default(),
             storage: Storage::default(),
@@ -95,7 +98,7 @@ impl Replica {
             faults: Vec::new(),
             connections: BTreeMap::new(),
             backlog: Vec::new(),
-            clock: SessionClock::new(MonotonicTime(world.now_us), read_unix_time(world.now_us)),
+            clock,
             wall_clock_offset_us: 0,
         }
     }
@@ -156,13 +159,15 @@ impl Replica {
         self.backup = self.storage.clone();
     }
 
-    fn read_wall_clock(&self, world: &World) -> SessionTimestamp {
-        read_unix_time(world.now_us + self.wall_clock_offset_us)
+    pub fn create_clock_report(&mut self, world: &World) -> ClockReport {
+        ClockReport {
+            unix_time: read_unix_time(world.now_us + self.wall_clock_offset_us),
+            session_time: (self.stage == ProcessStage::Ready).then(|| self.get_timestamp(world)),
+        }
     }
 
     pub fn get_timestamp(&mut self, world: &World) -> SessionTimestamp {
         let now = MonotonicTime(world.now_us);
-        self.clock.follow_unix_time(now, self.read_wall_clock(world));
         self.clock.observe_lower_bound(now, self.state.get_clock_floor());
         self.clock.get_timestamp(now)
     }
@@ -185,6 +190,12 @@ impl Replica {
             return id.send_to_host(world, ConnectionInput::Closed);
         } else if !self.is_running() {
             return self.backlog.push(GroupInput::Connection(id, input));
+        }
+        if let ReplicaInput::Message(HostMessage::Hello(hello)) = &input
+            && let Some(timestamp) = find_proven_timestamp(&self.state, hello)
+            && self.stage == ProcessStage::Ready
+        {
+            self.clock.observe_lower_bound(MonotonicTime(world.now_us), timestamp);
         }
         let timestamp = self.get_timestamp(world);
         let connection = self.connections.get_mut(&id);
@@ -318,8 +329,7 @@ impl Replica {
             (self.stage, self.rollback_guard) =
                 (ProcessStage::AwaitingFloor, RollbackGuard::default());
             self.state = self.storage.load_state()?;
-            self.clock =
-                SessionClock::new(MonotonicTime(world.now_us), self.read_wall_clock(world));
+            self.clock = GroupClock::new(MonotonicTime(world.now_us));
         }
         self.leader_contact_us = world.now_us;
         self.backlog.drain(..).for_each(|input| world.schedule_after(0, input));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use trackmesh_director_core::{Command, DirectorState, StorageSummary};
 use trackmesh_protocol::codec::{decode, encode_stored};
-use trackmesh_protocol::time::SessionTimestamp;
 
 /// Far below the product's interval, so that the log does not hide a leak in a test of the heap.
 const SNAPSHOT_INTERVAL_ENTRIES: usize = 1000;
@@ -40,8 +39,8 @@ pub(super) struct Storage {
 
 impl Storage {
     /// Returns the storage of a new group that `trackmesh director restore` creates from `state`.
-    pub fn restore_backup(mut state: DirectorState, now: SessionTimestamp) -> Self {
-        state.start_epochs(now);
+    pub fn restore_backup(mut state: DirectorState) -> Self {
+        state.mark_restored();
         Self { snapshot: state, snapshot_id: Some(LogId { term: 0, index: 0 }), ..Self::default() }
     }
 

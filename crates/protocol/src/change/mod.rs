@@ -23,6 +23,20 @@ pub enum ChangeError {
 }
 
 impl Manifest {
+    /// As [`Self::apply_operations`], but the version of the result is at least `min_version`.
+    pub fn apply_with_min_version(
+        &self,
+        operations: &[Operation],
+        min_version: u64,
+    ) -> Result<Manifest, ChangeError> {
+        match min_version.saturating_sub(1) {
+            version if version > self.version => {
+                Self { version, ..self.clone() }.apply_operations(operations)
+            }
+            _ => self.apply_operations(operations),
+        }
+    }
+
     /// Returns the next version. Each operation sees the effects of those before it.
     ///
     /// Hosts and replays of old logs call this for saved changes, so it must never refuse or alter

@@ -13,20 +13,42 @@ const REQUESTS_PER_SECOND = 200;
 const BURST_REQUESTS = 2000;
 const OPERATIONS_PER_REQUEST = 25;
 
+/**
+ * Returns whether one version may directly follow another. Versions are consecutive, except for one
+ * gap after each restart of all replicas.
+ * @returns {(previous: number, version: number) => boolean}
+ */
+function createSuccessorCheck(record) {
+  const pairs = [...listAdjacentPairs(listSavedChanges(record))];
+  const successors = new Map();
+  for (const { restartedMs } of record.faults) {
+    const gap = pairs.find(
+      ([previous, next]) =>
+        next.version > previous.version + 1 &&
+        previous.startMs < restartedMs &&
+        restartedMs < next.endMs,
+    );
+    if (gap) successors.set(gap[0].version, gap[1].version);
+  }
+  return (previous, version) => version === (successors.get(previous) ?? previous + 1);
+}
+
 export function* checkChangeVersions(record) {
+  const isSuccessor = createSuccessorCheck(record);
   for (const { marker, attempts } of record.changes) {
     const responses = attempts.filter(({ status }) => status !== 0 && status !== 503);
     const results = new Set(responses.map(({ status, body }) => body.version ?? `${status}`));
     if (results.size !== 1) yield `change marker=${marker} has results=[${[...results]}]`;
   }
   for (const [previous, { version }] of listAdjacentPairs(listSavedChanges(record))) {
-    if (version !== previous.version + 1) yield `version=${version} follows ${previous.version}`;
+    if (!isSuccessor(previous.version, version)) yield `version=${version} follows ${previous.version}`;
   }
 }
 
 export function* checkExpectedVersions(record) {
-  for (const { version, expected_version = version - 1 } of listSavedChanges(record)) {
-    if (expected_version !== version - 1) {
+  const isSuccessor = createSuccessorCheck(record);
+  for (const { version, expected_version } of listSavedChanges(record)) {
+    if (expected_version !== undefined && !isSuccessor(expected_version, version)) {
       yield `version=${version} was saved with expected_version=${expected_version}`;
     }
   }
@@ -102,12 +124,13 @@ export function* checkRateLimit({ floodResponses, changes, edits }) {
 }
 
 export function* checkDirectorFeeds(record) {
+  const isSuccessor = createSuccessorCheck(record);
   for (const { node, events } of record.directorFeeds) {
     let version;
     for (const event of events) {
       if (event.type === "synchronized") version = event.manifest_version;
       if (event.type !== "manifest_changed") continue;
-      if (event.version !== version + 1) yield `${node}: version=${event.version} after ${version}`;
+      if (!isSuccessor(version, event.version)) yield `${node}: version=${event.version} after ${version}`;
       version = event.version;
     }
   }

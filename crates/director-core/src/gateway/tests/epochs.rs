@@ -1,9 +1,15 @@
+use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
-use trackmesh_protocol::control::{HelloIntent, Rejection};
-use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::control::{
+    ClockReading, DirectorMessage, Hello, HelloIntent, HostMessage, Rejection, RetainedEdits,
+    RetainedState, SessionUpdate,
+};
+use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::keys::Secret;
 
 use crate::test_harness::*;
+use crate::{Action, CheckpointSigner, DirectorState, find_proven_timestamp};
 
 /// The greatest manifest version, edit ID and incarnation of host 1 that a client has seen.
 type Counters = (u64, EditId, Incarnation);
@@ -23,12 +29,45 @@ fn assert_all_exceed(new: Counters, lost: Counters) {
 }
 
 /// Returns a replica whose host 0 has joined, and an older copy of its state.
-fn create_replica_with_backup() -> (Replica, crate::DirectorState, Counters) {
+fn create_replica_with_backup() -> (Replica, DirectorState, Counters) {
     let mut replica = Replica::new(2);
+    start_group(&mut replica, 100);
     replica.connect_host(&create_join(0, 1)).unwrap();
     let backup = replica.state.clone();
     let lost = (0..5).map(|_| advance_counters(&mut replica)).last().unwrap();
     (replica, backup, lost)
+}
+
+fn start_group(replica: &mut Replica, start_id: u32) {
+    replica.state = decode(&encode_stored(&replica.state)).unwrap();
+    let signer = CheckpointSigner::new(&Secret("TLS key".into()));
+    replica.apply_action(Action::StartGroup { start_id, signer }).unwrap();
+}
+
+fn restore_backup(replica: &mut Replica, backup: &DirectorState, start_id: u32) {
+    replica.state = backup.clone();
+    replica.state.mark_restored();
+    start_group(replica, start_id);
+}
+
+/// Returns the join of host 0 from its current checkpoint, with `retained` on the track `video`.
+fn create_rejoin(replica: &Replica, retained: RetainedEdits) -> Hello {
+    let (checkpoint, tracks) = (replica.create_checkpoint(0), [("video".into(), retained)].into());
+    Hello { retained: Some(RetainedState { checkpoint, tracks }), ..create_join(0, 1000) }
+}
+
+fn accept_blank(replica: &mut Replica) -> Edit {
+    let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    let verdict = Verdict::Accepted { target: edit.target.unwrap() };
+    replica
+        .apply_action(Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict })
+        .unwrap();
+    Edit { verdict, ..edit }
+}
+
+fn list_video_edits(replica: &Replica) -> Vec<Edit> {
+    let session = replica.get_session();
+    session.edits.list_active(session.manifest.find_track("h0/video").unwrap()).copied().collect()
 }
 
 #[test]
@@ -37,8 +76,7 @@ fn each_restore_of_one_backup_continues_above_all_earlier_counters() {
     for nonce in 2..5 {
         let resume = replica.create_resume(0);
         replica.timestamp.0 += SECOND_US;
-        replica.state = backup.clone();
-        replica.state.start_epochs(replica.timestamp);
+        restore_backup(&mut replica, &backup, nonce as u32);
         assert!(replica.get_session().manifest.version > lost.0);
         assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
         replica.connect_host(&create_join(0, nonce)).unwrap();
@@ -114,5 +152,195 @@ fn the_timestamp_of_a_checkpoint_cannot_exhaust_a_counter() {
         assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
         let (version, _, incarnation) = advance_counters(&mut replica);
         assert!(version < 1 << 32 && incarnation.0 < 1 << 24, "lead_us={lead_us}");
+    }
+}
+
+#[test]
+fn counters_continue_after_a_rollback_that_no_host_reveals() {
+    let (mut replica, backup, mut lost) = create_replica_with_backup();
+    for start_id in 1..4 {
+        replica.timestamp.0 += SECOND_US;
+        replica.state = backup.clone();
+        start_group(&mut replica, start_id);
+        let new = advance_counters(&mut replica);
+        assert_all_exceed(new, lost);
+        lost = new;
+    }
+}
+
+#[test]
+fn a_host_resumes_after_a_restart_of_the_group_and_receives_the_next_change() {
+    let (mut replica, _, (last_version, ..)) = create_replica_with_backup();
+    let resume = replica.create_resume(0);
+    for start_id in 0..3 {
+        start_group(&mut replica, start_id);
+    }
+    assert_eq!(replica.get_session().manifest.version, last_version);
+    let mut connection = replica.connect_host(&resume).unwrap();
+    replica.drain_messages(&mut connection);
+    let change = create_change(None, Some(last_version), create_subscribe_operations());
+    replica.apply_action(change).unwrap();
+    let messages = replica.drain_messages(&mut connection);
+    let [DirectorMessage::Update { update, proof, .. }] = &messages[..] else {
+        panic!("{messages:?}")
+    };
+    assert!(matches!(*update, SessionUpdate::ManifestChangedAfterGap { previous_version, .. }
+        if previous_version == last_version));
+    assert_eq!(*proof, replica.create_checkpoint(0).proof);
+}
+
+#[test]
+fn a_running_host_moves_all_counters_and_the_clock_of_a_group_that_started_with_a_slow_clock() {
+    for (is_restore, is_resume) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut replica, backup, lost) = create_replica_with_backup();
+        let (resume, lost_timestamp) = (replica.create_resume(0), replica.timestamp);
+        let rejoin = create_rejoin(&replica, RetainedEdits::default());
+        (replica.state, replica.timestamp.0) = (backup, 0);
+        if is_restore {
+            replica.state.mark_restored();
+        }
+        start_group(&mut replica, 1);
+        if is_resume {
+            assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+        }
+        replica.connect_host(&rejoin).unwrap();
+        assert!(replica.get_session().manifest.version > lost.0);
+        assert!(replica.state.get_clock_floor() >= lost_timestamp);
+        assert_all_exceed(advance_counters(&mut replica), lost);
+    }
+}
+
+#[test]
+fn a_host_reveals_a_rollback_whose_new_history_has_earlier_timestamps() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let resume = replica.create_resume(0);
+    (replica.state, replica.timestamp.0) = (backup, 0);
+    start_group(&mut replica, 1);
+    (0..100).for_each(|_| replica.change_manifest(create_subscribe_operations()));
+    assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+}
+
+#[test]
+fn a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_host() {
+    let (mut replica, _, lost) = create_replica_with_backup();
+    let mut checkpoints = [0, 0, 0, 0, 1].map(|index| replica.create_checkpoint(index));
+    checkpoints[0].revision += 1;
+    checkpoints[1].manifest_version += 1;
+    checkpoints[2].timestamp.0 = 0;
+    checkpoints[3].proof.start_id += 1;
+    for checkpoint in checkpoints {
+        let resume = Hello { intent: HelloIntent::Resume(checkpoint), ..create_join(0, 0) };
+        assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+        let retained = Some(RetainedState { checkpoint, tracks: Default::default() });
+        let mut rejoined = replica.clone();
+        rejoined.connect_host(&Hello { retained, ..create_join(0, 2) }).unwrap();
+        assert_eq!(rejoined.get_session().manifest.version, lost.0);
+    }
+}
+
+#[test]
+fn only_the_timestamp_of_a_pong_proves_a_later_session_time() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let mut checkpoint = replica.create_checkpoint(0);
+    let mut connection = replica.connect_host(&replica.create_resume(0)).unwrap();
+    replica.drain_messages(&mut connection);
+    replica.timestamp.0 += 60 * SECOND_US;
+    let ping = HostMessage::Ping { sent_at: Default::default() };
+    connection.handle_message(None, ping, replica.timestamp);
+    let messages = replica.drain_messages(&mut connection);
+    let [DirectorMessage::Pong { timestamp, signature, .. }] = messages[..] else {
+        panic!("{messages:?}")
+    };
+    checkpoint.clock_reading = ClockReading { timestamp, signature };
+    for expected in [timestamp, checkpoint.timestamp] {
+        let resume = Hello { intent: HelloIntent::Resume(checkpoint), ..create_join(0, 0) };
+        assert_eq!(find_proven_timestamp(&replica.state, &resume), Some(expected));
+        checkpoint.clock_reading.timestamp.0 += 1;
+    }
+}
+
+#[test]
+fn a_running_host_joins_again_with_an_invitation_that_it_first_used_after_the_backup() {
+    let mut replica = Replica::new(1);
+    let backup = replica.state.clone();
+    start_group(&mut replica, 1);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    let (resume, rejoin) = (replica.create_resume(0), create_rejoin(&replica, Default::default()));
+    replica.timestamp.0 += 7200 * SECOND_US;
+    restore_backup(&mut replica, &backup, 2);
+    assert!(matches!(replica.connect_host(&create_join(0, 2)), Err(Rejection::Unauthorized(_))));
+    assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+    replica.connect_host(&rejoin).unwrap();
+}
+
+#[test]
+fn an_epoch_discards_the_pending_edits_of_the_lost_history_and_no_others() {
+    for is_restore in [true, false] {
+        let (mut replica, ..) = create_replica_with_backup();
+        let blank = accept_blank(&mut replica);
+        let clear = EditOperation::Clear { edit_id: blank.id };
+        let lost_id = replica.submit_edit(None, "h0/video", clear).unwrap().id;
+        let backup = replica.state.clone();
+        advance_counters(&mut replica);
+        let resume = replica.create_resume(0);
+        replica.timestamp.0 += SECOND_US;
+        replica.state = backup;
+        if is_restore {
+            replica.state.mark_restored();
+        }
+        start_group(&mut replica, 1);
+        let new_id = replica.submit_edit(None, "h0/audio", EditOperation::Mute).unwrap().id;
+        assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+        let edits = &replica.get_session().edits;
+        assert!(edits.get(lost_id).is_none() && edits.get(new_id).is_some());
+        assert_eq!(list_video_edits(&replica), [blank]);
+    }
+}
+
+#[test]
+fn a_publisher_reinstates_the_blank_that_a_restore_lost_until_the_crew_clears_it() {
+    let (mut replica, older_backup, _) = create_replica_with_backup();
+    let blank = accept_blank(&mut replica);
+    let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
+    for backup in [replica.state.clone(), older_backup] {
+        replica.timestamp.0 += SECOND_US;
+        restore_backup(&mut replica, &backup, 1);
+        let mut connection = replica.connect_host(&rejoin).unwrap();
+        let messages = replica.drain_messages(&mut connection);
+        assert!(
+            matches!(&messages[1], DirectorMessage::Snapshot(snapshot) if snapshot.edits == [blank])
+        );
+        replica.submit_edit(None, "h0/video", EditOperation::Clear { edit_id: blank.id }).unwrap();
+    }
+}
+
+#[test]
+fn a_retained_blank_applies_when_its_lost_track_is_added_again() {
+    let (mut replica, ..) = create_replica_with_backup();
+    replica.change_manifest(json!([{"op": "remove_track", "track": "h0/video"}]));
+    let backup = replica.state.clone();
+    let addition =
+        json!([{"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 500_000}]);
+    replica.change_manifest(addition.clone());
+    let blank = accept_blank(&mut replica);
+    let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
+    restore_backup(&mut replica, &backup, 1);
+    replica.connect_host(&rejoin).unwrap();
+    replica.change_manifest(addition);
+    assert_eq!(list_video_edits(&replica), [blank]);
+}
+
+#[test]
+fn a_track_is_blanked_if_a_lost_edit_did_not_fit_into_the_join() {
+    let (mut replica, older_backup, _) = create_replica_with_backup();
+    let blank = accept_blank(&mut replica);
+    let omitted = Some((blank.id, blank.target.unwrap()));
+    let rejoin = create_rejoin(&replica, RetainedEdits { edits: Vec::new(), omitted });
+    for backup in [replica.state.clone(), older_backup] {
+        restore_backup(&mut replica, &backup, 1);
+        replica.connect_host(&rejoin).unwrap();
+        let edits = list_video_edits(&replica);
+        let effects = edits.iter().map(|edit| (edit.operation, edit.verdict.effective_target()));
+        assert_eq!(Vec::from_iter(effects), [(EditOperation::Blank, blank.target)]);
     }
 }

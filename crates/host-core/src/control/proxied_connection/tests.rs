@@ -20,12 +20,13 @@ fn open_connection() -> ProxiedConnection {
         public_key: PublicKey([0; 32]),
         key_proof: Secret("proof".into()),
         intent: HelloIntent::Resume(Checkpoint::default()),
+        retained: None,
     };
     ProxiedConnection::open(NOW, HostId(0), hello, ID.hello_sequence)
 }
 
 fn create_pong(number: u64) -> DirectorMessage {
-    DirectorMessage::Pong { sent_at: NOW, timestamp: SessionTimestamp(number) }
+    DirectorMessage::Pong { sent_at: NOW, timestamp: SessionTimestamp(number), signature: 0 }
 }
 
 fn seal_pong(secret: u8, connection: ConnectionId, sequence: u64) -> Envelope {

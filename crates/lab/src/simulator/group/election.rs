@@ -6,7 +6,7 @@ use std::ops::Range;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use trackmesh_checker::Event;
-use trackmesh_director_core::Leader;
+use trackmesh_director_core::{Action, Command, GroupStatus, Leader};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::DirectorGroup;
@@ -82,6 +82,17 @@ impl DirectorGroup {
         indices.filter(|&index| self.replicas[index].grants_vote(last_log_id)).collect()
     }
 
+    /// Returns the first command of a new leader that reaches no replica which has kept running.
+    fn create_start_command(&mut self, world: &mut World) -> Option<Command> {
+        let clock = &mut self.replicas[self.last_leader].clock;
+        (clock.get_status() != GroupStatus::Running).then(|| {
+            world.record_event(Event::GroupStopped);
+            let start_id = world.now_us as u32;
+            let action = Action::StartGroup { start_id, signer: Default::default() };
+            Command::new(clock.restart_clock(MonotonicTime(world.now_us)), action)
+        })
+    }
+
     /// Makes `candidate` the leader, unless full disks refuse too many of its votes.
     fn elect_candidate(&mut self, world: &mut World, candidate: usize) {
         let mut electors = self.list_electors(candidate);
@@ -97,7 +108,8 @@ impl DirectorGroup {
         world.record_event(Event::LeaderObserved { replica: candidate as u32, term });
         // The first entry of the term commits the candidate's uncommitted ones, whose proposers
         // were told that the outcome is unknown.
-        let entry = self.create_entry(None);
+        let command = self.create_start_command(world);
+        let entry = self.create_entry(command.map(Into::into));
         let id = entry.id;
         let mut replicated = self.replicas[candidate].storage.clone();
         replicated.append_entry(entry);

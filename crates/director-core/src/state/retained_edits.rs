@@ -1,0 +1,88 @@
+//! Reinstates the edits that the log has lost and that a running publisher still applies.
+
+use trackmesh_protocol::control::{MAX_RETAINED_EDITS, RetainedEdits, SessionUpdate};
+use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
+use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
+use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
+use trackmesh_protocol::manifest::TrackKind;
+
+use super::epoch::EPOCH_AUTHOR;
+use super::{Audience, EditRecord, Session};
+
+impl Session {
+    /// Reinstates the retained edits of each track that the manifest has.
+    pub(super) fn reinstate_edits(&mut self) {
+        if self.recovery.retained_edits.is_empty() {
+            return;
+        }
+        let manifest = self.manifest.clone();
+        let mut by_host = std::mem::take(&mut self.recovery.retained_edits);
+        for (id, track) in &manifest.tracks {
+            if let Some(tracks) = by_host.get_mut(&track.publisher)
+                && let Some(retained) = tracks.remove(track.local_name())
+            {
+                self.reinstate_track_edits(*id, &retained);
+            }
+        }
+        self.recovery.retained_edits = (by_host.into_iter())
+            .filter(|(host, tracks)| manifest.hosts.contains_key(host) && !tracks.is_empty())
+            .collect();
+    }
+
+    fn reinstate_track_edits(&mut self, track: TrackId, retained: &RetainedEdits) {
+        for edit in retained.edits.iter().take(MAX_RETAINED_EDITS) {
+            if self.find_operation(track, edit.id) != Some(edit.operation) {
+                self.reinstate_edit(Edit { track, ..*edit });
+            }
+        }
+        // What the omitted edits hid is unknown, so the whole track is hidden.
+        if let Some((id, target)) = retained.omitted
+            && self.find_operation(track, id).is_none()
+        {
+            let operation = match self.manifest.tracks[&track].kind {
+                TrackKind::Audio => EditOperation::Mute,
+                TrackKind::Video => EditOperation::Blank,
+            };
+            self.reinstate_edit(Edit {
+                id: self.edits.get_next_id(),
+                track,
+                incarnation: Incarnation::default(),
+                target: Some(target),
+                operation,
+                verdict: Verdict::Indeterminate { target },
+            });
+        }
+    }
+
+    fn find_operation(&self, track: TrackId, id: EditId) -> Option<EditOperation> {
+        let record = self.edits.get(id)?;
+        (record.track_name == self.manifest.tracks[&track].name).then_some(record.edit.operation)
+    }
+
+    /// `edit` comes from a host, and is ignored unless it is valid. It keeps its ID if that is free.
+    fn reinstate_edit(&mut self, mut edit: Edit) {
+        let track = &self.manifest.tracks[&edit.track];
+        if matches!(edit.operation, EditOperation::Clear { .. })
+            || edit.verdict.effective_target().is_none()
+            || edit.operation.validate_for_track(&track.name, track.kind).is_err()
+            || self.edits.has_uncleared_edits(self.updated_at, edit.track, 2 * MAX_EDITS_PER_TRACK)
+        {
+            return;
+        }
+        let next_id = self.edits.get_next_id();
+        if edit.id > next_id || self.edits.get(edit.id).is_some() {
+            edit.id = next_id;
+        }
+        let publisher = track.publisher;
+        let record = EditRecord {
+            edit,
+            publisher,
+            track_name: track.name.clone(),
+            author: EPOCH_AUTHOR.to_owned(),
+            submitted_at: self.updated_at,
+            exposed_hosts: Vec::new(),
+        };
+        self.edits.upsert(self.updated_at, record);
+        self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
+    }
+}

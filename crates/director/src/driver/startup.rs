@@ -1,0 +1,73 @@
+//! Holds back a replica that has started until it has the session time, and until the counters of
+//! all sessions are safe from a rollback of every disk.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use trackmesh_director_core::{Action, CheckpointSigner, Command, GroupStatus};
+
+use super::Driver;
+use super::replica_messages::broadcast_clock_report;
+use crate::consensus::ConsensusError;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a leader waits for a silent voter, which may have kept running.
+const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
+const START_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Driver {
+    /// Call it before reading the session clock or serving the state to a client.
+    pub async fn wait_until_started(&self) -> Result<(), ConsensusError> {
+        if self.is_started() {
+            return Ok(());
+        }
+        // Its error names the cause if the replica has no leader.
+        self.inner.consensus.read_linearizable(|_| ()).await?;
+        timeout(START_TIMEOUT, self.inner.started.wait()).await.copied().map_err(|_| {
+            ConsensusError::Unavailable(format!(
+                "the replica is starting, and received no session time within {START_TIMEOUT:?}"
+            ))
+        })
+    }
+
+    pub(super) fn is_started(&self) -> bool {
+        self.inner.started.initialized()
+    }
+}
+
+/// Joins the running group, or commits `Action::StartGroup` if all voters have restarted.
+pub(super) async fn run_startup(driver: Driver, signer: CheckpointSigner) {
+    let consensus = &driver.inner.consensus;
+    let mut voter_deadline = Instant::now() + VOTER_TIMEOUT;
+    loop {
+        let leadership = consensus.get_leadership();
+        if !leadership.is_leader {
+            voter_deadline = Instant::now() + VOTER_TIMEOUT;
+        }
+        let is_started = match driver.update_clock(|clock, _| clock.get_status()) {
+            _ if !leadership.is_ready => false,
+            // The read makes the local state include the start of the group. The voter that ran
+            // may have restarted while it waited for a leader.
+            GroupStatus::Running => {
+                consensus.read_linearizable(|_| ()).await.is_ok()
+                    && driver.update_clock(|clock, _| clock.get_status()) == GroupStatus::Running
+            }
+            _ if !leadership.is_leader => false,
+            GroupStatus::Unknown => false,
+            GroupStatus::MajorityRestarted if Instant::now() < voter_deadline => false,
+            GroupStatus::MajorityRestarted | GroupStatus::AllRestarted => {
+                let timestamp = driver.update_clock(|clock, now| clock.restart_clock(now));
+                let action = Action::StartGroup { start_id: rand::random(), signer };
+                let command = Command::new(timestamp, action);
+                consensus.propose_as_leader(leadership.term, &command).await.is_ok()
+            }
+        };
+        if is_started {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    driver.observe_clock_floor();
+    driver.inner.started.set(()).ok();
+    broadcast_clock_report(&driver);
+}

@@ -1,0 +1,63 @@
+//! What a process keeps from an ended incarnation, so that nothing goes backward when it joins again.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use trackmesh_protocol::control::{
+    DirectorMessage, MAX_RETAINED_EDITS, RetainedEdits, RetainedState,
+};
+use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
+
+use super::member::Member;
+
+pub(super) struct EndedIncarnation {
+    pub state: RetainedState,
+    ended_at: MonotonicTime,
+    /// The host's session clock at `ended_at`.
+    timestamp: SessionTimestamp,
+}
+
+impl EndedIncarnation {
+    /// Returns `None` if `member` has applied no snapshot.
+    pub fn new(now: MonotonicTime, member: &Member) -> Option<Self> {
+        let (checkpoint, timestamp) = (member.checkpoint?, member.clock.get_timestamp(now));
+        let tracks = select_edits(member.publisher.list_uncleared_edits(timestamp).collect());
+        Some(Self { state: RetainedState { checkpoint, tracks }, ended_at: now, timestamp })
+    }
+
+    /// Returns the least session time with which the next incarnation may start.
+    pub fn get_min_timestamp(&self, now: MonotonicTime) -> SessionTimestamp {
+        let elapsed_us = to_microseconds(now - self.ended_at);
+        SessionTimestamp(self.timestamp.0.saturating_add_signed(elapsed_us))
+    }
+
+    /// Returns whether `message` would repeat an incarnation or return to an older version.
+    pub fn is_reverted_by(&self, message: &DirectorMessage) -> bool {
+        let checkpoint = &self.state.checkpoint;
+        match message {
+            DirectorMessage::Welcome { incarnation, .. } => *incarnation <= checkpoint.incarnation,
+            DirectorMessage::Snapshot(snapshot) => {
+                snapshot.manifest.version < checkpoint.manifest_version
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Prefers the edits that hide media, and among those the newest, which a backup is likeliest to lack.
+fn select_edits(mut edits: Vec<(&str, Edit)>) -> BTreeMap<String, RetainedEdits> {
+    let is_gain = |edit: &Edit| matches!(edit.operation, EditOperation::Gain { .. });
+    edits.sort_by_key(|(_, edit)| (is_gain(edit), Reverse(edit.id)));
+    let mut tracks = BTreeMap::<_, RetainedEdits>::new();
+    for (index, (name, edit)) in edits.into_iter().enumerate() {
+        let track = tracks.entry(name.to_owned()).or_default();
+        if index < MAX_RETAINED_EDITS {
+            track.edits.push(edit);
+        } else if let Some(target) = edit.verdict.effective_target().filter(|_| !is_gain(&edit)) {
+            let (_, min_target) = track.omitted.get_or_insert((edit.id, target));
+            *min_target = target.min(*min_target);
+        }
+    }
+    tracks
+}
