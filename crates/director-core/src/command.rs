@@ -106,6 +106,8 @@ pub enum Action {
         /// The proposing replica has verified its checkpoint.
         #[serde(default)]
         retained: Option<Box<RetainedState>>,
+        #[serde(default)]
+        started_at: Option<SessionTimestamp>,
     },
     /// The first command after all replicas were stopped, when their disks may have been rolled back.
     StartGroup {

@@ -71,7 +71,10 @@ impl Replica {
         let proven_timestamp = find_proven_timestamp(&self.state, hello);
         self.timestamp = self.timestamp.max(proven_timestamp.unwrap_or_default());
         if let Some(join) = prepare_hello(&self.state, hello, self.timestamp)? {
-            self.apply_action(join).unwrap();
+            self.apply_action(join).map_err(|error| match error {
+                CommandError::JoinRejected(rejection) => rejection,
+                error => panic!("unexpected {error:?}"),
+            })?;
         }
         HostConnection::open(&self.state, hello, self.timestamp)
     }
@@ -176,5 +179,6 @@ pub fn create_join(index: u32, nonce: u64) -> Hello {
             addresses: vec![([127, 0, 0, 1], 1 + index as u16).into()],
         },
         retained: None,
+        started_at: None,
     }
 }

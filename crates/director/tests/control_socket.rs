@@ -93,6 +93,7 @@ async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent
         key_proof: Secret("proof".into()),
         intent,
         retained: None,
+        started_at: None,
     };
     socket.send(Message::binary(encode_wire(&HostMessage::Hello(hello.into())))).await.unwrap();
     socket

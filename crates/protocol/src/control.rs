@@ -49,6 +49,8 @@ pub struct Hello {
     pub intent: HelloIntent,
     /// Present in the join of a process that had applied a snapshot before.
     pub retained: Option<RetainedState>,
+    /// When the process started. Absent until a director has told it the session time.
+    pub started_at: Option<SessionTimestamp>,
 }
 
 /// What a process keeps when its incarnation ends, because the directors may have lost it.
@@ -221,6 +223,9 @@ pub enum Rejection {
     /// The host may join again, as a new incarnation.
     #[error("the incarnation ended with a restore, or a change of the host's role or privacy")]
     Expired,
+    /// Refuses a join, because the joined process has a later `Hello::started_at`.
+    #[error("another process joined as this host with incarnation={0}, and started later")]
+    Superseded(Incarnation),
 }
 
 /// The committed state of a session that concerns one host.

@@ -56,6 +56,10 @@ enum DirectorCommand {
     Restore {
         #[arg(long, value_name = "FILE")]
         backup_file: PathBuf,
+        /// A backup of the latest state that any replica still holds. Its tokens and invitations
+        /// replace those of the restored backup, so that no revocation is undone.
+        #[arg(long, value_name = "FILE")]
+        latest_backup_file: Option<PathBuf>,
         #[command(flatten)]
         new_group: NewGroupArguments,
     },
@@ -191,12 +195,22 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
             new_group.create_files(&DirectorState::default())?;
             print_new_group(&new_group);
         }
-        DirectorCommand::Restore { backup_file, new_group } => {
+        DirectorCommand::Restore { backup_file, latest_backup_file, new_group } => {
             let new_group = NewGroup::from(new_group);
             let mut backup: Backup<DirectorState> = read_backup_file(&backup_file)?;
+            if let Some(path) = &latest_backup_file {
+                replace_credentials(&mut backup, path)
+                    .with_context(|| format!("cannot use latest_backup_file={path:?}"))?;
+            }
             backup.state.mark_restored();
             new_group.restore_backup(backup)?;
             print_new_group(&new_group);
+            if latest_backup_file.is_none() {
+                println!(
+                    "Without --latest-backup-file, the tokens and invitations that were revoked \
+                     after the backup are valid again."
+                );
+            }
         }
         DirectorCommand::Backup { group, backup_file, data_directory } => {
             let group = GroupFile::read_file(&group.group_file)?;
@@ -230,6 +244,15 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn replace_credentials(backup: &mut Backup<DirectorState>, path: &Path) -> anyhow::Result<()> {
+    let latest: Backup<DirectorState> = read_backup_file(path)?;
+    anyhow::ensure!(
+        latest.tls.compute_pin()? == backup.tls.compute_pin()?,
+        "it belongs to another group than backup_file"
+    );
+    Ok(backup.state.replace_credentials(&latest.state)?)
 }
 
 fn print_new_group(new_group: &NewGroup) {

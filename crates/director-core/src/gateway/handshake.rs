@@ -56,6 +56,7 @@ pub fn prepare_hello(
         nonce,
         instance: Some(instance),
         addresses: addresses.clone(),
+        started_at: hello.started_at,
         retained: retained
             .map(|(state, checkpoint)| Box::new(RetainedState { checkpoint, ..state.clone() })),
     }))

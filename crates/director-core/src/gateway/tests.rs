@@ -28,6 +28,17 @@ fn join_fences_the_earlier_incarnation_and_a_duplicate_join_fences_none() {
 }
 
 #[test]
+fn a_process_that_joins_again_does_not_replace_one_that_started_later() {
+    let mut replica = Replica::new(1);
+    let results = [(1, 10), (2, 20), (3, 10), (4, 20)].map(|(nonce, start_us)| {
+        let started_at = Some(trackmesh_protocol::time::SessionTimestamp(start_us));
+        let result = replica.connect_host(&Hello { started_at, ..create_join(0, nonce) });
+        result.map(|connection| connection.incarnation.0)
+    });
+    assert_eq!(results, [Ok(1), Ok(2), Err(Rejection::Superseded(Incarnation(2))), Ok(3)]);
+}
+
+#[test]
 fn distant_edits_wait_for_the_publishers_answer_and_a_near_one_does_not() {
     let mut replica = Replica::new(1);
     let mut connection = replica.connect_host(&create_join(0, 1)).unwrap();

@@ -37,6 +37,9 @@ pub struct Member {
     pub(crate) fence: Arc<Fence>,
     #[serde(default)]
     pub(crate) joined_at: SessionTimestamp,
+    /// When the process started, if its join said so.
+    #[serde(default)]
+    started_at: Option<SessionTimestamp>,
     /// How often the publisher was renewed since the join.
     #[serde(default)]
     renewal_count: u32,
@@ -177,6 +180,7 @@ impl Session {
         instance: Option<InstanceId>,
         addresses: &[SocketAddr],
         retained: Option<&RetainedState>,
+        started_at: Option<SessionTimestamp>,
     ) -> CommandResult {
         let first_use_at = retained.is_none().then_some(self.updated_at);
         let host =
@@ -185,6 +189,12 @@ impl Session {
         let mut join_nonces = previous.map(|member| member.join_nonces.clone()).unwrap_or_default();
         if join_nonces.contains(&nonce) {
             return Ok(Response::Done);
+        }
+        if let Some(member) = previous.filter(|member| member.status.is_joined())
+            && started_at.is_some()
+            && started_at < member.started_at
+        {
+            return Err(Rejection::Superseded(member.peer.incarnation).into());
         }
         if let Some(retained) = retained {
             self.merge_retained_state(host, retained);
@@ -211,6 +221,7 @@ impl Session {
             instance,
             fence,
             joined_at: self.updated_at,
+            started_at,
             renewal_count: 0,
             is_publisher_unavailable: false,
         };

@@ -5,6 +5,7 @@
 
 mod bounded_log;
 mod changes;
+mod credential_merge;
 mod edit_store;
 mod edits;
 mod epoch;
@@ -160,7 +161,15 @@ impl DirectorState {
                     session.submit_edit(&request.author, &track, target, *operation)
                 })
             }
-            Action::Join { session, credentials, nonce, instance, addresses, retained } => {
+            Action::Join {
+                session,
+                credentials,
+                nonce,
+                instance,
+                addresses,
+                retained,
+                started_at,
+            } => {
                 let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
                 self.update_session(command, id, |session| {
                     session.join_host(
@@ -169,6 +178,7 @@ impl DirectorState {
                         *instance,
                         addresses,
                         retained.as_deref(),
+                        *started_at,
                     )
                 })
             }

@@ -29,8 +29,8 @@ use crate::event::{EventSink, HostEvent};
 use crate::publish::{FrameAnnotations, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
 
-/// A stalled replica can commit the join of a previous process after that of its successor. A
-/// process that is fenced within this time of its start therefore joins again, once.
+/// The join of a previous process can be committed after that of its successor. A process that is
+/// fenced within this time of its first join therefore joins again, unless the other started later.
 const REJOIN_PERIOD: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
@@ -63,6 +63,7 @@ impl HostConfig {
                 addresses: self.addresses.clone(),
             },
             retained: None,
+            started_at: None,
         }
     }
 }
@@ -77,6 +78,9 @@ pub struct HostCore {
     /// The last incarnation of this process that had applied a snapshot and has ended.
     previous: Option<EndedIncarnation>,
     rejoin_deadline: MonotonicTime,
+    started_at: MonotonicTime,
+    /// The greatest lower bound of `started_at` on the directors' clock.
+    start_timestamp: Option<SessionTimestamp>,
 }
 
 impl HostCore {
@@ -87,7 +91,9 @@ impl HostCore {
             outputs: Outputs { director: DirectorPaths::new(now), events },
             member: None,
             previous: None,
-            rejoin_deadline: now + REJOIN_PERIOD,
+            rejoin_deadline: MonotonicTime::MAX,
+            started_at: now,
+            start_timestamp: None,
         }
     }
 
@@ -99,6 +105,7 @@ impl HostCore {
         } else {
             // After a restore, the repeated join gets another incarnation than the first attempt.
             self.member = None;
+            hello.started_at = self.start_timestamp;
             hello.retained = self.previous.as_ref().map(|previous| previous.state.clone());
         }
         self.outputs.director.direct.handle_connected(now, connect_duration, hello);
@@ -111,6 +118,13 @@ impl HostCore {
     pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
         self.outputs.director.direct.handle_message(now, &message);
         self.charge_director_bytes(compute_acknowledgement_bytes(&message));
+        if let DirectorMessage::Welcome { timestamp, .. }
+        | DirectorMessage::Pong { timestamp, .. } = message
+        {
+            let start_us = timestamp.0.saturating_add_signed(self.started_at.0 - now.0);
+            self.start_timestamp = self.start_timestamp.max(Some(SessionTimestamp(start_us)));
+            self.rejoin_deadline = self.rejoin_deadline.min(now + REJOIN_PERIOD);
+        }
         match message {
             DirectorMessage::Rejected(rejection) => return self.handle_rejection(now, rejection),
             _ if self.previous.as_ref().is_some_and(|ended| ended.is_reverted_by(&message)) => {
@@ -152,10 +166,8 @@ impl HostCore {
         self.outputs.disconnect_director();
     }
 
-    /// Makes the next connection join as a new incarnation. That join may fence a successor of
-    /// this process, which must then win, so a later fence is final.
+    /// Makes the next connection join as a new incarnation.
     fn end_incarnation(&mut self, now: MonotonicTime) {
-        self.rejoin_deadline = now;
         let ended = self.member.as_ref().and_then(|member| EndedIncarnation::new(now, member));
         self.previous = ended.or(self.previous.take());
         (self.member, self.outputs.director.proxied) = (None, None);

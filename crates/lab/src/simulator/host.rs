@@ -317,7 +317,9 @@ impl SimulatedHost {
                 world.keyframe_requests.extend(tracks.get(&format!("{name}/{track}")));
             }
             HostEvent::DirectorUnresponsive => self.director.disconnect(world),
-            HostEvent::Rejected(Rejection::Fenced(_)) if self.is_superseded => {
+            HostEvent::Rejected(Rejection::Fenced(_) | Rejection::Superseded(_))
+                if self.is_superseded =>
+            {
                 self.exit_process(world)
             }
             HostEvent::Rejected(Rejection::Removed | Rejection::Unauthorized(_))

@@ -9,7 +9,7 @@ use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::keys::Secret;
 
 use crate::test_harness::*;
-use crate::{Action, CheckpointSigner, DirectorState, find_proven_timestamp};
+use crate::{Action, CheckpointSigner, CrewToken, DirectorState, Role, find_proven_timestamp};
 
 /// The greatest manifest version, edit ID and incarnation of host 1 that a client has seen.
 type Counters = (u64, EditId, Incarnation);
@@ -343,4 +343,30 @@ fn a_track_is_blanked_if_a_lost_edit_did_not_fit_into_the_join() {
         let effects = edits.iter().map(|edit| (edit.operation, edit.verdict.effective_target()));
         assert_eq!(Vec::from_iter(effects), [(EditOperation::Blank, blank.target)]);
     }
+}
+
+#[test]
+fn a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state() {
+    let mut replica = Replica::new(3);
+    let create_token = |name: &str| Action::CreateToken {
+        hash: Secret(name.into()).compute_hash(),
+        token: CrewToken { name: name.into(), role: Role::Crew { session: SESSION_NAME.into() } },
+    };
+    let revoke_invitation =
+        |host: &str| Action::RevokeInvitation { session: SESSION_NAME.into(), host: host.into() };
+    replica.apply_action(create_token("revoked")).unwrap();
+    replica.apply_action(revoke_invitation("h2")).unwrap();
+    let mut backup = replica.state.clone();
+    replica.timestamp.0 += SECOND_US;
+    replica.apply_action(Action::RevokeToken { name: "revoked".into() }).unwrap();
+    replica.apply_action(create_token("new")).unwrap();
+    replica.apply_action(revoke_invitation("h0")).unwrap();
+    replica.invite_host(2);
+
+    assert!(replica.state.clone().replace_credentials(&backup).is_err());
+    backup.replace_credentials(&replica.state).unwrap();
+    restore_backup(&mut replica, &backup, 1);
+    assert_eq!(Vec::from_iter(replica.state.list_tokens().map(|token| &*token.name)), ["new"]);
+    let may_join = [0, 1, 2].map(|index| replica.connect_host(&create_join(index, 1)).is_ok());
+    assert_eq!(may_join, [false, true, true]);
 }

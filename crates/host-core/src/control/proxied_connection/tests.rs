@@ -21,6 +21,7 @@ fn open_connection() -> ProxiedConnection {
         key_proof: Secret("proof".into()),
         intent: HelloIntent::Resume(Checkpoint::default()),
         retained: None,
+        started_at: None,
     };
     ProxiedConnection::open(NOW, HostId(0), hello, ID.hello_sequence)
 }
