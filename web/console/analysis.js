@@ -51,12 +51,12 @@ export function isRemoval({ operation }) {
 }
 
 /** @param {Edit} edit */
-function isEffective({ verdict }) {
-  return verdict === "accepted" || verdict === "indeterminate";
+function isEffective({ verdict, track_removed: isTrackRemoved }) {
+  return !isTrackRemoved && (verdict === "accepted" || verdict === "indeterminate");
 }
 
 /**
- * Returns the `clear`, in force or scheduled, that ends the edit with `editId`.
+ * Returns the earliest `clear`, in force or scheduled, of the edit with `editId`.
  *
  * @param {Edit[]} edits
  * @param {number | undefined} editId
@@ -64,7 +64,9 @@ function isEffective({ verdict }) {
 export function findClear(edits, editId) {
   return edits
     .filter(isEffective)
-    .find(({ operation }) => operation.type === "clear" && operation.edit_id === editId);
+    .filter(({ operation }) => operation.type === "clear" && operation.edit_id === editId)
+    .sort((left, right) => (left.target_timestamp_us ?? 0) - (right.target_timestamp_us ?? 0))
+    .at(0);
 }
 
 /**

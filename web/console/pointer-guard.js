@@ -18,6 +18,7 @@ const MAX_PRESS_MS = 1000;
 /** @type {Displacement[]} */
 let displacements = [];
 let pointer = { x: NaN, y: NaN };
+let scrollYAfterUpdate = 0;
 /** @type {Promise<unknown>} */
 let release = Promise.resolve();
 let resolveRelease = () => {};
@@ -32,8 +33,13 @@ const findButton = ({ target }) => (target instanceof Element ? target.closest("
 const containsPointer = ({ left, right, top, bottom }) =>
   pointer.x >= left && pointer.x <= right && pointer.y >= top && pointer.y <= bottom;
 
-/** @param {Displacement} displacement */
-const isCurrent = ({ timeMs, isHovered }) => isHovered || performance.now() - timeMs < AIM_TIME_MS;
+/** A user who has scrolled since the last update has aimed again. */
+function expireDisplacements() {
+  displacements = displacements.filter(
+    ({ timeMs, isHovered }) =>
+      scrollY === scrollYAfterUpdate && (isHovered || performance.now() - timeMs < AIM_TIME_MS),
+  );
+}
 
 function measureButtons() {
   const buttons = [...document.querySelectorAll("main button")];
@@ -47,10 +53,11 @@ function measureButtons() {
  * @param {() => void} updatePage
  */
 export function trackDisplacements(updatePage) {
+  expireDisplacements();
   const previous = measureButtons();
   updatePage();
   const [current, timeMs] = [measureButtons(), performance.now()];
-  displacements = displacements.filter(isCurrent);
+  scrollYAfterUpdate = scrollY;
   for (const [name, bounds] of previous) {
     if (current.get(name)?.x === bounds.x && current.get(name)?.y === bounds.y) continue;
     // A resting pointer was aimed at the first button under it.
@@ -85,8 +92,9 @@ function confirmTarget(event) {
   // A key press has no position.
   if (!button || event.detail === 0) return;
   const name = getButtonName(button);
+  expireDisplacements();
   const intended = displacements.find(
-    (entry) => entry.name !== name && isCurrent(entry) && containsPointer(entry.bounds),
+    (entry) => entry.name !== name && containsPointer(entry.bounds),
   );
   // The second click of a double click has no action.
   if (!intended || event.detail > 1) return;

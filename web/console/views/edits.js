@@ -42,6 +42,8 @@ export function createEditsView(session) {
   });
   const parameters = createBox("fields");
   const list = createBox("");
+  /** @type {Set<number>} Older edits stay listed under the pointer, so that no other row moves. */
+  const retainedIds = new Set();
   const hasRegion = () => ["mask", "crop"].includes(type.value);
 
   function updateForm() {
@@ -75,9 +77,12 @@ export function createEditsView(session) {
     const { edits } = session.state;
     renderChildren(list, edits, () => {
       const inForce = new Set(listEditsInForce(edits));
+      if (!list.matches(":hover")) retainedIds.clear();
+      for (const edit of edits.slice(0, -RECENT_EDIT_COUNT))
+        if (inForce.has(edit)) retainedIds.add(edit.id);
       const rows = edits
         .toReversed()
-        .filter((edit, index) => index < RECENT_EDIT_COUNT || inForce.has(edit))
+        .filter((edit, index) => index < RECENT_EDIT_COUNT || retainedIds.has(edit.id))
         .map((edit) => [
           edit.id,
           edit.track,

@@ -44,6 +44,51 @@ test("the mix has the others' Opus and AAC voices with their edits, and not the 
   await waitForGains(compositor, ["silent", 0, "silent"]);
 });
 
+test("the mix outlasts any sum of gains, and a failure of its decoding worker", async (context) => {
+  const show = await Show.start(context, { publishers: ["host-00", "host-01"] });
+  await show.showSource("host-02", null, [{ track: "host-00/voice" }, { track: "host-01/voice" }]);
+  const compositor = await show.openPage("host-02", { media: "audio" });
+  await waitForGains(compositor, [0, 0, "silent"]);
+  const gains = [];
+  for (let index = 0; index < 25; index++)
+    gains.push(await show.submitEdit("host-00/voice", { type: "gain", gain_db: 40 }));
+  await show.openFrameLog("host-02", "host-00/voice", compositor).waitForFrames(20);
+  for (const gain of gains) await show.clearEdit(gain);
+  await compositor.page.waitForTimeout(1000);
+  await waitForGains(compositor, [0, 0, "silent"]);
+
+  const replacement = compositor.page.waitForEvent("worker");
+  await compositor.page.workers()[0].evaluate(() => void setTimeout(reportError, 0, "injected"));
+  await replacement;
+  await show.submitEdit("host-00/voice", { type: "gain", gain_db: -12 });
+  await waitForGains(compositor, [-12, 0, "silent"]);
+  compositor.errors = compositor.errors.filter(({ message }) => !message.includes("injected"));
+});
+
+for (const [layout, channels, gainDb] of [
+  ["2.1", "FL=c0|FR=c0", 0],
+  ["quad", "FL=c0|FR=c0|BL=c0|BR=c0", 6],
+]) {
+  test(`AAC with the channel layout ${layout} in its frames is in the mix`, async (context) => {
+    const show = await Show.start(context, { publishers: [] });
+    const sampleRate = `48000,pan=${layout}|${channels}`;
+    await show.startEncoder("host-00", { ...SOURCES["host-00"], audioCodec: "aac", sampleRate });
+    await show.showSource("host-02", null, [{ track: "host-00/voice" }]);
+    await waitForGains(await show.openPage("host-02"), [gainDb, "silent", "silent"]);
+  });
+}
+
+test("a standby voice enters the mix with the samples that arrived before the cut", async (context) => {
+  const show = await Show.start(context, { publishers: ["host-00", "host-01"] });
+  const track = "host-00/voice";
+  await show.showSource("host-02", null, [{ track, standby: true }, { track: "host-01/voice" }]);
+  const compositor = await show.openPage("host-02", { delay_ms: 2000 });
+  await waitForGains(compositor, ["silent", 0, "silent"]);
+  await show.submitEdit(track, { type: "mute" });
+  await show.showSource("host-02", null, [{ track }]);
+  await waitForGains(compositor, [0, 0, "silent"]);
+});
+
 // CEF stops OBS's capture of a page some seconds after Chromium's audio service finds it inaudible.
 test("a silent mix is a faint constant, which Chromium counts as audible", async (context) => {
   const show = await Show.start(context, { publishers: [] });

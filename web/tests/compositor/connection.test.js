@@ -71,3 +71,15 @@ test("the token is in no console message and in no URL, and survives a reload", 
     [],
   );
 });
+
+test("a daemon that hangs is reported, and the page resumes with it", async (context) => {
+  const { compositor, host } = await startViewer(context);
+  process.kill(host.pid, "SIGSTOP");
+  const alert = compositor.page.getByRole("alert");
+  await alert
+    .getByText("does not answer")
+    .waitFor()
+    .finally(() => process.kill(host.pid, "SIGCONT"));
+  await compositor.waitForColors([[0.25, 0.7, "red"]]);
+  assert(await alert.isHidden());
+});

@@ -105,6 +105,25 @@ test("an encoder that is absent, refused or dead has an alarm and no tally", asy
   await tab.openView("Show");
 });
 
+test("without a current report the tally is an amber question mark", async () => {
+  const publisher = await startPublisher(hosts[0], "camera");
+  await waitUntilOnAir();
+  for (const host of hosts) host.sendSignal("SIGSTOP");
+  try {
+    const tally = page.getByTitle("Possibly on air at host-01");
+    const colors = await tally.evaluate((element) => {
+      const reference = document.body.appendChild(document.createElement("span"));
+      reference.style.background = "var(--warning)";
+      return [element, reference].map((other) => getComputedStyle(other).backgroundColor);
+    });
+    assert.equal(colors[0], colors[1]);
+    assert.equal((await cluster.callSessionApi("status")).hosts[0].measurement, null);
+  } finally {
+    for (const host of hosts) host.sendSignal("SIGCONT");
+    publisher.stop();
+  }
+});
+
 test("a source that is unsubscribed, shed or down has an alarm and no tally", async () => {
   await startPublisher(hosts[0], "camera");
   await waitUntilOnAir();

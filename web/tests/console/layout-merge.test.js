@@ -22,6 +22,9 @@ test("layouts merge by slot and field, and only different changes to one value c
     ["a c", "a b:2 c", "a c", ['the slot "b"']],
     ["a b c d:1", "a b c d:2", "a b c d:1", ['the slot "d"']],
     ["b a c", "a c b", "b a c", ["the order of the slots"]],
+    ["c a b", "a b c d", "c a b d", []],
+    ["a b c d", "c a b", "c a b d", []],
+    ["b c a", "a d b c", "b c a d", ["the order of the slots"]],
   ]) {
     const result = mergeLayouts(...["a b c", draft, saved].map(parseLayout));
     const slots = result.layout.slots.map(({ name, label }) => ({ name, label }));
