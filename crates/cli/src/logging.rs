@@ -5,7 +5,8 @@ use std::io::{self, IsTerminal, Write, stderr};
 use std::sync::OnceLock;
 
 use clap::{Args, ValueEnum};
-use tracing_subscriber::filter::Targets;
+use tracing::{Level, Metadata};
+use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::fmt::writer::EitherWriter;
 use tracing_subscriber::prelude::*;
 use trackmesh_support::BackgroundWriter;
@@ -42,7 +43,9 @@ enum LogFormat {
 
 impl LoggingArguments {
     pub fn install_subscriber(&self) {
-        let registry = tracing_subscriber::registry().with(self.log_filter.clone());
+        let registry = tracing_subscriber::registry()
+            .with(self.log_filter.clone())
+            .with(filter_fn(is_free_of_payloads));
         let layer = tracing_subscriber::fmt::layer().with_writer(open_log);
         match self.log_format {
             LogFormat::Text => registry.with(layer.with_ansi(stderr().is_terminal())).init(),
@@ -60,6 +63,11 @@ impl LoggingArguments {
             }
         }
     }
+}
+
+/// Libraries dump whole messages at `trace`, with the credentials and the media in them.
+fn is_free_of_payloads(metadata: &Metadata) -> bool {
+    *metadata.level() != Level::TRACE || metadata.target().starts_with("trackmesh")
 }
 
 /// From now on, neither the log nor a panic message blocks its thread. Call [`drain_log`] before

@@ -7,6 +7,7 @@ use std::time::Duration;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use trackmesh_protocol::api::*;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::keys::Secret;
@@ -20,8 +21,9 @@ use crate::{ClientError, EventStream};
 
 /// Spans several elections.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
-/// An event feed sends a keep-alive every 15 s, so a longer silence means that the replica hangs.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// A longer silence of an event feed means that the replica hangs.
+const FEED_TIMEOUT: Duration = FEED_KEEPALIVE_INTERVAL.saturating_mul(3);
 
 type Result<T> = std::result::Result<T, ClientError>;
 
@@ -30,6 +32,7 @@ type Result<T> = std::result::Result<T, ClientError>;
 #[derive(Clone)]
 pub struct DirectorClient {
     http: reqwest::Client,
+    feed_http: reqwest::Client,
     replicas: Arc<ReplicaSet>,
     token: Secret,
     timeout: Duration,
@@ -42,7 +45,15 @@ impl DirectorClient {
             .map_err(|error| ClientError::InvalidDirectorUrls(error.to_string()))?;
         let replicas = Arc::new(ReplicaSet::new(urls));
         let http = create_http_client_builder(pin).read_timeout(READ_TIMEOUT).build()?;
-        Ok(Self { http, replicas, token, timeout: DEFAULT_TIMEOUT, idempotency_key: None })
+        let feed_http = create_http_client_builder(pin).read_timeout(FEED_TIMEOUT).build()?;
+        Ok(Self {
+            http,
+            feed_http,
+            replicas,
+            token,
+            timeout: DEFAULT_TIMEOUT,
+            idempotency_key: None,
+        })
     }
 
     /// Sets the timeout of each call, retries included.
@@ -110,7 +121,7 @@ impl DirectorClient {
         session: &str,
         change: &ChangeRequest,
     ) -> Result<ChangeResponse> {
-        self.post_json(&["sessions", session, "changes"], change).await
+        self.post_json(&["sessions", session, "changes"], &encode_change(change)).await
     }
 
     /// Reports the plan that `change` would produce, and saves nothing.
@@ -119,6 +130,7 @@ impl DirectorClient {
         session: &str,
         change: &ChangeRequest,
     ) -> Result<ChangeResponse> {
+        let change = &encode_change(change);
         let configure = |request: RequestBuilder| request.query(&[("dry_run", true)]).json(change);
         self.send_request(Method::POST, &["sessions", session, "changes"], configure, decode_json)
             .await
@@ -161,7 +173,9 @@ impl DirectorClient {
     /// The stream ends or fails with its replica; call again to continue on another.
     pub async fn watch_events(&self, session: &str) -> Result<EventStream<SessionEvent>> {
         let decode = async |response| Ok(decode_events(response));
-        self.send_request(Method::GET, &["sessions", session, "events"], |request| request, decode)
+        let client = Self { http: self.feed_http.clone(), ..self.clone() };
+        client
+            .send_request(Method::GET, &["sessions", session, "events"], |request| request, decode)
             .await
     }
 
@@ -203,6 +217,25 @@ impl DirectorClient {
         };
         self.replicas.run_attempts(self.timeout, affinity, attempt).await
     }
+}
+
+/// Omits default values, which would take a third of the limit on the body.
+fn encode_change(change: &ChangeRequest) -> Value {
+    fn remove_defaults(value: &mut Value) {
+        match value {
+            Value::Array(elements) => elements.iter_mut().for_each(remove_defaults),
+            Value::Object(fields) => fields.retain(|name, value| {
+                remove_defaults(value);
+                !(value.is_null()
+                    || name == "priority" && *value == 0
+                    || name == "standby" && *value == false)
+            }),
+            _ => {}
+        }
+    }
+    let mut body = serde_json::json!(change);
+    remove_defaults(&mut body);
+    body
 }
 
 /// Divides the reads of sessions among the replicas. All crews list the replicas in the same order,

@@ -163,12 +163,18 @@ impl Action {
     }
 }
 
-/// The parameters that changes and edits have in common.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The origin and the conditions of a change or an edit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrewRequest {
     pub session: String,
     pub author: String,
     pub idempotency_key: Option<String>,
+    /// See `ChangeRequest::fingerprint`.
+    #[serde(default)]
+    pub fingerprint: Option<String>,
+    /// See `ChangeRequest::keep_edits`.
+    #[serde(default)]
+    pub keep_edits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +236,10 @@ pub enum Response {
     Changed {
         version: u64,
     },
+    /// An earlier attempt saved the change in a session that has ended since.
+    ChangedEndedSession {
+        version: u64,
+    },
     /// The edit with its verdict at the time of the command.
     Edit {
         session: SessionId,
@@ -259,14 +269,16 @@ pub enum CommandError {
     #[error("the request was saved as edit_id={0}, whose record is no longer retained")]
     EditExpired(EditId),
     #[error(
-        "session={session:?} exceeds the limit of {limit_per_second} changes and edits per second; \
-         repeat the request with the same idempotency key"
+        "session={session:?} exceeds the limit of {limit_per_second} changes and edits per second, \
+         or as many invitations; repeat the request with the same idempotency key"
     )]
     RateLimited { session: String, limit_per_second: u32 },
     #[error("plan delta has base_version={base_version}, expected {current}")]
     StalePlan { base_version: u64, current: u64 },
     #[error(transparent)]
     JoinRejected(#[from] Rejection),
+    #[error("removing track={0:?} would end its uncleared edits")]
+    EditsInForce(String),
 }
 
 impl CommandError {
@@ -275,6 +287,18 @@ impl CommandError {
         let value = value.to_string();
         let value = value[..value.floor_char_boundary(2 * MAX_NAME_BYTES)].to_owned();
         Self::NotFound { parameter: parameter.to_owned(), value }
+    }
+
+    /// Bounds the texts that quote a request, because the error is stored with an idempotency key.
+    pub(crate) fn truncate_texts(mut self) -> Self {
+        if let Self::InvalidValue(cause)
+        | Self::InvalidChange(ChangeError::InvalidOperation { cause, .. }) = &mut self
+        {
+            for text in [&mut cause.parameter, &mut cause.reason] {
+                *text = text[..text.floor_char_boundary(4 * MAX_NAME_BYTES)].to_owned();
+            }
+        }
+        self
     }
 
     pub(crate) fn already_exists(parameter: &str, value: &str) -> Self {

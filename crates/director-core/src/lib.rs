@@ -12,6 +12,7 @@ mod leader;
 mod loss_attribution;
 mod preview;
 mod rate_limit;
+mod request_bounds;
 mod rollback_guard;
 mod rules;
 mod state;

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trackmesh_planner::{PlanInput, preview_plan};
-use trackmesh_protocol::api::{AssumedUplink, UplinkSource};
+use trackmesh_protocol::api::{AssumedUplink, ChangeRequest, UplinkSource};
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
-use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::{DegradationState, Plan};
 
-use crate::{CommandError, Measurements, Session, prepare_operations, validate_growth};
+use crate::{CommandError, Measurements, Session, validate_growth};
 
 /// What a host sets by default on an uplink of 25 Mbps: 90%, less 8 Mbps for its own broadcast.
 const DEFAULT_UPLINK_BPS: u64 = 14_500_000;
@@ -34,14 +33,17 @@ pub struct Preview {
 pub fn preview_change(
     session: &Session,
     measurements: &Measurements,
-    operations: &[Operation],
-    expected_version: Option<u64>,
+    change: &ChangeRequest,
 ) -> Result<Preview, CommandError> {
+    let &ChangeRequest { ref operations, expected_version, keep_edits, .. } = change;
     let is_current = expected_version.is_none_or(|version| version == session.manifest.version);
     let manifest = if operations.is_empty() && is_current {
         Manifest::clone(&session.manifest)
     } else {
-        let operations = prepare_operations(&session.manifest, operations)?;
+        let operations = session.prepare_operations(operations)?;
+        if keep_edits {
+            session.validate_kept_edits(&operations)?;
+        }
         session.derive_manifest(&operations, expected_version)?
     };
     validate_growth(&session.manifest, &manifest)?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::{Action, CommandError, DirectorState, Session, SessionId};
@@ -78,6 +79,8 @@ struct SessionLimits {
     /// Counts what this replica submits, invalid requests included. `Session::saved_requests`
     /// counts what all replicas have saved.
     submitted_requests: RequestLimit,
+    /// Separate, so that a flood of changes delays no revocation.
+    invitations: RequestLimit,
     /// By invitation, so that a host in a restart loop locks out no other.
     joins: BTreeMap<SecretHash, RateLimit<JOINS_PER_SECOND, BURST_JOINS>>,
 }
@@ -89,8 +92,8 @@ pub struct RateLimiter {
 }
 
 impl RateLimiter {
-    /// Admits all actions other than changes, edits and joins, and each valid `blank`, `mute` and
-    /// `clear`. A join must be authenticated.
+    /// Admits all actions other than changes, edits, invitations and joins, and each valid `blank`,
+    /// `mute` and `clear`. A join must be authenticated.
     ///
     /// A refusal before the log cannot be the outcome of an idempotency key, because another
     /// replica may admit the same request. So the only refusal here is one that clients retry.
@@ -104,7 +107,10 @@ impl RateLimiter {
             Action::ChangeManifest { request, .. } | Action::SubmitEdit { request, .. } => {
                 &request.session
             }
-            Action::Join { session, .. } => session,
+            Action::Join { session, .. }
+            | Action::CreateInvitation { session, .. }
+            | Action::RevokeInvitation { session, .. } => session,
+            Action::ApplyOnce { action, .. } => return self.admit_action(now, state, action),
             _ => return Ok(()),
         };
         let Some(session) = state.find_session(name) else { return Ok(()) };
@@ -113,8 +119,12 @@ impl RateLimiter {
             Action::Join { credentials, .. } => {
                 return limits.admit_join(convert_timestamp(now), credentials.invitation_hash);
             }
+            Action::CreateInvitation { .. } | Action::RevokeInvitation { .. } => {
+                return limits.admit_invitation(now, session);
+            }
             Action::ChangeManifest { operations, .. } => {
                 session.manifest.estimate_change_cost(operations)
+                    + Manifest::estimate_added_scan_cost(operations)
             }
             Action::SubmitEdit { track, operation, .. }
                 if session.is_exempt_edit(track, operation) =>
@@ -147,15 +157,30 @@ impl RateLimiter {
     }
 }
 
+fn create_refusal(session: &Session) -> CommandError {
+    CommandError::RateLimited {
+        session: session.name.to_string(),
+        limit_per_second: REQUESTS_PER_SECOND,
+    }
+}
+
 impl SessionLimits {
     fn check_request(&self, now: SessionTimestamp, session: &Session) -> Result<(), CommandError> {
         if self.submitted_requests.is_exceeded(now) || session.saved_requests.is_exceeded(now) {
-            let session = session.name.to_string();
-            return Err(CommandError::RateLimited {
-                session,
-                limit_per_second: REQUESTS_PER_SECOND,
-            });
+            return Err(create_refusal(session));
         }
+        Ok(())
+    }
+
+    fn admit_invitation(
+        &mut self,
+        now: SessionTimestamp,
+        session: &Session,
+    ) -> Result<(), CommandError> {
+        if self.invitations.is_exceeded(now) {
+            return Err(create_refusal(session));
+        }
+        self.invitations.record_request(now, 0);
         Ok(())
     }
 

@@ -150,6 +150,7 @@ fn create_request(key: Option<&str>) -> CrewRequest {
         session: SESSION_NAME.into(),
         author: "crew".into(),
         idempotency_key: key.map(String::from),
+        ..CrewRequest::default()
     }
 }
 

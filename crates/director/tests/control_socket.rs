@@ -70,7 +70,7 @@ async fn invite_host(driver: &Driver, host: &str, invitation: &str) {
 
 async fn add_host(driver: &Driver, host: &str) {
     let request =
-        CrewRequest { session: "show".into(), author: "crew".into(), idempotency_key: None };
+        CrewRequest { session: "show".into(), author: "crew".into(), ..CrewRequest::default() };
     let operations =
         [Operation::AddHost { host: host.into(), role: Default::default(), private: false }].into();
     driver

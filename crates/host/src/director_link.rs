@@ -1,17 +1,21 @@
 //! The control connection, which moves to the next replica whenever it ends.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream, client_async_tls_with_config};
+use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use trackmesh_host_core::ReconnectPolicy;
 use trackmesh_protocol::codec::{decode, encode_wire};
@@ -27,17 +31,24 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EVENT_QUEUE_LENGTH: usize = 64;
 const OUTGOING_QUEUE_LENGTH: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 << 10;
+/// A snapshot at the limits on the manifest and on edits takes about a tenth of this.
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// Shorter than the silence after which the host tries the next replica.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const CLOSED_MESSAGE: &str =
     "the connection closed; the replica stopped, is unreachable or is older than this host";
 const NO_RESPONSE_MESSAGE: &str =
     "the replica accepted the connection but sent no message; run `trackmesh host check`";
 
-pub(crate) type Connection = WebSocketStream<MaybeTlsStream<TcpStream>>;
+pub(crate) type Connection<S = TcpStream> = WebSocketStream<MaybeTlsStream<S>>;
+type ControlConnection = Connection<InspectReader<TcpStream, Box<dyn FnMut(&[u8]) + Send>>>;
 
 pub enum LinkEvent {
     /// With the time that the attempt took.
     Connected(Duration),
     Message(DirectorMessage),
+    /// A further part of a large message has arrived.
+    Progress,
     Disconnected,
 }
 
@@ -50,6 +61,7 @@ enum TaskCommand {
 enum TaskEvent {
     Connected(mpsc::Sender<TaskCommand>, Duration),
     Message(DirectorMessage),
+    Progress,
     Disconnected,
 }
 
@@ -95,6 +107,7 @@ impl DirectorLink {
                 }
                 Some(TaskEvent::Message(_)) if self.outgoing.is_none() => {}
                 Some(TaskEvent::Message(message)) => return LinkEvent::Message(message),
+                Some(TaskEvent::Progress) => return LinkEvent::Progress,
                 Some(TaskEvent::Disconnected) | None => {
                     self.disconnect();
                     return LinkEvent::Disconnected;
@@ -137,7 +150,7 @@ async fn maintain_connection(
     loop {
         if let Some(index) = policy.poll_attempt(clock.now()) {
             let (url, started_at) = (&urls[index], clock.now());
-            let attempt = open_connection(url, connector.clone(), ReconnectPolicy::CONNECT_TIMEOUT);
+            let attempt = open_control_connection(url, connector.clone());
             attempts.push(attempt.map(move |outcome| (url, clock.now() - started_at, outcome)));
         }
         let (url, connect_duration, outcome) = tokio::select! {
@@ -173,11 +186,38 @@ pub(crate) async fn open_connection(
     connector: Connector,
     connect_timeout: Duration,
 ) -> anyhow::Result<Connection> {
-    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+    open_websocket(url, connector, connect_timeout, WebSocketConfig::default(), |stream| stream)
+        .await
+}
+
+/// Also returns a flag that each received byte sets.
+async fn open_control_connection(
+    url: &Url,
+    connector: Connector,
+) -> anyhow::Result<(ControlConnection, Arc<AtomicBool>)> {
+    let has_new_bytes = Arc::new(AtomicBool::new(false));
+    let flag = has_new_bytes.clone();
+    let record_bytes = Box::new(move |_: &[u8]| flag.store(true, Ordering::Relaxed));
+    let wrap_stream = |stream| InspectReader::new(stream, record_bytes as _);
+    let limit = Some(MAX_MESSAGE_BYTES);
+    let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
+    let attempt =
+        open_websocket(url, connector, ReconnectPolicy::CONNECT_TIMEOUT, config, wrap_stream);
+    Ok((attempt.await?, has_new_bytes))
+}
+
+async fn open_websocket<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    url: &Url,
+    connector: Connector,
+    connect_timeout: Duration,
+    config: WebSocketConfig,
+    wrap_stream: impl FnOnce(TcpStream) -> S,
+) -> anyhow::Result<Connection<S>> {
+    let config = config.read_buffer_size(READ_BUFFER_BYTES);
     let host = &url[Position::BeforeHost..Position::AfterHost];
     let port = url.port_or_known_default().context("the URL has no port")?;
     let attempt = async {
-        let stream = connect_tcp_stream(format!("{host}:{port}")).await?;
+        let stream = wrap_stream(connect_tcp_stream(format!("{host}:{port}")).await?);
         client_async_tls_with_config(url.as_str(), stream, Some(config), Some(connector)).await
     };
     Ok(timeout(connect_timeout, attempt).await??.0)
@@ -185,13 +225,15 @@ pub(crate) async fn open_connection(
 
 /// Returns `Ok` if the driver ended a connection on which the replica had responded.
 async fn exchange_messages(
-    mut connection: Connection,
+    (mut connection, has_new_bytes): (ControlConnection, Arc<AtomicBool>),
     connect_duration: Duration,
     events: &mpsc::Sender<TaskEvent>,
 ) -> anyhow::Result<()> {
     let (sender, mut outgoing) = mpsc::channel(OUTGOING_QUEUE_LENGTH);
     events.send(TaskEvent::Connected(sender, connect_duration)).await?;
     let mut has_response = false;
+    let mut progress_timer = interval(PROGRESS_INTERVAL);
+    progress_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             command = outgoing.recv() => match command {
@@ -206,13 +248,19 @@ async fn exchange_messages(
             message = receive_message(&mut connection) => {
                 forward_message(message?, events).await?;
                 has_response = true;
+                has_new_bytes.store(false, Ordering::Relaxed);
+            }
+            _ = progress_timer.tick() => {
+                if has_new_bytes.swap(false, Ordering::Relaxed) {
+                    events.send(TaskEvent::Progress).await?;
+                }
             }
         }
     }
 }
 
 /// Cancel safe.
-async fn receive_message(connection: &mut Connection) -> anyhow::Result<DirectorMessage> {
+async fn receive_message(connection: &mut ControlConnection) -> anyhow::Result<DirectorMessage> {
     loop {
         match connection.next().await {
             Some(Ok(Message::Binary(bytes))) => return Ok(decode(&bytes)?),
@@ -227,7 +275,7 @@ async fn receive_message(connection: &mut Connection) -> anyhow::Result<Director
 
 /// Reads until the replica closes, because closing with unread data would reset the connection
 /// and could discard the last message.
-async fn close_connection(mut connection: Connection) -> anyhow::Result<()> {
+async fn close_connection(mut connection: ControlConnection) -> anyhow::Result<()> {
     let closing_handshake = async {
         connection.close(None).await?;
         while let Some(Ok(_)) = connection.next().await {}

@@ -193,6 +193,7 @@ impl Driver {
             Input::Director(LinkEvent::Message(message)) => {
                 core.handle_director_message(now, message)
             }
+            Input::Director(LinkEvent::Progress) => core.handle_director_progress(now),
             Input::Director(LinkEvent::Disconnected) => core.handle_director_disconnected(),
             Input::Call(call) => call(&mut self.state, now),
             Input::Tunnel(event) => self.traversal.handle_tunnel_event(now, event, core),

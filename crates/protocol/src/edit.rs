@@ -2,7 +2,7 @@
 
 mod set;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 pub use self::set::EditSet;
@@ -10,25 +10,32 @@ use crate::ids::{EditId, Incarnation, TrackId};
 use crate::layout::Region;
 use crate::manifest::TrackKind;
 use crate::time::SessionTimestamp;
-use crate::validation::{InvalidValue, validate_range, validate_region};
+use crate::validation::{InvalidValue, NoFields, validate_range, validate_region};
 
 const GAIN_RANGE_DB: std::ops::RangeInclusive<f64> = -120.0..=40.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type", rename_all = "snake_case")]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum EditOperation {
     /// Covers a region of a video track.
     Mask(Region),
     /// Shows only a region of a video track.
     Crop(Region),
     /// Removes the payload of a video track at its publisher.
+    #[serde(deserialize_with = "deserialize_no_fields")]
     Blank,
     /// Removes the payload of an audio track at its publisher.
+    #[serde(deserialize_with = "deserialize_no_fields")]
     Mute,
     /// Changes the level of an audio track.
     Gain { gain_db: f64 },
     /// Ends an earlier edit of the same track.
     Clear { edit_id: EditId },
+}
+
+/// Serde ignores `deny_unknown_fields` for the unit variants of a tagged enum.
+fn deserialize_no_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    NoFields::deserialize(deserializer).map(|NoFields {}| ())
 }
 
 impl EditOperation {

@@ -15,6 +15,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use utoipa::openapi::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -23,6 +24,7 @@ use crate::api::Problem;
 use crate::keys::Secret;
 use crate::limits::MAX_REQUEST_BYTES;
 use crate::parse_error::{JsonError, describe_data_error, parse_json};
+use crate::validation::NoFields;
 
 pub const OPENMETRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -34,6 +36,11 @@ const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the rest of a refused body is discarded. Many clients read the response only after
 /// sending the whole body, and would otherwise see a connection reset in place of the problem.
 const BODY_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Parsing a larger body on a worker thread would delay the tasks that are queued there.
+const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
+
+/// Bounds the memory of parsing larger bodies, which is a multiple of their size.
+static PARSE_PERMITS: Semaphore = Semaphore::const_new(2);
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
@@ -55,11 +62,11 @@ impl IntoResponse for Problem {
 /// A JSON request body. `Content-Type` is not checked, so `curl --data` works without it.
 pub struct ApiJson<T>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for ApiJson<T> {
+impl<T: DeserializeOwned + Send + 'static, S: Send + Sync> FromRequest<S> for ApiJson<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        ApiBody::from_request(request, state).await?.parse_json().map(Self)
+        ApiBody::from_request(request, state).await?.parse_json(Ok).await.map(Self)
     }
 }
 
@@ -80,8 +87,39 @@ impl<S: Send + Sync> FromRequest<S> for ApiBody {
     }
 }
 
+/// The body of a request that takes none: empty, or an object without fields.
+pub struct NoBody;
+
+impl<S: Send + Sync> FromRequest<S> for NoBody {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let body = ApiBody::from_request(request, state).await?;
+        if body.0.trim_ascii().is_empty() {
+            return Ok(Self);
+        }
+        body.parse_json(Ok).await.map(|NoFields {}| Self)
+    }
+}
+
 impl ApiBody {
-    pub fn parse_json<T: DeserializeOwned>(self) -> Result<T, Problem> {
+    /// `validate` runs on the thread that parses.
+    pub async fn parse_json<T: DeserializeOwned + Send + 'static>(
+        self,
+        validate: fn(T) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        if self.0.len() <= MAX_INLINE_PARSE_BYTES {
+            return validate(self.deserialize_json()?);
+        }
+        let permit = PARSE_PERMITS.acquire().await;
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            validate(self.deserialize_json()?)
+        });
+        task.await.map_err(|error| Problem::new(503, "unavailable", error))?
+    }
+
+    fn deserialize_json<T: DeserializeOwned>(self) -> Result<T, Problem> {
         let text = self.0.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.0);
         parse_json("body", text).map_err(|error| {
             let status = if matches!(error, JsonError::Syntax(_)) { 400 } else { 422 };

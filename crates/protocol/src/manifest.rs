@@ -1,6 +1,6 @@
 //! The versioned description of a session: hosts, tracks, subscriptions, layouts and scenes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,13 +16,45 @@ pub struct Manifest {
     pub hosts: BTreeMap<HostId, Host>,
     pub tracks: BTreeMap<TrackId, Track>,
     pub scenes: BTreeMap<String, Scene>,
-    /// The scene taken last, if it still exists.
+    /// The scene taken last, until it is removed or one of its hosts leaves it.
     pub current_scene: Option<String>,
     pub next_host_id: HostId,
     pub next_track_id: TrackId,
+    /// `None` if a release before 0.2.0 saved this version. Use [`Self::list_hosts_on_scene`].
+    #[serde(default)]
+    pub hosts_on_scene: Option<BTreeSet<HostId>>,
 }
 
 impl Manifest {
+    /// Lists the hosts for which a scene was taken, and that have not left it.
+    pub fn list_hosts_on_scene(&self) -> BTreeSet<HostId> {
+        if self.hosts_on_scene.is_some() || self.current_scene.is_none() {
+            return self.hosts_on_scene.clone().unwrap_or_default();
+        }
+        let mut subscribed_tracks = BTreeMap::<HostId, BTreeSet<&String>>::new();
+        for track in self.tracks.values() {
+            for subscriber in track.subscriptions.keys() {
+                subscribed_tracks.entry(*subscriber).or_default().insert(&track.name);
+            }
+        }
+        let host_ids = BTreeMap::from_iter(self.hosts.iter().map(|(id, host)| (&host.name, *id)));
+        let mut hosts_on_scene = BTreeSet::new();
+        for (scene_name, scene) in &self.scenes {
+            for (host, SceneHost { subscriptions, layout }) in &scene.hosts {
+                let Some(&id) = host_ids.get(host) else { continue };
+                let tracks = subscribed_tracks.entry(id).or_default();
+                if self.current_scene.as_ref() == Some(scene_name)
+                    || self.hosts[&id].layout == *layout
+                        && tracks.len() == subscriptions.len()
+                        && subscriptions.iter().all(|entry| tracks.contains(&entry.track))
+                {
+                    hosts_on_scene.insert(id);
+                }
+            }
+        }
+        hosts_on_scene
+    }
+
     pub fn find_host(&self, name: &str) -> Option<HostId> {
         self.hosts.iter().find(|(_, host)| host.name == name).map(|(id, _)| *id)
     }

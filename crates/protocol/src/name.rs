@@ -4,6 +4,7 @@
 //! byte. So the director replaces every other spelling before it saves a change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointSetData;
@@ -11,6 +12,7 @@ use icu_properties::props::{BidiControl, DefaultIgnorableCodePoint};
 
 use crate::change::ChangeError;
 use crate::layout::Layout;
+use crate::limits::{MAX_NAME_BYTES, MAX_SPELLING_BYTES};
 use crate::manifest::{Manifest, Scene};
 use crate::operation::Operation;
 use crate::validation::InvalidValue;
@@ -26,13 +28,47 @@ pub fn fold_name(name: &str) -> String {
     if name.bytes().all(|byte| byte.is_ascii_graphic()) {
         return name.to_owned();
     }
-    let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
-    let visible = name.chars().filter(|character| !ignorable.contains(*character));
-    let normalized: String =
-        ComposingNormalizerBorrowed::new_nfkc().normalize_iter(visible).collect();
-    let is_blank =
-        |character: char| character.is_whitespace() || character == BRAILLE_PATTERN_BLANK;
+    let normalized: String = normalize_name(name).collect();
     Vec::from_iter(normalized.split(is_blank).filter(|word| !word.is_empty())).join(" ")
+}
+
+/// Returns the element of `stored_names` that equals `name`, else one that looks like it, else `name`.
+pub fn find_spelling<'a>(
+    name: &'a str,
+    stored_names: impl IntoIterator<Item = &'a str>,
+) -> &'a str {
+    let folded = fold_name(name);
+    let spellings =
+        stored_names.into_iter().filter(|stored| !folded.is_empty() && fold_name(stored) == folded);
+    spellings.min_by_key(|stored| *stored != name).unwrap_or(name)
+}
+
+fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+    const NORMALIZER: &ComposingNormalizerBorrowed = &ComposingNormalizerBorrowed::new_nfkc();
+    let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    NORMALIZER.normalize_iter(name.chars().filter(move |character| !ignorable.contains(*character)))
+}
+
+fn is_blank(character: char) -> bool {
+    character.is_whitespace() || character == BRAILLE_PATTERN_BLANK
+}
+
+pub(crate) fn count_normalized_bytes(name: &str) -> usize {
+    if name.is_ascii() { name.len() } else { normalize_name(name).map(char::len_utf8).sum() }
+}
+
+/// Fails if `name` is too long to be a spelling of a valid name. Call it before any folding.
+pub fn validate_spelling_length(parameter: &str, name: &str) -> Result {
+    if name.len() <= MAX_SPELLING_BYTES {
+        return Ok(());
+    }
+    let reason = format!("has {} UTF-8 bytes, expected at most {MAX_NAME_BYTES}", name.len());
+    Err(InvalidValue::new(parameter, &name[..name.floor_char_boundary(MAX_SPELLING_BYTES)], reason))
+}
+
+/// The same for both names in `HOST/TRACK`.
+pub fn validate_track_length(parameter: &str, track: &str) -> Result {
+    track.splitn(2, '/').try_for_each(|name| validate_spelling_length(parameter, name))
 }
 
 /// Checks a new name. Joiners and variation selectors are allowed, because emoji and several
@@ -41,7 +77,7 @@ pub fn validate_visible_name(parameter: &str, name: &str) -> Result {
     let bidi_controls = CodePointSetData::new::<BidiControl>();
     let reason = if name.chars().any(|character| bidi_controls.contains(character)) {
         "must not contain characters that change the direction of text"
-    } else if !name.is_empty() && fold_name(name).is_empty() {
+    } else if !name.is_empty() && normalize_name(name).all(is_blank) {
         "must contain a visible character"
     } else {
         return Ok(());
@@ -49,79 +85,121 @@ pub fn validate_visible_name(parameter: &str, name: &str) -> Result {
     Err(InvalidValue::new(parameter, name, reason))
 }
 
-/// Pairs of a folded name and a spelling. Release 0.1.3 may have stored several spellings of one.
-#[derive(Default)]
-struct Spellings(BTreeSet<(String, String)>);
+/// The SHA-256 hash of a folded name, or `None` for an invisible name, which equals no other.
+type FoldedDigest = Option<[u8; 32]>;
+
+/// Release 0.1.3 may have stored several spellings of one name.
+#[derive(Debug, Default)]
+struct Spellings {
+    digests: BTreeMap<Arc<str>, FoldedDigest>,
+    by_digest: BTreeSet<(FoldedDigest, Arc<str>)>,
+}
 
 impl Spellings {
     /// A slash that folding produces must not separate a host from a track.
-    fn create_entry(name: &str) -> (String, String) {
-        (Vec::from_iter(name.split('/').map(fold_name)).join("\0"), name.to_owned())
+    fn compute_digest(name: &str) -> FoldedDigest {
+        let folded = Vec::from_iter(name.split('/').map(fold_name)).join("\0");
+        let digest = ring::digest::digest(&ring::digest::SHA256, folded.as_bytes());
+        digest.as_ref().try_into().ok().filter(|_| !folded.split('\0').any(str::is_empty))
     }
 
-    /// Returns whether `name` is known, and gives it the known spelling.
-    fn resolve_name(&self, name: &mut String) -> bool {
-        let entry = Self::create_entry(name);
-        if self.0.contains(&entry) {
-            return true;
+    /// Gives `name` its known spelling. Returns its digest if it is unknown.
+    fn resolve_name(&self, name: &mut String) -> Option<FoldedDigest> {
+        if self.digests.contains_key(name.as_str()) {
+            return None;
         }
-        let first = self.0.range((entry.0.clone(), String::new())..).next();
-        let is_visible = !entry.0.split('\0').any(str::is_empty);
-        let spelling = first.filter(|(folded, _)| is_visible && *folded == entry.0);
-        spelling.inspect(|(_, spelling)| name.clone_from(spelling)).is_some()
+        let digest = Self::compute_digest(name);
+        match self.by_digest.range((digest, Arc::default())..).next() {
+            Some((other, spelling)) if digest.is_some() && *other == digest => {
+                *name = spelling.to_string();
+                None
+            }
+            _ => Some(digest),
+        }
     }
 
     fn declare_name(&mut self, parameter: &str, name: &mut String) -> Result {
-        if !self.resolve_name(name) {
+        if let Some(digest) = self.resolve_name(name) {
             validate_visible_name(parameter, name.rsplit('/').next().unwrap_or_default())?;
-            self.0.insert(Self::create_entry(name));
+            self.insert_name(name.as_str().into(), digest);
         }
         Ok(())
+    }
+
+    fn insert_name(&mut self, name: Arc<str>, digest: FoldedDigest) {
+        self.digests.insert(name.clone(), digest);
+        self.by_digest.insert((digest, name));
+    }
+
+    /// Folds only the names that are not yet known.
+    fn set_names<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+        let mut new_names = BTreeSet::from_iter(names.into_iter().map(String::as_str));
+        for (name, digest) in self.digests.extract_if(.., |name, _| !new_names.remove(&**name)) {
+            self.by_digest.remove(&(digest, name));
+        }
+        for name in new_names {
+            self.insert_name(name.into(), Self::compute_digest(name));
+        }
     }
 }
 
 impl<'a> FromIterator<&'a String> for Spellings {
     fn from_iter<T: IntoIterator<Item = &'a String>>(names: T) -> Self {
-        Self(names.into_iter().map(|name| Self::create_entry(name)).collect())
+        let mut spellings = Self::default();
+        spellings.set_names(names);
+        spellings
     }
 }
 
 /// The names of a session. Its `resolve_*` methods leave an unknown name as it is.
+#[derive(Debug, Default)]
 pub struct NameIndex {
     hosts: Spellings,
     tracks: Spellings,
     scenes: Spellings,
 }
 
-impl From<&Manifest> for NameIndex {
-    fn from(manifest: &Manifest) -> Self {
-        Self::new(
-            manifest.hosts.values().map(|host| &host.name),
-            manifest.tracks.values().map(|track| &track.name),
-            manifest.scenes.keys(),
-        )
-    }
-}
-
 impl Manifest {
     /// Returns the stored spelling of `host`, or else `host`.
     pub fn spell_host(&self, host: &str) -> String {
         let mut host = host.to_owned();
-        NameIndex::from(self).resolve_host(&mut host);
+        if self.find_host(&host).is_none() {
+            Spellings::from_iter(self.list_host_names()).resolve_name(&mut host);
+        }
         host
     }
 
-    /// Returns the stored spelling of `track`, or else `track`.
+    /// Returns the stored spelling of `track`, or else `track`. Folds only the tracks of its host.
     pub fn spell_track(&self, track: &str) -> String {
-        let mut track = track.to_owned();
-        if self.find_track(&track).is_none() {
-            NameIndex::from(self).resolve_track(&mut track);
+        let mut spelling = track.to_owned();
+        if self.find_track(track).is_none()
+            && let Some((host, _)) = track.split_once('/')
+        {
+            let mut index = NameIndex::new(self.list_host_names(), [], []);
+            let digest = Spellings::compute_digest(host);
+            let publishers = Vec::from_iter(self.hosts.iter().filter_map(|(id, host)| {
+                (index.hosts.digests[host.name.as_str()] == digest).then_some(*id)
+            }));
+            let tracks = self.tracks.values().filter(|track| publishers.contains(&track.publisher));
+            index.tracks.set_names(tracks.map(|track| &track.name));
+            index.resolve_track(&mut spelling);
         }
-        track
+        spelling
+    }
+
+    fn list_host_names(&self) -> impl Iterator<Item = &String> {
+        self.hosts.values().map(|host| &host.name)
     }
 }
 
 impl NameIndex {
+    /// Makes this the index of `manifest`, and folds only the names that it lacks.
+    pub fn set_manifest(&mut self, manifest: &Manifest) {
+        self.hosts.set_names(manifest.list_host_names());
+        self.tracks.set_names(manifest.tracks.values().map(|track| &track.name));
+        self.scenes.set_names(manifest.scenes.keys());
+    }
+
     pub fn new<'a>(
         hosts: impl IntoIterator<Item = &'a String>,
         tracks: impl IntoIterator<Item = &'a String>,
@@ -162,7 +240,7 @@ impl NameIndex {
 
     /// Returns `operations` with the known spelling of each name, or fails for an invisible new name.
     pub fn resolve_operations(
-        mut self,
+        &mut self,
         operations: &[Operation],
     ) -> std::result::Result<Vec<Operation>, ChangeError> {
         let mut operations = operations.to_vec();
@@ -176,7 +254,9 @@ impl NameIndex {
     fn resolve_operation(&mut self, operation: &mut Operation) -> Result {
         match operation {
             Operation::AddHost { host, .. } => self.hosts.declare_name("host", host)?,
-            Operation::UpdateHost { host, .. } | Operation::RemoveHost { host } => {
+            Operation::UpdateHost { host, .. }
+            | Operation::RemoveHost { host }
+            | Operation::LeaveScene { host } => {
                 self.resolve_host(host);
             }
             Operation::AddTrack { track, renditions, .. }

@@ -1,8 +1,11 @@
 //! The operations of which a manifest change consists.
 
+mod bounds;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::bounds::{validate_change_cost, validate_operation_sizes, validate_total_size};
 use crate::layout::Layout;
 use crate::manifest::{HostRole, Rendition, Scene, TrackKind};
 
@@ -77,5 +80,9 @@ pub enum Operation {
     },
     TakeScene {
         name: String,
+    },
+    /// Records that the host no longer shows a scene. Its subscriptions and layout stay.
+    LeaveScene {
+        host: String,
     },
 }

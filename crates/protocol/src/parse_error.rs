@@ -1,16 +1,25 @@
 //! Rewords the errors of deserializers, which name Rust types and often omit the parameter.
 
+mod tree_size;
+
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use serde::de::{DeserializeOwned, Unexpected};
 use serde_json::Value;
 use serde_json::error::Category;
+use serde_json::value::RawValue;
 use serde_path_to_error::{Path, Segment};
 
+use self::tree_size::TreeBytes;
 use crate::validation::InvalidValue;
 
 /// Bounds the cost of searching a deeply nested document.
 const MAX_PARAMETER_BYTES: usize = 512;
+/// Exceeds the tree of every change within the limits on its size and cost.
+const MAX_TREE_BYTES: usize = 160 << 20;
+/// A larger value is not searched for the cause of an error, which would take a second tree.
+const MAX_SEARCHED_TREE_BYTES: usize = 16 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum JsonError {
@@ -23,10 +32,7 @@ pub enum JsonError {
 
 /// Parses `text`, which errors call `subject`.
 pub fn parse_json<T: DeserializeOwned>(subject: &str, text: &[u8]) -> Result<T, JsonError> {
-    if let Ok(value) = serde_json::from_slice(text) {
-        return Ok(value);
-    }
-    let document: Value = serde_json::from_slice(text).map_err(|error| {
+    let TreeBytes(tree_bytes) = serde_json::from_slice(text).map_err(|error| {
         let cause = match error.classify() {
             Category::Eof if text.trim_ascii().is_empty() => "it is empty".to_owned(),
             Category::Eof => "it ends too early".to_owned(),
@@ -37,12 +43,54 @@ pub fn parse_json<T: DeserializeOwned>(subject: &str, text: &[u8]) -> Result<T, 
             "{subject} is not valid JSON at line {line}, column {column}: {cause}"
         ))
     })?;
+    if tree_bytes > MAX_TREE_BYTES {
+        return Err(JsonError::Data(format!(
+            "{subject} has too many values: they need {tree_bytes} bytes of memory, expected at \
+             most {MAX_TREE_BYTES}"
+        )));
+    }
+    if let Ok(value) = serde_json::from_slice(text) {
+        return Ok(value);
+    }
     serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_slice(text)).map_err(
         |error| {
+            let (parameter, text) = follow_path(text, error.path(), find_child_text);
+            let is_searched = serde_json::from_slice(text)
+                .is_ok_and(|TreeBytes(bytes)| bytes <= MAX_SEARCHED_TREE_BYTES);
+            let value = is_searched.then(|| serde_json::from_slice(text).ok()).flatten();
             let message = remove_position(error.inner());
-            JsonError::Data(describe_data_error(subject, &document, error.path(), &message))
+            JsonError::Data(describe_error_at(subject, &parameter, value.as_ref(), &message))
         },
     )
+}
+
+fn find_child_text<'a>(text: &'a [u8], segment: &Segment) -> Option<&'a [u8]> {
+    let child: &RawValue = match segment {
+        Segment::Seq { index } => *serde_json::from_slice::<Vec<_>>(text).ok()?.get(*index)?,
+        Segment::Map { key } => {
+            serde_json::from_slice::<BTreeMap<String, _>>(text).ok()?.remove(key)?
+        }
+        _ => return None,
+    };
+    Some(child.get().as_bytes())
+}
+
+/// Returns the last node on `path` that exists, and its name as a parameter.
+fn follow_path<T: Copy>(
+    mut node: T,
+    path: &Path,
+    find_child: impl Fn(T, &Segment) -> Option<T>,
+) -> (String, T) {
+    let mut parameter = String::new();
+    for segment in path {
+        let Some(child) = find_child(node, segment) else { break };
+        node = child;
+        parameter = match segment {
+            Segment::Map { key } => join_key(&parameter, key),
+            _ => format!("{parameter}{segment}"),
+        };
+    }
+    (parameter, node)
 }
 
 fn remove_position(error: &serde_json::Error) -> String {
@@ -52,20 +100,22 @@ fn remove_position(error: &serde_json::Error) -> String {
 
 /// Rewords the `message` that serde gave for the value at `path` in `document`.
 pub fn describe_data_error(subject: &str, document: &Value, path: &Path, message: &str) -> String {
-    let (mut parameter, mut value) = (String::new(), document);
-    for segment in path {
-        let child = match segment {
-            Segment::Seq { index } => {
-                value.get(index).map(|child| (format!("{parameter}[{index}]"), child))
-            }
-            Segment::Map { key } => value.get(key).map(|child| (join_key(&parameter, key), child)),
-            _ => None,
-        };
-        let Some(child) = child else { break };
-        (parameter, value) = child;
-    }
-    let location = if parameter.is_empty() { subject } else { &parameter };
-    reword_message(subject, &parameter, value, message)
+    let (parameter, value) = follow_path(document, path, |value, segment| match segment {
+        Segment::Seq { index } => value.get(index),
+        Segment::Map { key } => value.get(key),
+        _ => None,
+    });
+    describe_error_at(subject, &parameter, Some(value), message)
+}
+
+fn describe_error_at(
+    subject: &str,
+    parameter: &str,
+    value: Option<&Value>,
+    message: &str,
+) -> String {
+    let location = if parameter.is_empty() { subject } else { parameter };
+    (value.and_then(|value| reword_message(subject, parameter, value, message)))
         .unwrap_or_else(|| format!("{location}: {message}"))
 }
 
@@ -83,7 +133,9 @@ fn reword_message(subject: &str, parameter: &str, value: &Value, message: &str) 
     if let Some(expected) = describe_text_error(message) {
         return Some(format!("{parameter}={value} must be {expected}"));
     }
-    let (found, expected) = message.rsplit_once(", expected ")?;
+    let (found, expected) =
+        (message.strip_suffix(", there are no fields").map(|found| (found, "none")))
+            .or_else(|| message.rsplit_once(", expected "))?;
     let find_parameter = |is_match: &dyn Fn(&str, &Value) -> bool| {
         find_descendant(parameter, value, is_match).unwrap_or((parameter.to_owned(), value))
     };

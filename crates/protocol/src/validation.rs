@@ -35,6 +35,11 @@ impl InvalidValue {
     }
 }
 
+/// A body, query or operation in which every field is an error.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoFields {}
+
 /// Checks a name, which may be in any script and must be usable as one segment of a URL path.
 pub fn validate_name(parameter: &str, name: &str) -> Result<(), InvalidValue> {
     let reason = if name.is_empty() {

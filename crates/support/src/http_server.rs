@@ -163,6 +163,7 @@ impl HttpServer {
             .timer(TokioTimer::new())
             .header_read_timeout(self.header_timeout)
             .max_buf_size(MAX_HEADER_BYTES)
+            .max_header_size(MAX_HEADER_BYTES)
             // Sends a body from its own buffer, instead of from a copy.
             .writev(true)
             .serve_connection(TokioIo::new(stream), service);

@@ -26,6 +26,6 @@ pub use service::{
     bind_tcp_listener, bind_udp_socket, connect_tcp_stream, raise_open_file_limit,
     wait_for_shutdown_signal,
 };
-pub use text_file::read_text_file;
+pub use text_file::{read_limited_text_file, read_text_file};
 pub use unix_time::read_unix_time_us;
 pub use warning_throttle::WarningThrottle;

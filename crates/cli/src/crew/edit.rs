@@ -11,7 +11,7 @@ use trackmesh_protocol::time::{SessionTimestamp, to_microseconds};
 use trackmesh_protocol::units::HumanDuration;
 
 use super::connection::Connection;
-use super::output::{format_scalar, format_table, format_timestamp};
+use super::output::{Output, format_scalar, format_table, format_timestamp};
 
 /// The exit status for `pending` and `indeterminate`. 1 is a refusal, and 2 a usage error.
 const UNSETTLED_EXIT_STATUS: u8 = 3;
@@ -102,8 +102,7 @@ pub async fn run_edit_command(
                 return output.print_result(&client.list_edits(session).await?, format_edits);
             }
             EditCommand::Show { id } => {
-                return output
-                    .print_result(&client.get_edit(session, EditId(id)).await?, format_edit);
+                return print_verdict(*output, &client.get_edit(session, EditId(id)).await?);
             }
             EditCommand::Mask(RegionArguments { track, x, y, width, height }) => {
                 (track, EditOperation::Mask(Region { x, y, width, height }))
@@ -125,8 +124,11 @@ pub async fn run_edit_command(
         offset_us: target.offset.map(|offset| to_microseconds(offset.0)),
         operation,
     };
-    let edit = client.submit_edit(session, &request).await?;
-    output.print_result(&edit, format_edit)?;
+    print_verdict(*output, &client.submit_edit(session, &request).await?)
+}
+
+fn print_verdict(output: Output, edit: &EditView) -> anyhow::Result<ExitCode> {
+    output.print_result(edit, format_edit)?;
     Ok(match edit.verdict {
         VerdictKind::Accepted => ExitCode::SUCCESS,
         VerdictKind::Refused => ExitCode::FAILURE,

@@ -5,10 +5,13 @@ mod format;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::bail;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use trackmesh_client::ClientError;
 use trackmesh_protocol::api::{ChangeRequest, ChangeResponse, Problem};
+use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::operation::Operation;
 
 pub use self::format::summarize_change;
@@ -36,6 +39,9 @@ enum ManifestCommand {
     Apply {
         #[command(flatten)]
         show: ShowFileArguments,
+        /// Also remove or replace tracks that have uncleared edits, which ends those edits
+        #[arg(long)]
+        end_edits: bool,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -49,9 +55,9 @@ enum ManifestCommand {
     Subscribe {
         #[command(flatten)]
         subscriptions: SubscriptionArguments,
-        /// Under overload, lower values are shed first
-        #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
-        priority: i32,
+        /// Under overload, lower values are shed first [default: the current value, or 0]
+        #[arg(long, allow_negative_numbers = true)]
+        priority: Option<i32>,
         /// Deliver the tracks without mixing them
         #[arg(long)]
         standby: bool,
@@ -99,7 +105,11 @@ struct ChangeOptions {
 
 #[derive(Serialize)]
 struct ChangeReport {
+    /// Empty if `is_repeat`.
     operations: Vec<Operation>,
+    /// Whether `response` is the result of an earlier attempt.
+    #[serde(skip)]
+    is_repeat: bool,
     #[serde(flatten)]
     response: ChangeResponse,
 }
@@ -110,7 +120,7 @@ pub async fn run_manifest_command(
 ) -> anyhow::Result<ExitCode> {
     let Connection { client, output, .. } = connection;
     let session = &connection.resolve_session().await?;
-    let (operations, options) = match arguments.command.unwrap_or(ManifestCommand::Show) {
+    let (change, options) = match arguments.command.unwrap_or(ManifestCommand::Show) {
         ManifestCommand::Show => {
             return output.print_result(&client.get_manifest(session).await?, format_manifest);
         }
@@ -123,55 +133,113 @@ pub async fn run_manifest_command(
             let history = client.get_history(session, after_version, limit).await?;
             return output.print_result(&history, format_history);
         }
-        ManifestCommand::Diff(show) => {
-            let (version, operations) = show.compute_diff(connection, session).await?;
-            let change = ChangeRequest { operations, expected_version: Some(version) };
+        ManifestCommand::Diff(arguments) => {
+            let show = ShowFile::read_file(&arguments.file)?;
+            let (version, operations) =
+                arguments.compute_diff(connection, session, show, None).await?;
+            let change = ChangeRequest {
+                operations,
+                expected_version: Some(version),
+                ..ChangeRequest::default()
+            };
             return output.print_result(&change, |change| format_operations(&change.operations));
         }
-        ManifestCommand::Apply { show, mut options } => {
-            let (version, operations) = show.compute_diff(connection, session).await?;
-            // The operations are valid only for the version with which the file was compared.
-            let expected_version = *options.expected_version.get_or_insert(version);
-            anyhow::ensure!(
-                expected_version == version,
-                "expected_version={expected_version} differs from the current version={version}"
-            );
-            if operations.is_empty() && !options.dry_run {
-                let response = ChangeResponse { version, ..ChangeResponse::default() };
-                return output.print_result(&ChangeReport { operations, response }, format_change);
-            }
-            (operations, options)
+        ManifestCommand::Apply { show, end_edits, options } => {
+            let report = apply_show_file(connection, session, show, end_edits, options).await?;
+            return output.print_result(&report, format_change);
         }
         ManifestCommand::Take { scene, options } => {
-            (vec![Operation::TakeScene { name: scene }], options)
+            (vec![Operation::TakeScene { name: scene }].into(), options)
         }
         ManifestCommand::Subscribe { subscriptions, priority, standby } => {
             let SubscriptionArguments { host, tracks, options } = subscriptions;
-            let subscribe =
-                |track| Operation::Subscribe { host: host.clone(), track, priority, standby };
-            (tracks.into_iter().map(subscribe).collect(), options)
+            let fingerprint = compute_fingerprint(&(
+                &host,
+                &tracks,
+                priority,
+                standby,
+                options.expected_version,
+            ))?;
+            let mut current = client.get_manifest(session).await?.subscriptions;
+            current.retain(|entry| fold_name(&entry.host) == fold_name(&host));
+            let subscribe = |track: String| {
+                let existing =
+                    current.iter().find(|entry| fold_name(&entry.track) == fold_name(&track));
+                let priority = priority.or(existing.map(|entry| entry.priority)).unwrap_or(0);
+                Operation::Subscribe { host: host.clone(), track, priority, standby }
+            };
+            let operations = tracks.into_iter().map(subscribe).collect();
+            (
+                ChangeRequest {
+                    operations,
+                    fingerprint: Some(fingerprint),
+                    ..ChangeRequest::default()
+                },
+                options,
+            )
         }
         ManifestCommand::Unsubscribe(SubscriptionArguments { host, tracks, options }) => {
             let unsubscribe = |track| Operation::Unsubscribe { host: host.clone(), track };
-            (tracks.into_iter().map(unsubscribe).collect(), options)
+            (Vec::from_iter(tracks.into_iter().map(unsubscribe)).into(), options)
         }
     };
-    output.print_result(
-        &submit_change(connection, session, operations, options).await?,
-        format_change,
-    )
+    let change = ChangeRequest { expected_version: options.expected_version, ..change };
+    let report = submit_change(connection, session, change, options.dry_run).await?;
+    output.print_result(&report, format_change)
+}
+
+/// Submits even an empty change, because the idempotency key may have an earlier result.
+async fn apply_show_file(
+    connection: &Connection,
+    session: &str,
+    arguments: ShowFileArguments,
+    end_edits: bool,
+    ChangeOptions { dry_run, mut expected_version }: ChangeOptions,
+) -> anyhow::Result<ChangeReport> {
+    let show = ShowFile::read_file(&arguments.file)?;
+    let DiffOptions { prune, leave_scene } = arguments.options;
+    let fingerprint =
+        Some(compute_fingerprint(&(&show, prune, leave_scene, end_edits, expected_version))?);
+    let (version, operations) =
+        arguments.compute_diff(connection, session, show, expected_version).await?;
+    // The operations are valid only for the version with which the file was compared.
+    if let Some(expected) = expected_version.filter(|expected| *expected > version) {
+        let detail =
+            format!("expected_version={expected} differs from the current version={version}");
+        return Err(ClientError::from(Problem::new(409, "version_conflict", detail)).into());
+    }
+    if !operations.is_empty() {
+        expected_version = Some(version);
+    }
+    let change =
+        ChangeRequest { operations, expected_version, keep_edits: !end_edits, fingerprint };
+    let report = submit_change(connection, session, change, dry_run).await?;
+    // Versions increase, so a change of this attempt would have a later one.
+    if !dry_run && report.response.version < version + u64::from(!report.operations.is_empty()) {
+        return Ok(ChangeReport { operations: Vec::new(), is_repeat: true, ..report });
+    }
+    Ok(report)
+}
+
+fn compute_fingerprint(arguments: &impl Serialize) -> anyhow::Result<String> {
+    Ok(hex::encode(Secret(serde_json::to_string(arguments)?).compute_hash().0))
 }
 
 impl ShowFileArguments {
-    /// Returns the manifest's version and the operations that make it match the file.
+    /// Returns the manifest's version and the operations that make it match `show`. There are none
+    /// if the version differs from `expected_version`.
     async fn compute_diff(
         &self,
         connection: &Connection,
         session: &str,
+        show: ShowFile,
+        expected_version: Option<u64>,
     ) -> anyhow::Result<(u64, Vec<Operation>)> {
-        let show = ShowFile::read_file(&self.file)?;
         let manifest = connection.client.get_manifest(session).await?;
         let version = manifest.version;
+        if expected_version.is_some_and(|expected| expected != version) {
+            return Ok((version, Vec::new()));
+        }
         let ShowDiff { operations, hosts_on_scene } =
             ShowFile::from(manifest).compute_diff(show, self.options)?;
         if !hosts_on_scene.is_empty() {
@@ -187,17 +255,26 @@ impl ShowFileArguments {
 async fn submit_change(
     connection: &Connection,
     session: &str,
-    operations: Vec<Operation>,
-    options: ChangeOptions,
+    change: ChangeRequest,
+    dry_run: bool,
 ) -> anyhow::Result<ChangeReport> {
-    let change = ChangeRequest { operations, expected_version: options.expected_version };
-    let result = if options.dry_run {
+    let result = if dry_run {
         connection.client.preview_change(session, &change).await
     } else {
         connection.client.submit_change(session, &change).await
     };
     match result {
-        Ok(response) => Ok(ChangeReport { operations: change.operations, response }),
+        Ok(ChangeResponse { session_ended: true, version, .. }) => bail!(
+            "nothing was saved: the idempotency key belongs to version={version} of an earlier \
+             session={session:?}, which has ended; use a new key"
+        ),
+        Ok(response) => {
+            Ok(ChangeReport { operations: change.operations, is_repeat: false, response })
+        }
+        Err(ClientError::Problem(problem)) if problem.code == "edits_in_force" => {
+            Err(anyhow::Error::new(ClientError::Problem(problem))
+                .context("nothing was saved; clear the edits or pass --end-edits"))
+        }
         Err(error @ ClientError::Problem(Problem { operation_index: Some(index), .. }))
             if index < change.operations.len() =>
         {

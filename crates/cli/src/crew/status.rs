@@ -1,16 +1,17 @@
 //! `trackmesh status`: hosts, links and the event feed.
 
+mod follow;
+
 use std::process::ExitCode;
 
 use clap::Args;
-use futures_util::StreamExt;
-use trackmesh_client::ClientError;
 use trackmesh_protocol::api::{
     EncoderStateView, EncoderView, HostState, HostStatusView, LinkView, PacketLossView,
     SessionEvent, SessionStatus,
 };
 use trackmesh_protocol::units::Bitrate;
 
+use self::follow::Follower;
 use super::connection::Connection;
 use super::edit::format_edit;
 use super::manifest::summarize_change;
@@ -31,29 +32,14 @@ pub async fn run_status_command(
     arguments: StatusArguments,
 ) -> anyhow::Result<ExitCode> {
     let session = connection.resolve_session().await?;
-    let status = connection.client.get_status(&session).await?;
-    connection.output.print_result(&status, |status| format_status(status, arguments.links))?;
     if arguments.follow {
-        follow_events(connection, &session).await?;
+        Follower { connection, session: &session, list_links: arguments.links }
+            .follow_session()
+            .await?;
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(ExitCode::SUCCESS)
-}
-
-/// Continues on another replica when the feed is interrupted.
-async fn follow_events(connection: &Connection, session: &str) -> anyhow::Result<()> {
-    loop {
-        let mut events = connection.client.watch_events(session).await?;
-        while let Some(event) = events.next().await {
-            let event = match event {
-                Err(ClientError::Http(_)) => break,
-                event => event?,
-            };
-            connection.output.print_result(&event, format_event)?;
-            if event == SessionEvent::SessionEnded {
-                return Ok(());
-            }
-        }
-    }
+    let status = connection.client.get_status(&session).await?;
+    connection.output.print_result(&status, |status| format_status(status, arguments.links))
 }
 
 fn format_status(status: &SessionStatus, list_links: bool) -> String {

@@ -90,6 +90,7 @@ async fn the_event_feed_reports_changes_hosts_and_edits_until_the_session_ends()
 #[tokio::test]
 async fn a_dry_run_covers_hosts_that_are_not_up() {
     let cluster = Cluster::start().await;
+    wait_until(async || cluster.run_text(&["status"]).matches("2/2").count() == 3).await;
     let preview_show = |uplink_line: &str| {
         let hosts = (0..4).map(|index| {
             let others = (0..4).filter(|other| *other != index);
@@ -139,4 +140,25 @@ async fn applying_a_file_keeps_the_live_scene_and_makes_one_host_private() {
         hosts[2]["incarnation"] == 2 && [0, 1, 2].map(count_links) == [1, 1, 0].map(Some)
     })
     .await;
+}
+
+#[tokio::test]
+async fn edit_show_exits_with_the_status_of_the_verdict() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["session", "uninvite", "host-02"]);
+    let mute = json!({"track": "host-02/voice", "operation": {"type": "mute"}});
+    let id = cluster.post_body("edits", mute).await.1["id"].to_string();
+    let output = cluster.build_command(&["edit", "show", &id]).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "refused");
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn subscribe_keeps_the_priority_unless_it_is_given() {
+    let cluster = Cluster::start().await;
+    for (option, expected) in [("--standby", 10), ("--priority=0", 0)] {
+        let result =
+            cluster.run_json(&["manifest", "subscribe", "host-01", "host-00/game", option]);
+        assert_eq!(result["operations"][0]["priority"], expected);
+    }
 }

@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 use serde_json::json;
-use trackmesh_protocol::limits::MAX_REQUEST_BYTES;
+use trackmesh_protocol::limits::{MAX_REQUEST_BYTES, MAX_SHOW_FILE_BYTES};
 
 use crate::fixture::{Cluster, EXAMPLE_SHOW, assert_contains, send_request};
 
@@ -88,10 +88,12 @@ async fn invalid_show_files_change_nothing() {
     let example = std::fs::read_to_string(EXAMPLE_SHOW).unwrap().replace("64 kbps", "96 kbps");
     let arguments = ["manifest", "apply", "invalid.toml", "--prune"];
     cluster.assert_command_fails(&arguments, "cannot read \"invalid.toml\"");
+    let file = std::fs::File::create(cluster.directory.path().join("invalid.toml")).unwrap();
+    file.set_len(MAX_SHOW_FILE_BYTES as u64 + 1).unwrap();
+    cluster.assert_command_fails(&arguments, "exceeds the limit");
     for (contents, expected_message) in [
         (Vec::new(), "is empty"),
         (b"[hosts.\x82\xb3]".to_vec(), "save it as UTF-8"),
-        (vec![b'#'; MAX_REQUEST_BYTES + 1], "exceeds the limit"),
         (example.replace("[hosts.host-00]", "[hosts.host-00").into(), "line 4"),
         (example.replace("3 Mbps", "3 MB/s").into(), "\"3 MB/s\""),
         (

@@ -6,6 +6,10 @@ use reqwest::Method;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
+use trackmesh_client::HostClient;
+use trackmesh_lab::cluster::reserve_port;
+use trackmesh_protocol::invitation::Invitation;
+use trackmesh_protocol::keys::Secret;
 use trackmesh_support::tls::create_http_client_builder;
 
 use crate::fixture::{Cluster, WAIT_TIMEOUT, assert_contains, send_request, wait_until};
@@ -69,6 +73,28 @@ async fn a_host_whose_log_is_not_read_carries_media_reports_dropped_lines_and_ex
     overflow_log().await;
     send_sigterm(process.id().unwrap());
     assert!(timeout(WAIT_TIMEOUT, process.wait()).await.unwrap().unwrap().success());
+}
+
+#[tokio::test]
+async fn the_trace_log_has_no_secret_in_text_or_in_hexadecimal() {
+    let cluster = Cluster::start().await;
+    let invitation: Invitation =
+        cluster.run_text(&["session", "invite", "host-00"]).parse().unwrap();
+    let (port, log_path) = (reserve_port().unwrap(), cluster.directory.path().join("trace.log"));
+    let mut command =
+        cluster.build_command(&["host", "--uplink-limit=25Mbps", "--listen=127.0.0.1:0"]);
+    command.arg(format!("--api-listen={}", port.address)).env("TRACKMESH_LOG", "trace");
+    command.env("TRACKMESH_INVITATION", invitation.to_string());
+    command.stderr(std::fs::File::create(&log_path).unwrap());
+    let mut process = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
+    let client =
+        HostClient::new(&format!("http://{}", port.address), Secret("unused".into())).unwrap();
+    wait_until(async || client.is_ready().await).await;
+    send_sigterm(process.id().unwrap());
+    timeout(WAIT_TIMEOUT, process.wait()).await.unwrap().unwrap();
+    let (log, secret) = (std::fs::read_to_string(log_path).unwrap(), &invitation.secret.0);
+    assert_contains(&log, "DEBUG");
+    assert!(!log.contains(secret) && !log.contains(&hex::encode(secret)));
 }
 
 fn send_sigterm(pid: u32) {

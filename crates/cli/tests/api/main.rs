@@ -1,14 +1,18 @@
 //! The HTTP APIs and the crew commands, against director and host processes.
 
 mod access;
+mod apply;
 mod crew_commands;
 mod fixture;
+mod follow;
 #[cfg(target_os = "linux")]
 mod host_access;
 mod invalid_input;
+mod large_snapshot;
 mod load;
 mod logging;
 mod media;
 mod memory;
 mod replicas;
+mod request_limits;
 mod stored_data;

@@ -1,41 +1,81 @@
 //! The rules for manifest changes that only the director applies.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::NameIndex;
-use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::operation::{Operation, validate_change_cost};
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::idempotency::Receipt;
 use super::{MemberStatus, Session};
 use crate::RulesVersion;
-use crate::command::{CommandError, MemberChange, MemberUpdate};
+use crate::command::{CommandError, CrewRequest, MemberChange, MemberUpdate};
 
-/// Bounds the time for which one change blocks the state machine. Admits storing and taking scenes
-/// of the greatest total size.
-const MAX_CHANGE_COST: usize = 250_000;
 /// 400 for each of the greatest number of hosts.
 const MAX_SUBSCRIPTIONS: usize = 100_000;
 const MAX_TEXT_BYTES: usize = 32 << 20;
 
+/// Shared by all states of a session, so that each name is folded once. No result depends on it.
+pub(super) type NameCache = Arc<Mutex<NameIndex>>;
+
 impl Session {
     pub(super) fn save_change(
         &mut self,
-        author: &str,
+        request: &CrewRequest,
         operations: &Arc<[Operation]>,
         expected_version: Option<u64>,
     ) -> Result<Receipt, CommandError> {
+        let (author, previous) = (&request.author, self.manifest.clone());
         if self.rules_version < RulesVersion::V2 {
             return self.change_manifest(author, operations, expected_version);
         }
-        let previous = self.manifest.clone();
-        let operations = prepare_operations(&previous, operations)?.into();
+        let is_current = expected_version.is_none_or(|version| version == previous.version);
+        if request.fingerprint.is_some() && operations.is_empty() && is_current {
+            self.saved_requests.record_request(self.updated_at, 0);
+            return Ok(Receipt::Change { version: previous.version });
+        }
+        let operations: Arc<[Operation]> = self.prepare_operations(operations)?.into();
+        if request.keep_edits {
+            self.validate_kept_edits(&operations)?;
+        }
         let receipt = self.change_manifest(author, &operations, expected_version)?;
         validate_growth(&previous, &self.manifest)?;
         self.expire_relinked_hosts(&previous);
         Ok(receipt)
+    }
+
+    /// Checks the cost of `operations`, and returns them with the spellings of the manifest.
+    pub(crate) fn prepare_operations(
+        &self,
+        operations: &[Operation],
+    ) -> Result<Vec<Operation>, CommandError> {
+        let mut names = self.name_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        names.set_manifest(&self.manifest);
+        let operations = names.resolve_operations(operations)?;
+        validate_change_cost(self.manifest.estimate_change_cost(&operations))?;
+        Ok(operations)
+    }
+
+    /// Fails if the prepared `operations` remove a track that has an uncleared edit.
+    pub(crate) fn validate_kept_edits(&self, operations: &[Operation]) -> Result<(), CommandError> {
+        let removed_names =
+            BTreeSet::from_iter(operations.iter().filter_map(|operation| match operation {
+                Operation::RemoveHost { host: name } | Operation::RemoveTrack { track: name } => {
+                    Some(name)
+                }
+                _ => None,
+            }));
+        let mut tracks = self.manifest.tracks.iter().filter(|(_, track)| {
+            removed_names.contains(&track.name)
+                || removed_names.contains(&self.manifest.hosts[&track.publisher].name)
+        });
+        match tracks.find(|(id, _)| self.edits.has_uncleared_edits(self.updated_at, **id, 1)) {
+            Some((_, track)) => Err(CommandError::EditsInForce(track.name.clone())),
+            None => Ok(()),
+        }
     }
 
     /// Returns the stored spelling of `name`, where the rules accept other spellings.
@@ -59,22 +99,6 @@ impl Session {
             }
         }
     }
-}
-
-/// Checks the cost of `operations`, and returns them with the spellings of `manifest`.
-pub(crate) fn prepare_operations(
-    manifest: &Manifest,
-    operations: &[Operation],
-) -> Result<Vec<Operation>, CommandError> {
-    let operations = NameIndex::from(manifest).resolve_operations(operations)?;
-    let cost = manifest.estimate_change_cost(&operations);
-    if cost > MAX_CHANGE_COST {
-        let reason = format!(
-            "exceeds {MAX_CHANGE_COST}, with each scene counted by its entries; split the change"
-        );
-        return Err(InvalidValue::new("operations.cost", cost, reason).into());
-    }
-    Ok(operations)
 }
 
 /// A manifest that release 0.1.3 saved above a limit may still change, unless it grows.

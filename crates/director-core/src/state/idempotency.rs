@@ -8,20 +8,20 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
-use trackmesh_protocol::validation::validate_range;
 
-use super::{DirectorState, Outcome, Session};
+use super::{DirectorState, Outcome, Session, SessionId};
 use crate::RulesVersion;
 use crate::command::{Action, Command, CommandError, CommandResult, CrewRequest, Response};
+use crate::request_bounds::validate_key_length;
 
-const MAX_KEY_BYTES: usize = 256;
 /// The newest keys of a session, which are retained at any age.
 const MIN_RETAINED_KEYS: usize = 1024;
 /// Five minutes of requests at the rate limit of a session.
 const MAX_RETAINED_KEYS: usize = 60_000;
 const KEY_RETENTION_US: u64 = 15 * 60 * 1_000_000;
-const MAX_DETACHED_TABLES: usize = 1024;
+const V2_MAX_DETACHED_TABLES: usize = 1024;
 
 /// The first 128 bits of a SHA-256 hash.
 type Digest = [u64; 2];
@@ -29,8 +29,14 @@ type Digest = [u64; 2];
 /// What a successful request created.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Receipt {
-    Change { version: u64 },
+    Change {
+        version: u64,
+    },
     Edit(EditId),
+    /// An invitation was created or revoked.
+    Invitation {
+        nonce: [u64; 2],
+    },
 }
 
 /// An idempotency key and the request that carries it.
@@ -42,9 +48,19 @@ pub(super) struct RequestKey<'a> {
 
 impl<'a> RequestKey<'a> {
     pub fn new(text: &'a str, body: &impl Serialize) -> Result<Self, CommandError> {
-        validate_range("idempotency_key.length", text.len(), 1..=MAX_KEY_BYTES)?;
+        validate_key_length(text)?;
         let key_digest = compute_digest(text.as_bytes());
         Ok(Self { text, key_digest, body_digest: compute_digest(&encode_wire(body)) })
+    }
+
+    /// Returns a key that conflicts only with keys of the same `scope`.
+    fn derive_key(&self, scope: &impl Serialize) -> Self {
+        Self { key_digest: compute_digest(&encode_wire(&(scope, self.key_digest))), ..*self }
+    }
+
+    /// Another request may use the key again, because it is meant for another session.
+    fn derive_missing_session_key(&self, session: &str) -> Self {
+        self.derive_key(&(fold_name(session), self.body_digest))
     }
 }
 
@@ -102,15 +118,22 @@ impl<R: Copy> IdempotencyTable<R> {
     }
 }
 
-/// The keys of sessions that have ended or did not exist, by session name, oldest first. They keep
-/// a delayed attempt from being applied to a later session of that name.
+/// The keys of sessions that have ended, by session name, oldest first. They keep a delayed attempt
+/// from being applied to a later session of that name. `RulesVersion::V2` also adds a table for
+/// each request to a session that does not exist.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DetachedKeys(Vector<(SessionTimestamp, Digest, Arc<IdempotencyTable>)>);
 
 impl DetachedKeys {
-    pub fn insert_table(&mut self, now: SessionTimestamp, session: &str, table: IdempotencyTable) {
+    fn insert_table(
+        &mut self,
+        now: SessionTimestamp,
+        session: &str,
+        table: IdempotencyTable,
+        max_table_count: usize,
+    ) {
         self.0.push_back((now, compute_digest(session.as_bytes()), table.into()));
-        while self.0.len() > MAX_DETACHED_TABLES || is_expired(self.0[0].0, now) {
+        while self.0.len() > max_table_count || is_expired(self.0[0].0, now) {
             self.0.pop_front();
         }
     }
@@ -131,6 +154,39 @@ impl DetachedKeys {
 }
 
 impl DirectorState {
+    /// Retains the keys of a session that ends.
+    pub(super) fn detach_keys(&mut self, rules_version: RulesVersion, id: SessionId) {
+        let (now, session) = (self.clock_floor, &self.sessions[&id]);
+        let table = session.idempotency.clone();
+        if rules_version == RulesVersion::V2 {
+            self.detached_keys.insert_table(now, &session.name, table, V2_MAX_DETACHED_TABLES);
+        } else if rules_version >= RulesVersion::V3 && !table.insertion_order.is_empty() {
+            self.detached_keys.insert_table(
+                now,
+                &fold_name(&session.name),
+                table,
+                MAX_RETAINED_KEYS,
+            );
+        }
+    }
+
+    /// Returns the result that `key` had before the current session of that name was created.
+    fn find_detached_result(
+        &self,
+        rules_version: RulesVersion,
+        session: &str,
+        key: &RequestKey,
+    ) -> Option<Result<Receipt, CommandError>> {
+        let find_result = |name: &str| self.detached_keys.find_result(self.clock_floor, name, key);
+        match rules_version {
+            RulesVersion::V1 => None,
+            RulesVersion::V2 => find_result(session),
+            _ => find_result(session).or_else(|| find_result(&fold_name(session))).or_else(|| {
+                self.missing_session_keys.find_result(&key.derive_missing_session_key(session))
+            }),
+        }
+    }
+
     /// Applies `action` unless `key` has a result.
     pub(super) fn apply_action_once(
         &mut self,
@@ -139,14 +195,49 @@ impl DirectorState {
         nonce: [u64; 2],
         action: &Action,
     ) -> Outcome {
-        if let Some(result) = self.idempotency.find_result(key) {
-            return Ok((Response::AppliedOnce { nonce: result? }, None));
+        let key_owner = match action {
+            Action::CreateInvitation { session, .. } | Action::RevokeInvitation { session, .. } => {
+                Some(session).filter(|_| command.rules_version >= RulesVersion::V3)
+            }
+            _ => None,
+        };
+        // Earlier rules stored the keys of all invitations in this table.
+        match self.idempotency.find_result(key) {
+            Some(Err(CommandError::IdempotencyConflict(_))) if key_owner.is_some() => {}
+            Some(result) => return Ok((Response::AppliedOnce { nonce: result? }, None)),
+            None => {}
         }
         let command = Command { token_hash: None, action: action.clone(), ..*command };
+        if let Some(session) = key_owner {
+            return self.apply_invitation_once(
+                &command,
+                session,
+                &key.derive_key(&"invitation"),
+                nonce,
+            );
+        }
         let outcome = self.apply_action(self.clock_floor, &command);
         if outcome.is_ok() || command.rules_version >= RulesVersion::V2 {
             self.idempotency.insert_result(self.clock_floor, key, outcome.clone().map(|_| nonce));
         }
+        Ok((Response::AppliedOnce { nonce }, outcome?.1))
+    }
+
+    fn apply_invitation_once(
+        &mut self,
+        command: &Command,
+        session: &str,
+        key: &RequestKey,
+        nonce: [u64; 2],
+    ) -> Outcome {
+        let stored_result = (self.find_detached_result(command.rules_version, session, key))
+            .or_else(|| self.find_session(session)?.idempotency.find_result(key));
+        if let Some(result) = stored_result {
+            return Ok((build_response(None, result?)?, None));
+        }
+        let outcome = self.apply_action(self.clock_floor, command);
+        let result = outcome.clone().map(|_| Receipt::Invitation { nonce });
+        self.store_result(command.rules_version, session, key, result);
         Ok((Response::AppliedOnce { nonce }, outcome?.1))
     }
 
@@ -165,17 +256,18 @@ impl DirectorState {
                 build_response(Some(session), receipt)
             });
         };
-        let key = &RequestKey::new(key, body)?;
-        let stores_refusals = command.rules_version >= RulesVersion::V2;
-        if stores_refusals
-            && let Some(result) = self.detached_keys.find_result(now, &request.session, key)
-        {
+        let key = &match &request.fingerprint {
+            Some(fingerprint) => RequestKey::new(key, fingerprint)?,
+            None => RequestKey::new(key, body)?,
+        };
+        let rules_version = command.rules_version;
+        if let Some(result) = self.find_detached_result(rules_version, &request.session, key) {
             return Ok((build_response(None, result?)?, None));
         }
         let session = self.find_session(&request.session);
         let stored_result = session.and_then(|session| session.idempotency.find_result(key));
-        let stores_refusal = stores_refusals && stored_result.is_none();
-        let outcome = id.and_then(|id| {
+        let stores_refusal = rules_version >= RulesVersion::V2 && stored_result.is_none();
+        let mut outcome = id.and_then(|id| {
             self.update_session(command, id, |session| {
                 let receipt = stored_result.unwrap_or_else(|| {
                     let receipt = apply(session)?;
@@ -185,22 +277,38 @@ impl DirectorState {
                 build_response(Some(session), receipt)
             })
         });
+        if rules_version >= RulesVersion::V3 {
+            outcome = outcome.map_err(CommandError::truncate_texts);
+        }
         if stores_refusal && let Err(error) = &outcome {
-            self.store_refusal(&request.session, key, error.clone());
+            self.store_result(rules_version, &request.session, key, Err(error.clone()));
+            if let Some(id) = self.session_ids.get(request.session.as_str()) {
+                Arc::make_mut(&mut self.sessions[id]).saved_requests.record_request(now, 0);
+            }
         }
         outcome
     }
 
-    fn store_refusal(&mut self, session: &str, key: &RequestKey, error: CommandError) {
+    fn store_result(
+        &mut self,
+        rules_version: RulesVersion,
+        session: &str,
+        key: &RequestKey,
+        result: Result<Receipt, CommandError>,
+    ) {
         let now = self.clock_floor;
         if let Some(id) = self.session_ids.get(session) {
-            let session = Arc::make_mut(&mut self.sessions[id]);
-            session.idempotency.insert_result(now, key, Err(error));
-            session.saved_requests.record_request(now, 0);
+            Arc::make_mut(&mut self.sessions[id]).idempotency.insert_result(now, key, result);
+        } else if rules_version >= RulesVersion::V3 {
+            self.missing_session_keys.insert_result(
+                now,
+                &key.derive_missing_session_key(session),
+                result,
+            );
         } else {
             let mut table = IdempotencyTable::default();
-            table.insert_result(now, key, Err(error));
-            self.detached_keys.insert_table(now, session, table);
+            table.insert_result(now, key, result);
+            self.detached_keys.insert_table(now, session, table, V2_MAX_DETACHED_TABLES);
         }
     }
 }
@@ -208,6 +316,10 @@ impl DirectorState {
 /// `session` is `None` if it has ended.
 fn build_response(session: Option<&Session>, receipt: Receipt) -> CommandResult {
     match receipt {
+        Receipt::Invitation { nonce } => Ok(Response::AppliedOnce { nonce }),
+        Receipt::Change { version } if session.is_none() => {
+            Ok(Response::ChangedEndedSession { version })
+        }
         Receipt::Change { version } => Ok(Response::Changed { version }),
         Receipt::Edit(id) => session
             .and_then(|session| {

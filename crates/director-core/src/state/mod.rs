@@ -8,6 +8,7 @@ mod changes;
 mod credential_merge;
 mod edit_store;
 mod edits;
+mod ended_sessions;
 mod epoch;
 mod fences;
 mod idempotency;
@@ -33,8 +34,9 @@ use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{validate_name, validate_range};
 
 pub use self::bounded_log::BoundedLog;
-pub(crate) use self::changes::{prepare_operations, validate_growth};
+pub(crate) use self::changes::validate_growth;
 pub use self::edit_store::{EditRecord, EditStore};
+pub use self::ended_sessions::EndedSession;
 use self::idempotency::RequestKey;
 pub use self::membership::{Member, MemberStatus, Uplink};
 pub use self::packed_operations::PackedOperations;
@@ -61,6 +63,9 @@ pub struct DirectorState {
     idempotency: idempotency::IdempotencyTable<[u64; 2]>,
     #[serde(default)]
     detached_keys: idempotency::DetachedKeys,
+    /// The refusals of requests for sessions that did not exist.
+    #[serde(default)]
+    missing_session_keys: idempotency::IdempotencyTable,
     clock_floor: SessionTimestamp,
     #[serde(default)]
     signer: CheckpointSigner,
@@ -150,7 +155,7 @@ impl DirectorState {
             }
             Action::ChangeManifest { request, operations, expected_version } => self
                 .apply_request_once(command, request, &(operations, expected_version), |session| {
-                    session.save_change(&request.author, operations, *expected_version)
+                    session.save_change(request, operations, *expected_version)
                 }),
             Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us } => {
                 self.apply_request_once(command, request, &(track, target, operation), |session| {
@@ -257,10 +262,8 @@ impl DirectorState {
 
     fn end_session(&mut self, command: &Command, name: &str) -> Outcome {
         let id = self.resolve_session(name)?;
-        if command.rules_version >= RulesVersion::V2 {
-            let table = self.sessions[&id].idempotency.clone();
-            self.detached_keys.insert_table(self.clock_floor, name, table);
-        }
+        self.detach_keys(command.rules_version, id);
+        self.record_ended_session(id);
         self.session_ids.remove(name);
         self.sessions.remove(&id);
         self.remove_tokens(|token| token.role.get_session() == Some(name));

@@ -52,13 +52,17 @@ fn a_delayed_attempt_does_not_change_a_later_session_of_the_same_name() {
     let mut replica = Replica::new(0);
     let add_host =
         |key, host| create_change(Some(key), None, json!([{"op": "add_host", "host": host}]));
-    let saved = replica.apply_action(add_host("saved", "aoi"));
+    let version = 1;
+    assert_eq!(replica.apply_action(add_host("saved", "aoi")), Ok(Response::Changed { version }));
     replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
     let refused = replica.apply_action(add_host("refused", "ren"));
     assert_eq!(refused, Err(CommandError::not_found("session", SESSION_NAME)));
     replica.apply_action(create_session_action(SESSION_NAME)).unwrap();
 
-    assert_eq!(replica.apply_action(add_host("saved", "aoi")), saved);
+    assert_eq!(
+        replica.apply_action(add_host("saved", "aoi")),
+        Ok(Response::ChangedEndedSession { version })
+    );
     assert_eq!(replica.apply_action(add_host("refused", "ren")), refused);
     assert_eq!(replica.state.find_session(SESSION_NAME).unwrap().manifest.version, 0);
     assert_eq!(
@@ -173,4 +177,87 @@ fn a_blank_is_exempt_from_the_rate_limit_in_any_spelling_of_its_track() {
         json!([{"op": "add_track", "track": "h0/ガ", "kind": "video", "bitrate_bps": 1000}]);
     replica.change_manifest(operations);
     assert!(replica.get_session().is_exempt_edit("h0/カ\u{3099}", &EditOperation::Blank));
+}
+
+#[test]
+fn requests_for_other_sessions_evict_no_key_of_an_ended_session() {
+    let mut replica = Replica::new(0);
+    let create_request = |session: &str, key: &str| {
+        let mut action = create_change(Some(key), None, json!([{"op": "add_host", "host": "aoi"}]));
+        let Action::ChangeManifest { request, .. } = &mut action else { unreachable!() };
+        request.session = session.into();
+        action
+    };
+    replica.apply_action(create_request(SESSION_NAME, "first")).unwrap();
+    replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+    replica.apply_action(create_session_action(SESSION_NAME)).unwrap();
+    for key in (0..1100).map(|index| index.to_string()) {
+        replica.apply_action(create_request("missing", &key)).unwrap_err();
+        replica.apply_action(create_session_action(&key)).unwrap();
+        replica.apply_action(create_request(&key, &key)).unwrap();
+        replica.apply_action(Action::EndSession { session: key }).unwrap();
+    }
+    replica.apply_action(create_request(SESSION_NAME, "first")).unwrap();
+    assert_eq!(replica.state.find_session(SESSION_NAME).unwrap().manifest.version, 0);
+    replica.apply_action(create_session_action("missing")).unwrap();
+    replica.apply_action(create_request("missing", "0")).unwrap_err();
+}
+
+#[test]
+fn keys_of_invitations_belong_to_their_session() {
+    let mut replica = Replica::new(1);
+    let add_key = |caller: u8, action| Action::ApplyOnce {
+        idempotency_key: "key".into(),
+        request_hash: SecretHash([caller; 32]),
+        nonce: [0; 2],
+        action: Box::new(action),
+    };
+    let revoke =
+        |session: &str| Action::RevokeInvitation { session: session.into(), host: "h0".into() };
+    replica.apply_action(add_key(0, revoke(SESSION_NAME))).unwrap();
+    replica.apply_action(add_key(1, create_session_action("other"))).unwrap();
+    assert_eq!(
+        replica.apply_action(add_key(2, revoke("other"))),
+        Err(CommandError::not_found("host", "h0"))
+    );
+    let add_host = json!([{"op": "add_host", "host": "aoi"}]);
+    replica.apply_action(create_change(Some("key"), None, add_host)).unwrap();
+
+    replica.invite_host(0);
+    replica.apply_action(add_key(0, revoke(SESSION_NAME))).unwrap();
+    assert_eq!(replica.get_session().invitations.len(), 1);
+    assert_eq!(
+        replica.apply_action(add_key(3, revoke(SESSION_NAME))),
+        Err(CommandError::IdempotencyConflict("key".into()))
+    );
+}
+
+#[test]
+fn a_stored_refusal_is_small_whatever_the_request() {
+    let mut replica = Replica::new(0);
+    let initial_bytes = encode_stored(&replica.state).len();
+    let hosts = json!({"\x7f".repeat(100_000): {"layout": {"slots": [{"name": "\u{200b}"}]}}});
+    let operations = json!([{"op": "set_scene", "name": "a", "scene": {"hosts": hosts}}]);
+    let action = create_change(Some("key"), None, operations);
+    let error = replica.apply_action(action.clone()).unwrap_err();
+    assert!(encode_stored(&replica.state).len() < initial_bytes + 1024);
+    assert_eq!(replica.apply_action(action), Err(error));
+}
+
+#[test]
+fn invitations_have_their_own_rate_limit() {
+    let (replica, mut limiter) = (Replica::new(2), crate::RateLimiter::default());
+    let mut admit_action = |action| limiter.admit_action(replica.timestamp, &replica.state, action);
+    let revocation = Action::ApplyOnce {
+        idempotency_key: "key".into(),
+        request_hash: SecretHash([0; 32]),
+        nonce: [0; 2],
+        action: Box::new(Action::RevokeInvitation {
+            session: SESSION_NAME.into(),
+            host: "h0".into(),
+        }),
+    };
+    let change = create_change(None, None, create_subscribe_operations());
+    assert_eq!((0..3000).filter(|_| admit_action(&revocation).is_ok()).count(), 2000);
+    assert_eq!(admit_action(&change), Ok(()));
 }

@@ -12,6 +12,8 @@ use trackmesh_protocol::plan::{Plan, PlanDelta};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::changes::NameCache;
+use super::ended_sessions::EndObservers;
 use super::epoch::RecoveryState;
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
@@ -87,6 +89,10 @@ pub struct Session {
     /// Not stored: only admission reads it, never a command.
     #[serde(skip)]
     pub(crate) saved_requests: RequestLimit,
+    #[serde(skip)]
+    pub(super) name_cache: NameCache,
+    #[serde(skip)]
+    pub(super) end_observers: EndObservers,
 }
 
 /// One saved change.
@@ -175,7 +181,9 @@ impl Session {
         operations: &Arc<[Operation]>,
         expected_version: Option<u64>,
     ) -> Result<Receipt, CommandError> {
-        let manifest = Arc::new(self.derive_manifest(operations, expected_version)?);
+        let mut manifest = self.derive_manifest(operations, expected_version)?;
+        manifest.hosts_on_scene.take_if(|_| self.rules_version < RulesVersion::V3);
+        let manifest = Arc::new(manifest);
         let (previous_version, version) = (self.manifest.version, manifest.version);
         let cost = self.manifest.estimate_change_cost(operations);
         self.saved_requests.record_request(self.updated_at, cost);

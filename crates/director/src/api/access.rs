@@ -9,6 +9,7 @@ use trackmesh_director_core::{CommandError, CrewToken, DirectorState, Role, Sess
 use trackmesh_protocol::api::{Problem, TokenRole};
 use trackmesh_protocol::http::{ApiPath, get_bearer_token};
 use trackmesh_protocol::keys::{Secret, SecretHash};
+use trackmesh_protocol::name::{find_spelling, validate_spelling_length};
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -48,13 +49,14 @@ impl FromRequestParts<ApiState> for Caller {
         // The local state may lack a revocation. That is harmless for a write, whose token the
         // state machine checks again.
         let find_token = |state: &DirectorState| state.find_token(&hash).cloned();
-        let local_token = api.consensus.read_local(find_token).filter(|_| !parts.method.is_safe());
-        let is_state_current = local_token.is_none();
+        let local_token = api.consensus.read_local(find_token);
+        let is_state_current = local_token.is_none() || parts.method.is_safe();
         let token = match local_token {
-            Some(token) => token,
-            None => (api.consensus.read_linearizable(find_token).await?)
-                .ok_or_else(|| convert_error(CommandError::UnknownToken))?,
+            None => find_token(&api.driver.read_for_unknown_credential().await?),
+            Some(_) if is_state_current => api.consensus.read_linearizable(find_token).await?,
+            token => token,
         };
+        let token = token.ok_or_else(|| convert_error(CommandError::UnknownToken))?;
         Ok(Self { token, secret, stored_hash: Some(hash), is_state_current })
     }
 }
@@ -74,9 +76,17 @@ impl Caller {
         self.token.role.get_session().is_none_or(|own_session| own_session == session)
     }
 
-    /// Checks the local state, for responses that outlast their authentication.
-    pub fn is_revoked(&self, api: &ApiState) -> bool {
-        api.consensus.read_local(|state| state.check_token(self.stored_hash).is_err())
+    /// Returns the stored spelling of a session that the caller may access, or else `name`.
+    pub async fn spell_session(&self, api: &ApiState, name: &str) -> Result<String, Problem> {
+        validate_spelling_length("session", name).map_err(convert_error)?;
+        if api.consensus.read_local(|state| state.find_session(name).is_some()) {
+            return Ok(name.to_owned());
+        }
+        if let Some(own_session) = self.token.role.get_session() {
+            return Ok(find_spelling(name, [own_session]).to_owned());
+        }
+        let state = self.read_state(api).await?;
+        Ok(find_spelling(name, state.list_sessions().map(|session| &*session.name)).to_owned())
     }
 
     /// Returns a state that includes every write acknowledged before the request.
@@ -128,6 +138,7 @@ impl FromRequestParts<ApiState> for SessionAccess {
     async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(parts, api).await?;
         let ApiPath(SessionPath { session }) = ApiPath::from_request_parts(parts, api).await?;
+        let session = caller.spell_session(api, &session).await?;
         if !caller.may_access(&session) {
             let detail =
                 format!("token={:?} has no access to session={session:?}", caller.token.name);

@@ -4,7 +4,7 @@
 //! last with the current one, so a slow reader costs constant memory and delays nobody.
 
 use std::iter;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -12,8 +12,9 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
 use tokio::sync::watch;
-use trackmesh_director_core::{Role, Session};
-use trackmesh_protocol::api::{Problem, SessionEvent};
+use trackmesh_director_core::{DirectorState, EndedSession, Role, Session};
+use trackmesh_protocol::api::{FEED_KEEPALIVE_INTERVAL, Problem, SessionEvent};
+use trackmesh_protocol::keys::SecretHash;
 use trackmesh_support::Permit;
 
 use super::ApiState;
@@ -39,6 +40,7 @@ struct EventFeed {
     updates: watch::Receiver<Option<Arc<Session>>>,
     /// `None` once the end of the session has been reported.
     reported: Option<Arc<Session>>,
+    ended: Arc<OnceLock<EndedSession>>,
 }
 
 /// Streams server-sent events until the session ends or the token is revoked.
@@ -53,13 +55,20 @@ pub(super) async fn watch_events(
     let first_event = create_synchronized_event(&session);
     let mut updates = api.driver.watch_session(session.id);
     updates.mark_changed();
-    let feed = EventFeed { _permit, api, caller: access.caller, updates, reported: Some(session) };
+    let feed = EventFeed {
+        _permit,
+        api,
+        caller: access.caller,
+        updates,
+        ended: session.observe_end(),
+        reported: Some(session),
+    };
     let batches = stream::unfold(feed, |mut feed| async move {
         Some((stream::iter(feed.wait_for_events().await?), feed))
     });
     let events = stream::iter([first_event]).chain(batches.flatten());
     Ok(Sse::new(events.map(|event| Event::default().json_data(event)))
-        .keep_alive(KeepAlive::default()))
+        .keep_alive(KeepAlive::new().interval(FEED_KEEPALIVE_INTERVAL)))
 }
 
 fn acquire_feed_permit(api: &ApiState, caller: &Caller) -> Result<Permit<[u8; 32]>, Problem> {
@@ -78,22 +87,33 @@ impl EventFeed {
     /// Returns `None` at the end of the feed.
     async fn wait_for_events(&mut self) -> Option<Events> {
         let previous = self.reported.take()?;
-        tokio::select! {
-            result = self.updates.changed() => result.ok()?,
-            () = wait_for_interruption(&self.api, &self.caller) => return None,
-        }
-        self.reported = self.updates.borrow_and_update().clone();
-        let is_revoked = self.caller.is_revoked(&self.api);
-        // The end of a session also revokes its tokens, and may be applied before `updates` has it.
-        if self.api.consensus.read_local(|state| state.get_session(previous.id).is_none()) {
-            self.reported = None;
-        }
-        match &self.reported {
-            None => Some(Box::new(iter::once(SessionEvent::SessionEnded))),
-            Some(_) if is_revoked => None,
-            Some(current) => Some(list_events(&previous, current)),
-        }
+        let is_interrupted = tokio::select! {
+            result = self.updates.changed() => result.is_err(),
+            () = wait_for_interruption(&self.api, &self.caller) => true,
+        };
+        let state = self.api.consensus.read_local(DirectorState::clone);
+        self.reported = state.get_session(previous.id).cloned();
+        let Some(current) = &self.reported else {
+            return list_last_events(&previous, self.ended.get(), self.caller.stored_hash);
+        };
+        self.ended = current.observe_end();
+        state.check_token(self.caller.stored_hash).ok()?;
+        (!is_interrupted).then(|| list_events(&previous, current))
     }
+}
+
+/// Returns `None` if the token was revoked before the session ended.
+fn list_last_events(
+    previous: &Session,
+    ended: Option<&EndedSession>,
+    token_hash: Option<SecretHash>,
+) -> Option<Events> {
+    let events = match ended {
+        Some(ended) if ended.has_token(token_hash) => list_events(previous, &ended.session),
+        Some(_) => return None,
+        None => Box::new(iter::once(create_synchronized_event(previous))),
+    };
+    Some(Box::new(events.chain([SessionEvent::SessionEnded])))
 }
 
 /// Completes when the token is revoked, or when the replica has no leader, so that the reader
@@ -165,7 +185,7 @@ mod tests {
             request: CrewRequest {
                 session: "show".into(),
                 author: "crew".into(),
-                idempotency_key: None,
+                ..CrewRequest::default()
             },
             operations: Arc::new([Operation::AddHost {
                 host: host.into(),
@@ -178,6 +198,23 @@ mod tests {
 
     fn start_group(state: &mut DirectorState) -> Arc<Session> {
         apply_action(state, 1, Action::StartGroup { start_id: 1, signer: Default::default() })
+    }
+
+    #[test]
+    fn unreported_changes_precede_the_end_of_the_session() {
+        let mut state = DirectorState::default();
+        let previous =
+            apply_action(&mut state, 0, Action::CreateSession { session: "show".into() });
+        apply_action(&mut state, 0, create_change("aoi"));
+        let ended = previous.observe_end();
+        let end = Command::new(SessionTimestamp(0), Action::EndSession { session: "show".into() });
+        state.apply_command(&end).0.unwrap();
+        let events = Vec::from_iter(list_last_events(&previous, ended.get(), None).unwrap());
+        assert!(
+            matches!(events[..], [SessionEvent::ManifestChanged(_), SessionEvent::SessionEnded]),
+            "events={events:?}"
+        );
+        assert!(list_last_events(&previous, ended.get(), Some(SecretHash([0; 32]))).is_none());
     }
 
     #[test]

@@ -42,6 +42,7 @@ impl IdempotencyKey {
             session: access.session,
             author: access.caller.token.name,
             idempotency_key: self.0,
+            ..CrewRequest::default()
         }
     }
 
@@ -52,7 +53,19 @@ impl IdempotencyKey {
         caller: &Caller,
         action: Action,
     ) -> Result<(), Problem> {
-        self.issue_secret(api, caller, &action, |_| action.clone()).await.map(drop)
+        self.submit_spelled_action(api, caller, &action, action.clone()).await
+    }
+
+    /// Commits `action`, which is `request` with stored spellings. Those may differ between
+    /// attempts, so the key is bound to `request`.
+    pub async fn submit_spelled_action(
+        self,
+        api: &ApiState,
+        caller: &Caller,
+        request: &Action,
+        action: Action,
+    ) -> Result<(), Problem> {
+        self.issue_secret(api, caller, request, |_| action).await.map(drop)
     }
 
     /// Commits the action that `build_action` builds around a new secret, and returns the secret.

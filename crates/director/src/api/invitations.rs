@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use trackmesh_director_core::Action;
 use trackmesh_protocol::api::{InvitationRequest, InvitationResponse, Problem};
-use trackmesh_protocol::http::{ApiJson, ApiPath};
+use trackmesh_protocol::http::{ApiJson, ApiPath, NoBody};
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -60,9 +60,11 @@ pub(super) async fn create_invitation(
 pub(super) async fn revoke_invitation(
     State(api): State<ApiState>,
     CrewAccess(access): CrewAccess,
-    ApiPath((session, host)): ApiPath<(String, String)>,
+    ApiPath((_, host)): ApiPath<(String, String)>,
     key: IdempotencyKey,
+    _: NoBody,
 ) -> Result<StatusCode, Problem> {
+    let session = access.session;
     key.submit_action(&api, &access.caller, Action::RevokeInvitation { session, host }).await?;
     Ok(StatusCode::NO_CONTENT)
 }

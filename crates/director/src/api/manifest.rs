@@ -4,12 +4,12 @@ use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request, State};
 use serde::Deserialize;
-use trackmesh_director_core::{Action, ChangeRecord, Preview, Response};
+use trackmesh_director_core::{Action, ChangeRecord, CrewRequest, Preview, Response};
 use trackmesh_protocol::api::{
     ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
 };
-use trackmesh_protocol::http::{ApiBody, ApiPath, ApiQuery, discard_body};
-use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::http::{ApiBody, ApiPath, ApiQuery, NoBody, discard_body};
+use trackmesh_protocol::operation::{Operation, validate_operation_sizes, validate_total_size};
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -17,11 +17,8 @@ use super::access::{CrewAccess, SessionAccess, SessionPath};
 use super::idempotency::IdempotencyKey;
 use super::plan::describe_plan;
 use super::problem::convert_error;
-use crate::consensus::ConsensusError;
 
 const DEFAULT_HISTORY_LIMIT: usize = 100;
-/// Parsing a larger body on a worker thread would delay the tasks that are queued there.
-const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
 
 /// Unknown parameters are refused, so that a misspelled `dry_run` does not save the change.
 #[derive(Default, Deserialize, IntoParams)]
@@ -69,15 +66,14 @@ pub(super) async fn submit_change(
         return Err(convert_error(error));
     }
     let body = ApiBody::from_request(request, &()).await?;
-    process_change(&api, access, query, key, body.0.len(), parse_change(body)).await
+    process_change(&api, access, query, key, body.0.len(), body.parse_json(validate_change)).await
 }
 
-async fn parse_change(body: ApiBody) -> Result<ChangeRequest, Problem> {
-    if body.0.len() <= MAX_INLINE_PARSE_BYTES {
-        return body.parse_json();
-    }
-    let result = tokio::task::spawn_blocking(|| body.parse_json()).await;
-    result.map_err(ConsensusError::from_rejection)?
+/// Refuses, before the log, what would take the replicas too much time or memory to refuse.
+fn validate_change(change: ChangeRequest) -> Result<ChangeRequest, Problem> {
+    validate_operation_sizes(&change.operations).map_err(convert_error)?;
+    validate_total_size(&change.operations).map_err(convert_error)?;
+    Ok(change)
 }
 
 /// Parses the change only once it is admitted, so that a refusal takes little CPU time.
@@ -97,13 +93,20 @@ async fn process_change(
     }
     let token_hash = access.caller.stored_hash;
     let action = Action::ChangeManifest {
-        request: key.into_crew_request(access),
+        request: CrewRequest {
+            fingerprint: change.fingerprint,
+            keep_edits: change.keep_edits,
+            ..key.into_crew_request(access)
+        },
         operations: change.operations.into(),
         expected_version: change.expected_version,
     };
     match api.driver.submit_with_token(action, token_hash).await? {
         Response::Changed { version } => {
             Ok(Json(ChangeResponse { version, ..ChangeResponse::default() }))
+        }
+        Response::ChangedEndedSession { version } => {
+            Ok(Json(ChangeResponse { version, session_ended: true, ..ChangeResponse::default() }))
         }
         response => unreachable!("ChangeManifest returned response={response:?}"),
     }
@@ -119,6 +122,7 @@ pub(super) async fn take_scene(
     ApiPath((_, name)): ApiPath<(String, String)>,
     ApiQuery(query): ApiQuery<ChangeQuery>,
     key: IdempotencyKey,
+    _: NoBody,
 ) -> Result<Json<ChangeResponse>, Problem> {
     let change = ChangeRequest::from(vec![Operation::TakeScene { name }]);
     process_change(&api, access, query, key, 0, async { Ok(change) }).await
@@ -150,10 +154,16 @@ async fn preview_change(
     let session = access.read_session(api).await?;
     let version = session.manifest.version;
     let Preview { manifest, plan, assumed_uplinks } =
-        api.driver.preview_change(session, change.operations, change.expected_version).await?;
+        api.driver.preview_change(session, change).await?;
     let plan = describe_plan(&manifest, &plan);
     let fits = plan.degradations.shed.is_empty() && plan.degradations.downgraded.is_empty();
-    Ok(ChangeResponse { version, fits: Some(fits), plan: Some(plan), assumed_uplinks })
+    Ok(ChangeResponse {
+        version,
+        fits: Some(fits),
+        plan: Some(plan),
+        assumed_uplinks,
+        session_ended: false,
+    })
 }
 
 pub(super) fn describe_change(record: &ChangeRecord) -> HistoryEntry {

@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{BodyMeter, get_bearer_token};
+use trackmesh_protocol::keys::SecretHash;
+
+use super::ApiState;
 
 const BUDGET_BYTES: usize = 512 << 20;
 /// A token gets more while it holds less than the free part of the budget divided by this. It may
@@ -20,7 +24,7 @@ const FREE_SHARE_DIVISOR: usize = 8;
 /// limit on connections bounds their sum.
 const MAX_UNMETERED_BYTES: usize = 16 << 10;
 
-/// The hash of a bearer token.
+/// The hash of a valid bearer token. All requests without one share `None`.
 type TokenKey = Option<[u8; 32]>;
 
 #[derive(Clone, Default)]
@@ -100,11 +104,14 @@ impl AsRef<[u8]> for MeteredBytes {
 /// Must run inside compression, which keeps the uncompressed body until it is sent. Handlers
 /// authenticate before they read a body, so an invalid token reserves nothing.
 pub(super) async fn meter_bodies(
-    State(budget): State<MemoryBudget>,
+    State((api, budget)): State<(ApiState, MemoryBudget)>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let token = get_bearer_token(request.headers()).ok().map(|secret| secret.compute_hash().0);
+    let token = select_token_key(request.headers(), |hash| {
+        *hash == api.administrator_token_hash
+            || api.consensus.read_local(|state| state.find_token(hash).is_some())
+    });
     let reservation = Mutex::new(budget.create_reservation(token));
     let meter = BodyMeter(Arc::new(move |byte_count| reservation.lock().resize_to(byte_count)));
     request.extensions_mut().insert(meter.clone());
@@ -122,9 +129,25 @@ pub(super) async fn meter_bodies(
     Ok(Response::from_parts(parts, body))
 }
 
+fn select_token_key(headers: &HeaderMap, is_valid: impl FnOnce(&SecretHash) -> bool) -> TokenKey {
+    Some(get_bearer_token(headers).ok()?.compute_hash()).filter(is_valid).map(|hash| hash.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn invalid_tokens_share_the_limit_of_one_token() {
+        let budget = MemoryBudget::default();
+        let held = Vec::from_iter((0..1000).filter_map(|index| {
+            let value = format!("Bearer {index}").parse().unwrap();
+            let headers = HeaderMap::from_iter([(axum::http::header::AUTHORIZATION, value)]);
+            let mut reservation = budget.create_reservation(select_token_key(&headers, |_| false));
+            reservation.resize_to(1 << 20).ok().map(|()| reservation)
+        }));
+        assert!(held.len() <= (BUDGET_BYTES >> 20) / FREE_SHARE_DIVISOR);
+    }
 
     #[test]
     fn tokens_at_their_limits_leave_room_for_another() {

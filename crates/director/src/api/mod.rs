@@ -11,6 +11,7 @@ mod memory;
 mod metrics;
 mod plan;
 mod problem;
+mod query;
 mod replica;
 mod sessions;
 mod status;
@@ -104,7 +105,10 @@ pub fn create_router(
         .routes(routes!(replica::get_health))
         .routes(routes!(replica::get_readiness))
         .routes(routes!(metrics::get_metrics))
-        .route_layer(from_fn_with_state(memory::MemoryBudget::default(), memory::meter_bodies))
+        .route_layer(from_fn_with_state(
+            (state.clone(), memory::MemoryBudget::default()),
+            memory::meter_bodies,
+        ))
         .route_layer(from_fn_with_state(state.metrics.clone(), metrics::record_request))
         .route_layer(
             (CompressionLayer::new().quality(CompressionLevel::Fastest))
@@ -112,6 +116,8 @@ pub fn create_router(
         )
         .split_for_parts();
     problem::describe_problem_responses(&mut description);
+    let paths = Arc::new(description.paths.clone());
+    let router = router.route_layer(from_fn_with_state(paths, query::refuse_undeclared_query));
     let control_router = state.driver.create_control_router();
     let router = add_openapi_route(router, description).with_state(state);
     let host_router = control_router.merge(crate::stun_server::create_router());

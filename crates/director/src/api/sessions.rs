@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use trackmesh_director_core::Action;
 use trackmesh_protocol::api::{CreateSessionRequest, Problem, SessionList, SessionSummary};
-use trackmesh_protocol::http::{ApiJson, ApiPath};
+use trackmesh_protocol::http::{ApiJson, ApiPath, NoBody};
 use trackmesh_protocol::manifest::Manifest;
 
 use super::ApiState;
@@ -62,8 +62,11 @@ pub(super) async fn end_session(
     AdministratorAccess(caller): AdministratorAccess,
     ApiPath(path): ApiPath<SessionPath>,
     key: IdempotencyKey,
+    _: NoBody,
 ) -> Result<StatusCode, Problem> {
-    key.submit_action(&api, &caller, Action::EndSession { session: path.session }).await?;
+    let action = Action::EndSession { session: caller.spell_session(&api, &path.session).await? };
+    let request = Action::EndSession { session: path.session };
+    key.submit_spelled_action(&api, &caller, &request, action).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -5,8 +5,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use trackmesh_director_core::{Action, CrewToken, Role};
 use trackmesh_protocol::api::{Problem, TokenDescription, TokenList, TokenResponse, TokenRole};
-use trackmesh_protocol::http::{ApiJson, ApiPath};
+use trackmesh_protocol::http::{ApiJson, ApiPath, NoBody};
 use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::name::{find_spelling, fold_name, validate_spelling_length};
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::ApiState;
@@ -23,7 +24,10 @@ pub(super) async fn create_token(
     key: IdempotencyKey,
     ApiJson(description): ApiJson<TokenDescription>,
 ) -> Result<(StatusCode, Json<TokenResponse>), Problem> {
-    let token = parse_description(&description).map_err(convert_error)?;
+    let mut token = parse_description(&description).map_err(convert_error)?;
+    if let Role::Crew { session } | Role::Viewer { session } = &mut token.role {
+        *session = caller.spell_session(&api, session).await?;
+    }
     let build_action = |secret: &Secret| Action::CreateToken { hash: secret.compute_hash(), token };
     let token = key.issue_secret(&api, &caller, &description, build_action).await?;
     Ok((StatusCode::CREATED, Json(TokenResponse { name: description.name, token })))
@@ -53,14 +57,20 @@ pub(super) async fn revoke_token(
     AdministratorAccess(caller): AdministratorAccess,
     ApiPath(name): ApiPath<String>,
     key: IdempotencyKey,
+    _: NoBody,
 ) -> Result<StatusCode, Problem> {
-    key.submit_action(&api, &caller, Action::RevokeToken { name }).await?;
+    validate_spelling_length("name", &name).map_err(convert_error)?;
+    let state = caller.read_state(&api).await?;
+    let spelling = find_spelling(&name, state.list_tokens().map(|token| &*token.name));
+    let action = Action::RevokeToken { name: spelling.to_owned() };
+    key.submit_spelled_action(&api, &caller, &Action::RevokeToken { name }, action).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 fn parse_description(description: &TokenDescription) -> Result<CrewToken, InvalidValue> {
     let TokenDescription { name, role, session } = description.clone();
-    if name == ADMINISTRATOR_TOKEN_NAME {
+    validate_spelling_length("name", &name)?;
+    if fold_name(&name) == ADMINISTRATOR_TOKEN_NAME {
         return Err(InvalidValue::new("name", name, "is reserved for the group's initial token"));
     }
     let role = match (role, session) {

@@ -12,7 +12,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use futures_util::SinkExt;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trackmesh_director_core::{
     CommandError, DirectorState, HostConnection, RateLimit, find_proven_timestamp, prepare_hello,
 };
@@ -31,6 +31,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const JOIN_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies to a host that neither sends nor reads.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Extends that timeout for a host that receives a large snapshot or change.
+const MIN_READ_BYTES_PER_SECOND: u64 = 32 << 10;
 /// A replica that has no leader for this long may be partitioned from the others, so it sends its
 /// hosts to them. Slightly less than the interval of the pings at which it is checked.
 const LEADERLESS_TIMEOUT: Duration = Duration::from_millis(900);
@@ -61,9 +63,7 @@ impl Driver {
         }
         let state = match prepare_hello(&self.read_state(), hello, self.get_timestamp()) {
             Ok(_) => self.read_state(),
-            Err(_) => {
-                consensus.read_linearizable(DirectorState::clone).await.map_err(convert_error)?
-            }
+            Err(_) => self.read_for_unknown_credential().await.map_err(convert_error)?,
         };
         if let Some(action) = prepare_hello(&state, hello, self.get_timestamp())? {
             let _permit = self.wait_for_join_permit(socket).await?;
@@ -157,10 +157,13 @@ async fn serve_host(
     let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
     let mut leaderless_since = None;
     loop {
-        let flush = send_messages(socket, &mut connection, &mut subscription);
-        if let Some(rejection) = timeout(IDLE_TIMEOUT, flush).await?? {
+        let flush_started_at = Instant::now();
+        if let Some(rejection) = send_messages(socket, &mut connection, &mut subscription).await? {
             return Ok(rejection);
         }
+        // The socket is not read during a flush.
+        let idle_deadline = idle_timer.deadline() + flush_started_at.elapsed();
+        idle_timer.as_mut().reset(idle_deadline);
         let read_delay = message_limit.get_available_time() - driver.get_monotonic_time();
         tokio::select! {
             bytes = receive_message(socket), if read_delay.is_zero() => {
@@ -202,13 +205,16 @@ async fn send_messages(
     subscription: &mut SessionSubscription,
 ) -> anyhow::Result<Option<Rejection>> {
     let session = subscription.state.borrow_and_update().clone();
+    let mut deadline = Instant::now() + IDLE_TIMEOUT;
     while let Some(message) = connection.poll_message(session.as_deref()) {
         if let DirectorMessage::Rejected(rejection) = message {
             return Ok(Some(rejection));
         }
-        socket.feed(Message::binary(encode_wire(&message))).await?;
+        let bytes = encode_wire(&message);
+        deadline += Duration::from_secs(bytes.len() as u64 / MIN_READ_BYTES_PER_SECOND);
+        timeout_at(deadline, socket.feed(Message::binary(bytes))).await??;
     }
-    socket.flush().await?;
+    timeout_at(deadline, socket.flush()).await??;
     Ok(None)
 }
 

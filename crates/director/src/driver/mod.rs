@@ -2,6 +2,7 @@
 
 mod admission;
 mod control_socket;
+mod credential_read;
 mod event_loop;
 mod leader_task;
 mod replica_messages;
@@ -18,12 +19,13 @@ use trackmesh_director_core::{
     Action, CheckpointSigner, Command, CommandError, CommandResult, DirectorState, ForwardedReport,
     GroupClock, Measurements, Preview, Response, Session, SessionId, SessionShard, preview_change,
 };
+use trackmesh_protocol::api::ChangeRequest;
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
-use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use self::admission::Admission;
+use self::credential_read::SharedRead;
 use self::event_loop::EventLoop;
 use self::replica_messages::{DriverMessage, MeasurementSource};
 use self::session_hub::SessionHub;
@@ -80,6 +82,7 @@ struct Shared {
     admission: Mutex<Admission>,
     preview_workers: Arc<Semaphore>,
     join_permits: Semaphore,
+    credential_read: SharedRead,
 }
 
 impl Driver {
@@ -102,6 +105,7 @@ impl Driver {
             admission: Mutex::default(),
             preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
+            credential_read: SharedRead::default(),
         };
         let driver = Self { inner: Arc::new(shared) };
         let signer = CheckpointSigner::new(config.group.tls.get_private_key());
@@ -131,6 +135,7 @@ impl Driver {
         mut action: Action,
         token_hash: Option<SecretHash>,
     ) -> Result<Response, SubmitError> {
+        action.validate_text_lengths().map_err(CommandError::from)?;
         self.wait_until_started().await?;
         self.admit_action(&action).await?;
         let (consensus, timestamp) = (&self.inner.consensus, self.get_timestamp());
@@ -183,10 +188,10 @@ impl Driver {
     /// Returns the manifest that the change would save, and the plan that would result.
     pub async fn preview_change(
         &self,
-        session: Arc<Session>,
-        operations: Vec<Operation>,
-        expected_version: Option<u64>,
+        mut session: Arc<Session>,
+        change: ChangeRequest,
     ) -> Result<Preview, SubmitError> {
+        Arc::make_mut(&mut session).updated_at = self.get_timestamp();
         let worker = self.inner.preview_workers.clone().acquire_owned();
         let worker = tokio::time::timeout(PREVIEW_QUEUE_TIMEOUT, worker).await.map_err(|_| {
             ConsensusError::Unavailable(format!(
@@ -196,7 +201,7 @@ impl Driver {
         let measurements = self.fetch_measurements(session.id).await?;
         let preview = tokio::task::spawn_blocking(move || {
             let _worker = worker;
-            preview_change(&session, &measurements, &operations, expected_version)
+            preview_change(&session, &measurements, &change)
         });
         Ok(preview.await.map_err(ConsensusError::from_rejection)??)
     }

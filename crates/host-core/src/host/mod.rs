@@ -115,6 +115,11 @@ impl HostCore {
         self.outputs.director.direct.handle_disconnected();
     }
 
+    /// Call it while a message arrives in parts, so that a slow download is not taken for silence.
+    pub fn handle_director_progress(&mut self, now: MonotonicTime) {
+        self.outputs.director.direct.record_activity(now);
+    }
+
     pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
         self.outputs.director.direct.handle_message(now, &message);
         self.charge_director_bytes(compute_acknowledgement_bytes(&message));

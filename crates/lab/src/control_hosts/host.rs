@@ -149,6 +149,7 @@ impl<'a> Driver<'a> {
         let now = MonotonicTime(self.environment.recorder.clock.now_us());
         match event {
             LinkEvent::Connected(duration) => self.core.handle_director_connected(now, duration),
+            LinkEvent::Progress => self.core.handle_director_progress(now),
             LinkEvent::Disconnected => self.core.handle_director_disconnected(),
             LinkEvent::Message(mut message) => {
                 self.intercept_message(now.0, &mut message)?;

@@ -63,7 +63,12 @@ pub(super) fn derive_invitation(host: HostIndex) -> Secret {
 
 fn create_request(world: &World, session: SessionIndex, idempotency_key: String) -> CrewRequest {
     let session = world.workload.sessions[session as usize].name.clone();
-    CrewRequest { session, author: "simulator".to_owned(), idempotency_key: Some(idempotency_key) }
+    CrewRequest {
+        session,
+        author: "simulator".to_owned(),
+        idempotency_key: Some(idempotency_key),
+        ..CrewRequest::default()
+    }
 }
 
 /// Records the submission of `change`, and returns the action to propose.

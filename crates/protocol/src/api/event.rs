@@ -1,10 +1,15 @@
 //! The event feed of a session.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Degradations, EditView, HistoryEntry, HostState};
 use crate::ids::Incarnation;
+
+/// An idle feed sends a comment this often, so that a reader can detect a replica that hangs.
+pub const FEED_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `data` of one server-sent event.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

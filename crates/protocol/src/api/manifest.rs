@@ -22,6 +22,9 @@ pub struct ManifestView {
     pub subscriptions: Vec<SubscriptionView>,
     pub scenes: BTreeMap<String, Scene>,
     pub current_scene: Option<String>,
+    /// The hosts for which a scene was taken, and that have not left it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts_on_scene: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -84,6 +87,9 @@ impl From<&Manifest> for ManifestView {
             subscriptions: subscriptions.collect(),
             scenes: manifest.scenes.clone(),
             current_scene: manifest.current_scene.clone(),
+            hosts_on_scene: (manifest.list_hosts_on_scene().iter())
+                .filter_map(|id| Some(manifest.hosts.get(id)?.name.clone()))
+                .collect(),
         }
     }
 }
@@ -96,11 +102,18 @@ pub struct ChangeRequest {
     /// The change is refused with 409 unless the manifest has this version.
     #[serde(default)]
     pub expected_version: Option<u64>,
+    /// The change is refused with 409 if it removes a track that has an uncleared edit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_edits: bool,
+    /// Identifies the request to its idempotency key, in place of the other fields, for a client
+    /// that computes them again for each attempt. `operations` may then be empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
 }
 
 impl From<Vec<Operation>> for ChangeRequest {
     fn from(operations: Vec<Operation>) -> Self {
-        Self { operations, expected_version: None }
+        Self { operations, ..Self::default() }
     }
 }
 
@@ -108,6 +121,9 @@ impl From<Vec<Operation>> for ChangeRequest {
 pub struct ChangeResponse {
     /// The saved version or, after a dry run, the unchanged current version.
     pub version: u64,
+    /// Whether `version` is the first result of the idempotency key in a session that has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub session_ended: bool,
     /// Only after a dry run: whether no subscription would be shed or downgraded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fits: Option<bool>,

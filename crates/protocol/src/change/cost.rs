@@ -26,11 +26,42 @@ impl Manifest {
             }
             Operation::TakeScene { name } => scene_sizes.get(name).copied().unwrap_or(1),
             Operation::SetLayout { layout, .. } => 1 + layout.slots.len(),
-            Operation::UpdateHost { role: Some(_), .. }
-            | Operation::RemoveHost { .. }
-            | Operation::RemoveTrack { .. } => 1 + scan_cost,
+            _ if scans_manifest(operation) => 1 + scan_cost,
             _ => 1,
         });
         scan_cost + costs.sum::<usize>()
     }
+
+    /// Returns what [`Self::estimate_change_cost`] omits: the cost of scanning the entries that
+    /// earlier operations of the same change have added.
+    pub fn estimate_added_scan_cost(operations: &[Operation]) -> usize {
+        let (mut scene_sizes, mut layout_sizes) = (BTreeMap::new(), BTreeMap::new());
+        let (mut entry_count, mut cost) = (0, 0);
+        for operation in operations {
+            let (added_count, replaced_count) = match operation {
+                Operation::SetScene { name, scene } => {
+                    (count_entries(scene), scene_sizes.insert(name, count_entries(scene)))
+                }
+                Operation::SetLayout { host, layout } => {
+                    (layout.slots.len(), layout_sizes.insert(host, layout.slots.len()))
+                }
+                Operation::AddTrack { .. } | Operation::Subscribe { .. } => (1, None),
+                _ => (0, None),
+            };
+            entry_count = entry_count + added_count - replaced_count.unwrap_or(0);
+            if scans_manifest(operation) {
+                cost += entry_count / SCANNED_ENTRIES_PER_OPERATION;
+            }
+        }
+        cost
+    }
+}
+
+fn scans_manifest(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::UpdateHost { role: Some(_), .. }
+            | Operation::RemoveHost { .. }
+            | Operation::RemoveTrack { .. }
+    )
 }

@@ -1,6 +1,7 @@
 //! A manifest under change, and the operations on hosts, tracks and subscriptions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use crate::ids::{HostId, TrackId};
 use crate::layout::Layout;
@@ -21,14 +22,24 @@ pub(super) struct Draft<'a> {
     pub manifest: Manifest,
     host_ids: BTreeMap<&'a str, HostId>,
     track_ids: BTreeMap<&'a str, TrackId>,
+    /// Includes each track to which a host subscribes. Built by the first `take_scene`.
+    pub subscribed_tracks: Option<BTreeMap<HostId, Vec<TrackId>>>,
+    /// The entries of all scenes. Counted by the first `set_scene`.
+    pub scene_entry_count: Option<usize>,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(base: &'a Manifest) -> Self {
         Self {
-            manifest: Manifest { version: base.version.saturating_add(1), ..base.clone() },
+            manifest: Manifest {
+                version: base.version.saturating_add(1),
+                hosts_on_scene: Some(base.list_hosts_on_scene()),
+                ..base.clone()
+            },
             host_ids: base.hosts.iter().map(|(id, host)| (&*host.name, *id)).collect(),
             track_ids: base.tracks.iter().map(|(id, track)| (&*track.name, *id)).collect(),
+            subscribed_tracks: None,
+            scene_entry_count: None,
         }
     }
 
@@ -46,7 +57,7 @@ impl<'a> Draft<'a> {
             Operation::UpdateTrack { track, bitrate_bps, renditions } => {
                 self.set_bitrates(track, *bitrate_bps, renditions)
             }
-            Operation::RemoveTrack { track } => self.remove_track(track),
+            Operation::RemoveTrack { track } => self.remove_tracks(&[track.as_str()].into()),
             Operation::Subscribe { host, track, priority, standby } => {
                 let (host, track) = self.resolve_subscription(host, track)?;
                 self.upsert_subscription(host, track, *priority, *standby);
@@ -57,6 +68,7 @@ impl<'a> Draft<'a> {
             Operation::SetScene { name, scene } => self.set_scene(name, scene),
             Operation::RemoveScene { name } => self.remove_scene(name),
             Operation::TakeScene { name } => self.take_scene(name),
+            Operation::LeaveScene { host } => self.leave_scene(host),
         }
     }
 
@@ -94,6 +106,9 @@ impl<'a> Draft<'a> {
         let subscriptions = &mut self.get_track_mut(track).subscriptions;
         let since_version = subscriptions.get(&host).map_or(version, |old| old.since_version);
         subscriptions.insert(host, Subscription { priority, standby, since_version });
+        if let Some(subscribed_tracks) = &mut self.subscribed_tracks {
+            subscribed_tracks.entry(host).or_default().push(track);
+        }
     }
 
     fn get_track_mut(&mut self, id: TrackId) -> &mut Track {
@@ -155,10 +170,7 @@ impl<'a> Draft<'a> {
 
     fn remove_host(&mut self, name: &str) -> Result {
         let id = self.resolve_host(name)?;
-        let track_names: Vec<_> = self.list_tracks(id).map(|track| track.name.clone()).collect();
-        for track_name in track_names {
-            self.remove_track(&track_name)?;
-        }
+        self.remove_tracks(&self.list_track_names(name).collect())?;
         for track in self.manifest.tracks.values_mut() {
             track.subscriptions.remove(&id);
         }
@@ -166,12 +178,15 @@ impl<'a> Draft<'a> {
             scene.hosts.remove(name);
         }
         self.manifest.hosts.remove(&id);
+        self.manifest.hosts_on_scene.get_or_insert_default().remove(&id);
         self.host_ids.remove(name);
         Ok(())
     }
 
-    fn list_tracks(&self, publisher: HostId) -> impl Iterator<Item = &Track> {
-        self.manifest.tracks.values().filter(move |track| track.publisher == publisher)
+    fn list_track_names(&self, publisher: &str) -> impl Iterator<Item = &'a str> {
+        let prefix = format!("{publisher}/");
+        let tracks = self.track_ids.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
+        tracks.map(|(name, _)| *name).take_while(move |name| name.starts_with(&prefix))
     }
 
     fn add_track(&mut self, name: &'a str, kind: TrackKind) -> Result {
@@ -190,7 +205,7 @@ impl<'a> Draft<'a> {
         if self.track_ids.insert(name, id).is_some() {
             return Err(reject("already exists"));
         }
-        if self.list_tracks(publisher).count() >= MAX_TRACKS_PER_HOST {
+        if self.list_track_names(host_name).count() > MAX_TRACKS_PER_HOST {
             return Err(reject(&format!(
                 "exceeds the limit of {MAX_TRACKS_PER_HOST} tracks per host"
             )));
@@ -226,10 +241,12 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn remove_track(&mut self, name: &str) -> Result {
-        self.manifest.tracks.remove(&self.resolve_track("track", name)?);
-        self.track_ids.remove(name);
-        self.remove_track_references(name);
+    fn remove_tracks(&mut self, names: &BTreeSet<&str>) -> Result {
+        for name in names {
+            self.manifest.tracks.remove(&self.resolve_track("track", name)?);
+            self.track_ids.remove(*name);
+        }
+        self.remove_track_references(names);
         Ok(())
     }
 

@@ -3,17 +3,17 @@
 //! Layouts and scenes refer to existing hosts and tracks only, so a stored scene can always be
 //! taken.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::draft::{Draft, Result};
+use crate::ids::{HostId, TrackId};
 use crate::layout::{Layout, Slot};
-use crate::manifest::{Scene, SceneHost, TrackKind};
+use crate::limits::{MAX_LABEL_BYTES, MAX_SLOTS_PER_LAYOUT};
+use crate::manifest::{Manifest, Scene, SceneHost, TrackKind};
 use crate::validation::{
     InvalidValue, validate_color, validate_name, validate_range, validate_region,
 };
 
-const MAX_SLOTS_PER_LAYOUT: usize = 128;
-const MAX_LABEL_BYTES: usize = 512;
 /// Scenes, their hosts, subscriptions and slots, counted together. Bounds the manifest's size.
 const MAX_SCENE_ENTRIES_PER_SESSION: usize = 100_000;
 
@@ -32,8 +32,13 @@ impl Draft<'_> {
             self.validate_scene_host(host, scene_host)
                 .map_err(|error| error.nest_in(format_args!("scene.hosts[{host:?}]")))?;
         }
-        self.manifest.scenes.insert(name.to_owned(), scene.clone());
-        let entry_count: usize = self.manifest.scenes.values().map(count_entries).sum();
+        let scenes = &mut self.manifest.scenes;
+        let previous_count =
+            self.scene_entry_count.unwrap_or_else(|| scenes.values().map(count_entries).sum());
+        let replaced = scenes.insert(name.to_owned(), scene.clone());
+        let entry_count =
+            previous_count + count_entries(scene) - replaced.as_ref().map_or(0, count_entries);
+        self.scene_entry_count = Some(entry_count);
         if entry_count > MAX_SCENE_ENTRIES_PER_SESSION {
             let reason = format!(
                 "raises the hosts, subscriptions and slots of all scenes to {entry_count}, \
@@ -45,7 +50,8 @@ impl Draft<'_> {
     }
 
     pub fn remove_scene(&mut self, name: &str) -> Result {
-        self.resolve_scene(name)?;
+        let entry_count = count_entries(self.resolve_scene(name)?);
+        self.scene_entry_count = self.scene_entry_count.map(|total| total - entry_count);
         self.manifest.scenes.remove(name);
         self.manifest.current_scene.take_if(|current| current == name);
         Ok(())
@@ -55,32 +61,58 @@ impl Draft<'_> {
     pub fn take_scene(&mut self, name: &str) -> Result {
         for (host_name, scene_host) in self.resolve_scene(name)?.hosts.clone() {
             let host = self.resolve_host(&host_name)?;
+            let previous_tracks = self.take_subscribed_tracks(host);
             let mut scene_tracks = BTreeSet::new();
             for subscription in &scene_host.subscriptions {
                 let track = self.resolve_track("track", &subscription.track)?;
                 self.upsert_subscription(host, track, subscription.priority, subscription.standby);
                 scene_tracks.insert(track);
             }
-            for (id, track) in &mut self.manifest.tracks {
-                if !scene_tracks.contains(id) {
+            for id in previous_tracks.iter().filter(|id| !scene_tracks.contains(id)) {
+                if let Some(track) = self.manifest.tracks.get_mut(id) {
                     track.subscriptions.remove(&host);
                 }
             }
             self.set_layout(&host_name, &scene_host.layout)?;
+            self.manifest.hosts_on_scene.get_or_insert_default().insert(host);
         }
         self.manifest.current_scene = Some(name.to_owned());
         Ok(())
     }
 
-    pub fn remove_track_references(&mut self, track: &str) {
+    pub fn leave_scene(&mut self, host: &str) -> Result {
+        let id = self.resolve_host(host)?;
+        let Manifest { scenes, current_scene, hosts_on_scene, .. } = &mut self.manifest;
+        hosts_on_scene.get_or_insert_default().remove(&id);
+        current_scene
+            .take_if(|name| scenes.get(name).is_some_and(|scene| scene.hosts.contains_key(host)));
+        Ok(())
+    }
+
+    /// The caller must remove or upsert the subscription to each returned track.
+    fn take_subscribed_tracks(&mut self, host: HostId) -> Vec<TrackId> {
+        let subscribed_tracks = self.subscribed_tracks.get_or_insert_with(|| {
+            let mut subscribed_tracks = BTreeMap::<_, Vec<_>>::new();
+            for (id, track) in &self.manifest.tracks {
+                for subscriber in track.subscriptions.keys() {
+                    subscribed_tracks.entry(*subscriber).or_default().push(*id);
+                }
+            }
+            subscribed_tracks
+        });
+        subscribed_tracks.remove(&host).unwrap_or_default()
+    }
+
+    pub fn remove_track_references(&mut self, tracks: &BTreeSet<&str>) {
+        self.scene_entry_count = None;
         let clear_slots = |layout: &mut Layout| {
             for slot in &mut layout.slots {
-                slot.source.take_if(|source| source == track);
+                slot.source.take_if(|source| tracks.contains(source.as_str()));
             }
         };
         self.manifest.hosts.values_mut().for_each(|host| clear_slots(&mut host.layout));
         for host in self.manifest.scenes.values_mut().flat_map(|scene| scene.hosts.values_mut()) {
-            host.subscriptions.retain(|subscription| subscription.track != track);
+            host.subscriptions.retain(|subscription| !tracks.contains(&*subscription.track));
             clear_slots(&mut host.layout);
         }
     }

@@ -93,3 +93,53 @@ fn remove_host_removes_all_references_and_never_reuses_its_id() {
     assert_eq!(manifest.hosts[&manifest.find_host("b").unwrap()].layout.slots[0].source, None);
     assert_ne!(manifest.find_host("さくら"), original.find_host("さくら"));
 }
+
+/// Compares durations on one machine. Without the draft's indexes the ratio exceeds 100.
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the test measures a duration")]
+fn the_duration_of_a_change_does_not_grow_with_entries_that_its_cost_omits() {
+    let hosts = Vec::from_iter((0..250).map(|index| format!("h{index}")));
+    let empty_hosts =
+        serde_json::Map::from_iter(hosts.iter().map(|host| (host.clone(), json!({}))));
+    let set_scene = |name: usize, hosts: Value| json!({"op": "set_scene", "name": name.to_string(), "scene": {"hosts": hosts}});
+    let additions = hosts.iter().map(|host| json!({"op": "add_host", "host": host}));
+    let operations = additions.chain([set_scene(0, empty_hosts.into())]).collect();
+    let small = apply_json(&Manifest::default(), operations).unwrap();
+    let tracks = (0..16_000).map(|index| {
+        let track = format!("h{}/{index}", index % 250);
+        json!({"op": "add_track", "track": track, "kind": "audio", "bitrate_bps": 1})
+    });
+    let large = apply_json(&small, tracks.collect()).unwrap();
+    let large =
+        apply_json(&large, (1..20_000).map(|name| set_scene(name, json!({}))).collect()).unwrap();
+    let takes = vec![json!({"op": "take_scene", "name": "0"}); 900];
+    let operations = [takes, vec![set_scene(1, json!({})); 19_000]].concat();
+    let operations: Vec<Operation> = serde_json::from_value(operations.into()).unwrap();
+    let measure_duration = |manifest: &Manifest| {
+        let started_at = std::time::Instant::now();
+        manifest.apply_operations(&operations).unwrap();
+        started_at.elapsed()
+    };
+    assert!((0..5).any(|_| measure_duration(&large) < 20 * measure_duration(&small)));
+}
+
+#[test]
+fn operations_have_the_same_effect_in_one_change_and_in_separate_ones() {
+    let take = json!({"op": "take_scene", "name": "solo"});
+    let subscribe = json!({"op": "subscribe", "host": "b", "track": "さくら/mic"});
+    let operations = [
+        take.clone(),
+        subscribe.clone(),
+        take.clone(),
+        subscribe,
+        json!({"op": "remove_track", "track": "さくら/mic"}),
+        json!({"op": "set_scene", "name": "solo", "scene": {"hosts": {"b": {}}}}),
+        take,
+    ];
+    let mut expected = create_manifest();
+    for (index, operation) in operations.iter().enumerate() {
+        expected = Manifest { version: 2, ..apply_json(&expected, json!([operation])).unwrap() };
+        assert_eq!(apply_json(&create_manifest(), json!(operations[..=index])).unwrap(), expected);
+        expected.version = 1;
+    }
+}

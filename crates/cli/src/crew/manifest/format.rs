@@ -47,9 +47,15 @@ pub(super) fn format_manifest(manifest: &ManifestView) -> String {
     text
 }
 
-pub(super) fn format_change(ChangeReport { operations, response }: &ChangeReport) -> String {
+pub(super) fn format_change(
+    ChangeReport { operations, is_repeat, response }: &ChangeReport,
+) -> String {
     let text = format_operations(operations);
     match &response.plan {
+        None if *is_repeat => format!(
+            "An earlier attempt with this idempotency key resulted in version {}. Nothing more was saved.",
+            response.version
+        ),
         None if operations.is_empty() => text,
         None => format!("{text}\n\nSaved as version {}.", response.version),
         Some(plan) => format!(
@@ -73,7 +79,7 @@ fn format_assumptions(uplinks: &[AssumedUplink]) -> String {
         };
         [uplink.host.clone(), Bitrate(uplink.uplink_bps).to_string(), source.to_owned()]
     });
-    let table = format_table(["HOST NOT UP", "UPLINK", "SOURCE"], rows);
+    let table = format_table(["HOST NOT MEASURED", "UPLINK", "SOURCE"], rows);
     match uplinks.iter().filter(|uplink| uplink.source == UplinkSource::Default).count() {
         0 => table,
         count => format!(
@@ -141,6 +147,7 @@ pub(super) fn format_operation(operation: &Operation) -> String {
         Operation::SetLayout { host, .. } => format!("set the layout of {host}"),
         Operation::SetScene { name, .. } => format!("set scene {name}"),
         Operation::RemoveScene { name } => format!("remove scene {name}"),
+        Operation::LeaveScene { host } => format!("take {host} off its scene"),
         Operation::TakeScene { name } => format!("take scene {name}"),
     }
 }

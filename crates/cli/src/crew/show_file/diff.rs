@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::bail;
 use clap::Args;
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::{HostRole, Rendition, Scene, SceneHost, SceneSubscription};
@@ -74,48 +75,47 @@ impl ShowFile {
             }
             diff.set_tracks(name, get_host(name), target_host);
         }
-        let keeps_scene = !leave_scene && self.current_scene != target.current_scene;
+        let is_exported_on_scene =
+            target.current_scene.is_some() && self.current_scene == target.current_scene;
         let mut hosts_on_scene = Vec::new();
         for (name, target_host) in target_hosts {
-            let host = get_host(name);
-            if !(keeps_scene && self.is_on_scene(name, host)) {
-                diff.set_composition(name, host, target_host);
-            } else if !target_host.has_composition(&host.subscriptions, &host.layout) {
+            let (host, is_on_scene) = (get_host(name), self.hosts_on_scene.contains(name));
+            if is_on_scene && leave_scene {
+                diff.operations.push(Operation::LeaveScene { host: name.clone() });
+            } else if is_on_scene
+                && !is_exported_on_scene
+                && !target_host.has_composition(&host.subscriptions, &host.layout)
+            {
                 hosts_on_scene.push(name.clone());
+                continue;
+            }
+            diff.set_composition(name, host, target_host);
+        }
+        let omitted_hosts = (self.hosts_on_scene.iter()).filter(|name| {
+            !target_hosts.contains_key(*name) && !diff.removed_hosts.contains(*name)
+        });
+        for name in hosts_on_scene.iter().chain(omitted_hosts).filter(|_| !leave_scene) {
+            let ShowHost { subscriptions, layout, .. } = &hosts[name];
+            let sources = layout.slots.iter().flat_map(|slot| &slot.source);
+            let mut tracks = subscriptions.0.keys().chain(sources);
+            if let Some(track) = tracks.find(|track| diff.removed_tracks.contains(*track)) {
+                bail!(
+                    "the file removes or replaces track={track:?}, which host={name:?} uses in the \
+                     scene that it shows; pass --leave-scene, or take a scene without the track first"
+                );
             }
         }
-        // Removing the current scene and storing it again leaves no scene current.
-        let ended_scene = self.current_scene.as_ref().filter(|_| leave_scene);
-        for (name, scene_hosts) in &self.scenes {
-            let is_pruned = prune && !target.scenes.contains_key(name);
-            if is_pruned || ended_scene == Some(name) {
-                diff.operations.push(Operation::RemoveScene { name: name.clone() });
-            }
-            if !is_pruned && ended_scene == Some(name) {
-                target.scenes.entry(name.clone()).or_insert_with(|| scene_hosts.clone());
-            }
+        for name in self.scenes.keys().filter(|name| prune && !target.scenes.contains_key(*name)) {
+            diff.operations.push(Operation::RemoveScene { name: name.clone() });
         }
         for (name, hosts) in &target.scenes {
-            if diff.alters_scene(hosts)
-                || self.scenes.get(name) != Some(hosts)
-                || ended_scene == Some(name)
-            {
+            if diff.alters_scene(hosts) || self.scenes.get(name) != Some(hosts) {
                 diff.operations
                     .push(Operation::SetScene { name: name.clone(), scene: build_scene(hosts) });
             }
         }
         diff.operations.extend(new_relays);
         Ok(ShowDiff { operations: diff.operations, hosts_on_scene })
-    }
-
-    /// Returns whether the host is in the current scene, or still shows an earlier one.
-    fn is_on_scene(&self, name: &str, host: &ShowHost) -> bool {
-        let Some(current_scene) = &self.current_scene else { return false };
-        self.scenes.iter().any(|(scene, hosts)| {
-            hosts.get(name).is_some_and(|ShowSceneHost { subscriptions, layout }| {
-                scene == current_scene || host.has_composition(subscriptions, layout)
-            })
-        })
     }
 }
 

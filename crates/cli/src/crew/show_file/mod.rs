@@ -14,10 +14,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use trackmesh_protocol::api::ManifestView;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::layout::Layout;
+use trackmesh_protocol::limits::MAX_SHOW_FILE_BYTES;
 use trackmesh_protocol::manifest::{HostRole, Rendition, SceneSubscription, TrackKind};
 use trackmesh_protocol::parse_error::describe_data_error;
 use trackmesh_protocol::units::Bitrate;
-use trackmesh_support::read_text_file;
+use trackmesh_support::read_limited_text_file;
 
 pub use self::diff::{DiffOptions, ShowDiff};
 use self::rendition::ShowRendition;
@@ -31,6 +32,9 @@ pub struct ShowFile {
     format_version: Option<u32>,
     /// The scene that was current at the export, whose effects `hosts` therefore includes.
     current_scene: Option<String>,
+    /// Only of a manifest.
+    #[serde(skip)]
+    hosts_on_scene: Vec<String>,
     /// `None` if the file has only scenes.
     hosts: Option<BTreeMap<String, ShowHost>>,
     /// By scene name, then by host name.
@@ -73,7 +77,7 @@ struct ShowSceneHost {
 
 impl ShowFile {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        Self::parse_text(&read_text_file(path)?)
+        Self::parse_text(&read_limited_text_file(path, MAX_SHOW_FILE_BYTES)?)
             .with_context(|| format!("invalid show file {path:?}"))
     }
 
@@ -147,6 +151,7 @@ impl From<ManifestView> for ShowFile {
         Self {
             format_version: Some(FORMAT_VERSION),
             current_scene: manifest.current_scene,
+            hosts_on_scene: manifest.hosts_on_scene,
             hosts: Some(hosts),
             scenes: scenes.collect(),
         }
