@@ -104,13 +104,13 @@ test("B-frames that begin late in a stream are decoded with reordering, and show
   const indexes = frames.map(({ index }) => index);
   const { shownIndexes, keyframe } = await playFrames(
     frames.map(({ units }) => units),
-    { indexes, bufferedCount: indexes.indexOf(120) + 1 },
+    { indexes },
   );
   // The software decoder ignores a wrong limit, but a hardware decoder relies on it.
   assert.equal(readSequenceSet(keyframe).max_num_reorder_frames, undefined);
   assert.deepEqual(
     shownIndexes,
-    indexes.filter((index) => index >= 120).sort((left, right) => left - right),
+    indexes.toSorted((left, right) => left - right),
   );
 });
 
