@@ -107,6 +107,7 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
     let header = FrameHeader {
         timestamp_offset_us: 0,
         sequence_offset: 0,
+        sequence_step: 1,
         frame_type: FrameType::AlignedKeyframe,
         edit_version: 1,
     };

@@ -1,6 +1,6 @@
 //! Turns the ordered frames of a track's streams into one sequence for local readers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,8 @@ use bytes::Bytes;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::{HostRole, Manifest, TrackKind};
+use trackmesh_protocol::route::Route;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -16,7 +17,7 @@ use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
 use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::{FrameType, assemble_frame};
+use crate::message::{FrameType, Signal, assemble_frame};
 use crate::relay::CachedFrame;
 use crate::segment::Segment;
 
@@ -25,6 +26,10 @@ const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const RENDITION_IDLE_TIME: Duration = Duration::from_millis(200);
 /// Two paths can report the capture time of one frame this far apart.
 const CAPTURE_TIME_ERROR: Duration = Duration::from_millis(10);
+/// After this long without a frame, a keyframe request does not wait for the next one.
+const TRACK_IDLE_TIME: Duration = Duration::from_millis(500);
+/// Exceeds the frames by which B-frames or a slower encoder put one rendition behind another.
+const RECENT_PICTURE_COUNT: usize = 32;
 /// The director may still ask what this host saw of a removed track's pending edits.
 const REMOVED_TRACK_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -42,6 +47,8 @@ struct TrackDelivery {
     publisher: HostId,
     witness: EditWitness,
     last_delivered: Option<DeliveredPosition>,
+    /// The timestamps of the latest delivered frames, each with its rendition.
+    recent_pictures: VecDeque<(SessionTimestamp, u8)>,
     /// The rendition whose route added this host most recently.
     assigned_rendition: u8,
     /// The first sequence number received of `assigned_rendition` while another is delivered.
@@ -53,9 +60,6 @@ struct TrackDelivery {
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
-    /// A manifest version without this host's subscription, until a later one has it. The
-    /// publisher uses an older route until it has the next.
-    unsubscribed_version: Option<u64>,
     /// A later track has the same name, so readers could take a frame of this one for a replay.
     is_replaced: bool,
 }
@@ -74,6 +78,9 @@ impl TrackDelivery {
         if frame.incarnation != last.incarnation && frame.timestamp <= last.timestamp {
             return false;
         }
+        if self.repeats_picture(frame, frame_type) {
+            return false;
+        }
         if frame.captured_at - last.captured_at > RENDITION_IDLE_TIME {
             return true;
         }
@@ -85,35 +92,50 @@ impl TrackDelivery {
                 || frame.rendition == self.assigned_rendition
                     && (frame_type != FrameType::Dependent || self.rendition_ended);
         }
-        self.rendition_ended |= frame_type == FrameType::AlignedKeyframe
+        self.rendition_ended |= frame_type == FrameType::SwitchKeyframe
             && self.assigned_since.is_some_and(|since| since <= frame.sequence);
         !self.rendition_ended
+    }
+
+    /// Renditions may order their pictures differently, so a greater sequence number does not prove
+    /// that a picture is new.
+    fn repeats_picture(&self, frame: DeliveredPosition, frame_type: FrameType) -> bool {
+        // The stage would reach the delivered picture, and makes another keyframe on request.
+        let starts_stage_output = frame_type == FrameType::UnalignedKeyframe
+            && self.last_delivered.is_some_and(|last| last.rendition != frame.rendition);
+        self.recent_pictures.iter().any(|&(timestamp, rendition)| {
+            rendition != frame.rendition
+                && (timestamp == frame.timestamp
+                    || starts_stage_output && timestamp > frame.timestamp)
+        })
     }
 }
 
 pub(crate) struct Delivery {
     /// This host's previous incarnation may have delivered the frames captured before this time.
     joined_at: MonotonicTime,
-    /// The applied version, and this host's subscriptions in it.
-    manifest_version: u64,
-    subscribed_tracks: BTreeSet<TrackId>,
+    pub manifest: Arc<Manifest>,
+    pub manifest_applied_at: MonotonicTime,
     /// By publisher, the latest incarnation that is known to have ended.
     ended_incarnations: BTreeMap<HostId, Incarnation>,
     tracks: SmallMap<TrackId, Box<TrackDelivery>>,
     pub edit_logs: EditLogs,
     keyframe_requests: Vec<StreamId>,
+    /// The tracks that need a keyframe and have delivered no frame since.
+    unrequested_keyframes: BTreeSet<TrackId>,
 }
 
 impl Delivery {
     pub fn new(joined_at: MonotonicTime) -> Self {
         Self {
             joined_at,
-            manifest_version: 0,
-            subscribed_tracks: BTreeSet::new(),
+            manifest: Arc::default(),
+            manifest_applied_at: joined_at,
             ended_incarnations: BTreeMap::new(),
             tracks: SmallMap::default(),
             edit_logs: EditLogs::default(),
             keyframe_requests: Vec::new(),
+            unrequested_keyframes: BTreeSet::new(),
         }
     }
 
@@ -135,6 +157,7 @@ impl Delivery {
                 publisher: segment.route.publisher(),
                 witness: EditWitness::default(),
                 last_delivered,
+                recent_pictures: VecDeque::new(),
                 assigned_rendition: stream.rendition,
                 assigned_since: None,
                 rendition_ended: false,
@@ -142,8 +165,6 @@ impl Delivery {
                 needs_keyframe: false,
                 next_keyframe_request_at: MonotonicTime::MIN,
                 removed_at: None,
-                unsubscribed_version: (!self.subscribed_tracks.contains(&stream.track))
-                    .then_some(self.manifest_version),
                 is_replaced,
             })
         });
@@ -160,6 +181,13 @@ impl Delivery {
     pub fn end_subscription(&mut self, stream: StreamId, dropped_at: MonotonicTime) {
         if let Some(track) = self.tracks.get_mut(&stream.track) {
             track.dropped_rendition = Some((stream.rendition, dropped_at));
+            // A change of rendition was reverted before its keyframe.
+            if stream.rendition == track.assigned_rendition
+                && let Some(last) = track.last_delivered
+            {
+                track.assigned_rendition = last.rendition;
+                (track.assigned_since, track.rendition_ended) = (None, false);
+            }
         }
     }
 
@@ -173,10 +201,13 @@ impl Delivery {
         frame: &CachedFrame,
     ) {
         let stream = segment.route.stream;
+        // The publisher uses an older route until it has the next.
+        let is_unsubscribed = segment.route.manifest_version < self.manifest.version
+            && !self.is_subscribed(links.local_host, stream.track);
         let Some(track) = self.tracks.get_mut(&stream.track) else { return };
         let ended_incarnation = self.ended_incarnations.get(&track.publisher);
         if track.is_replaced
-            || Some(segment.route.manifest_version) < track.unsubscribed_version
+            || is_unsubscribed
             || frame.captured_at < self.joined_at
             || Some(&segment.incarnation) <= ended_incarnation
         {
@@ -216,11 +247,24 @@ impl Delivery {
             track.assigned_since = None;
             track.rendition_ended = false;
         }
-        let is_consecutive = last.is_some_and(|last| {
-            last.incarnation == position.incarnation && last.sequence + 1 == position.sequence
+        if track.recent_pictures.len() == RECENT_PICTURE_COUNT {
+            track.recent_pictures.pop_front();
+        }
+        track.recent_pictures.push_back((timestamp, position.rendition));
+        let previous_sequence =
+            last.filter(|last| last.incarnation == position.incarnation).map(|last| last.sequence);
+        let predecessor = position
+            .sequence
+            .checked_sub(header.sequence_step)
+            .filter(|_| header.sequence_step > 0);
+        let gap = previous_sequence.zip(predecessor).is_none_or(|(delivered, predecessor)| {
+            match changes_rendition {
+                true => !header.is_keyframe() || delivered < predecessor,
+                false => delivered != predecessor,
+            }
         });
-        let gap = !is_consecutive || (changes_rendition && !header.is_keyframe());
 
+        self.unrequested_keyframes.remove(&stream.track);
         track.needs_keyframe = segment.route.kind == TrackKind::Video
             && !header.is_keyframe()
             && (gap || track.needs_keyframe);
@@ -243,6 +287,7 @@ impl Delivery {
                 gap,
                 delay_us: to_microseconds_u32(links.now - frame.captured_at),
             },
+            previous_sequence,
             kind: segment.route.kind,
             payload,
             format,
@@ -255,6 +300,51 @@ impl Delivery {
         for delivery in self.tracks.values_mut().filter(|delivery| &*delivery.name == track) {
             delivery.needs_keyframe = true;
         }
+        self.unrequested_keyframes.extend(self.manifest.find_track(track));
+    }
+
+    /// Records that frames of `stream` were lost, which may be the last before an idle period.
+    pub fn record_skipped_frames(&mut self, stream: StreamId) {
+        self.unrequested_keyframes.insert(stream.track);
+    }
+
+    /// Sends the keyframe requests for which no next frame has come.
+    pub fn send_idle_keyframe_requests(&mut self, links: &mut Links) {
+        let find_position = |id: &TrackId| self.tracks.get(id)?.last_delivered;
+        let now = links.now;
+        let is_idle = |id: &TrackId| {
+            find_position(id).is_none_or(|last| now - last.captured_at >= TRACK_IDLE_TIME)
+        };
+        for id in self.unrequested_keyframes.extract_if(.., is_idle) {
+            let Some(track) = self.manifest.tracks.get(&id).filter(|track| {
+                track.kind == TrackKind::Video
+                    && track.subscriptions.contains_key(&links.local_host)
+            }) else {
+                continue;
+            };
+            let rendition = self.tracks.get(&id).map_or(0, |track| track.assigned_rendition);
+            let stream = StreamId { track: id, rendition };
+            if links.is_reachable(track.publisher) {
+                links.send_signal(track.publisher, stream, &Signal::IdleKeyframeRequest);
+            }
+        }
+    }
+
+    pub fn is_subscribed(&self, host: HostId, track: TrackId) -> bool {
+        self.manifest
+            .tracks
+            .get(&track)
+            .is_some_and(|track| track.subscriptions.contains_key(&host))
+    }
+
+    /// Returns the members of `route` that a later manifest no longer allows to receive its track.
+    pub fn iter_unsubscribed_hosts(&self, route: &Route) -> impl Iterator<Item = HostId> {
+        let is_outdated = route.manifest_version < self.manifest.version;
+        route.nodes.iter().skip(1).map(|node| node.host).filter(move |host| {
+            is_outdated
+                && !self.is_subscribed(*host, route.stream.track)
+                && self.manifest.hosts.get(host).is_none_or(|host| host.role != HostRole::Relay)
+        })
     }
 
     /// Returns the greatest timestamp received from `publisher` up to `last_incarnation`.
@@ -301,21 +391,10 @@ impl Delivery {
             .unwrap_or(Verdict::Pending)
     }
 
-    /// Ends the subscriptions of `host` that `manifest` lacks, and forgets tracks that were removed
-    /// some time ago. Tracks newer than `manifest` stay.
-    pub fn apply_manifest(&mut self, now: MonotonicTime, host: HostId, manifest: &Manifest) {
-        let tracks = manifest.tracks.iter();
-        let subscribed = tracks.filter(|(_, track)| track.subscriptions.contains_key(&host));
-        let previous =
-            std::mem::replace(&mut self.subscribed_tracks, subscribed.map(|(id, _)| *id).collect());
-        self.manifest_version = manifest.version;
-        for (id, track) in self.tracks.iter_mut() {
-            if self.subscribed_tracks.contains(id) {
-                track.unsubscribed_version = None;
-            } else if previous.contains(id) {
-                track.unsubscribed_version = Some(manifest.version);
-            }
-        }
+    /// Ends the subscriptions that `manifest` lacks, and forgets tracks that were removed some time
+    /// ago. Tracks newer than `manifest` stay.
+    pub fn apply_manifest(&mut self, now: MonotonicTime, manifest: &Arc<Manifest>) {
+        (self.manifest, self.manifest_applied_at) = (manifest.clone(), now);
         self.tracks.retain(|id, track| {
             *id >= manifest.next_track_id
                 || manifest.tracks.contains_key(id)

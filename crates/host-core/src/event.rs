@@ -51,6 +51,8 @@ pub enum HostEvent {
 #[derive(Clone, Debug)]
 pub struct DeliveredFrame {
     pub metadata: FrameMetadata,
+    /// That of the stream's previous frame in this incarnation. A reader that lacks it has a gap.
+    pub previous_sequence: Option<u64>,
     pub kind: TrackKind,
     pub payload: Bytes,
     /// The publisher's `FrameAnnotations::format` if an edit has removed the payload, else empty.

@@ -27,7 +27,9 @@ pub use control::ReconnectPolicy;
 pub use event::{DeliveredFrame, HostEvent, TraceEvent};
 pub use host::{HostConfig, HostCore, Neighbor, Topology};
 pub use message::RepairCause;
-pub use publish::{FrameAnnotations, MAX_STAGE_JOBS, PublishError, PublishReceipt, StageError};
+pub use publish::{
+    FrameAnnotations, MAX_STAGE_JOBS, PublishError, PublishReceipt, StageError, VideoCodec,
+};
 pub use reader_cursor::{ReadableFrame, ReaderCursor};
 pub use status::{HostCounters, HostStatus, PeerStatus};
 pub use trackmesh_transport::{

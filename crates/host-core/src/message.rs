@@ -68,11 +68,15 @@ pub struct FragmentHeader {
 
 /// Precedes the payload in the concatenated fragments of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedFrameHeader", into = "PackedFrameHeader")]
 pub struct FrameHeader {
     /// The timestamp minus `Segment::base_timestamp`.
     pub timestamp_offset_us: i64,
     /// The track's sequence number minus the stream's frame number.
     pub sequence_offset: u64,
+    /// The sequence number minus that of the stream's previous frame, sent or not. It is 0 if that
+    /// frame has no sequence number.
+    pub sequence_step: u64,
     pub frame_type: FrameType,
     /// The version of the track's edit log that gives the frame its edits.
     pub edit_version: u64,
@@ -85,6 +89,33 @@ pub enum FrameType {
     AlignedKeyframe,
     /// A keyframe that the media stage made on request, which other renditions do not have.
     UnalignedKeyframe,
+    /// An aligned keyframe while a subscriber is also in the route of another rendition.
+    SwitchKeyframe,
+}
+
+/// The fields of `FrameHeader`, with `sequence_step << 2 | frame_type` as the third.
+type PackedFrameHeader = (i64, u64, u64, u64);
+
+impl From<FrameHeader> for PackedFrameHeader {
+    fn from(header: FrameHeader) -> Self {
+        let step_and_type = header.sequence_step << 2 | header.frame_type as u64;
+        (header.timestamp_offset_us, header.sequence_offset, step_and_type, header.edit_version)
+    }
+}
+
+impl From<PackedFrameHeader> for FrameHeader {
+    fn from(
+        (timestamp_offset_us, sequence_offset, step_and_type, edit_version): PackedFrameHeader,
+    ) -> Self {
+        let frame_type = match step_and_type & 3 {
+            0 => FrameType::Dependent,
+            1 => FrameType::AlignedKeyframe,
+            2 => FrameType::UnalignedKeyframe,
+            _ => FrameType::SwitchKeyframe,
+        };
+        let sequence_step = step_and_type >> 2;
+        Self { timestamp_offset_us, sequence_offset, sequence_step, frame_type, edit_version }
+    }
 }
 
 impl FrameHeader {
@@ -126,6 +157,9 @@ pub enum Signal {
         incarnation: Incarnation,
         base_version: u64,
     },
+    /// To the publisher: the sender needs a keyframe and gets no frames. Only an idle encoder is
+    /// asked, because otherwise the path is at fault, and the next frame repeats the request.
+    IdleKeyframeRequest,
 }
 
 /// What the sender has observed of a host, regardless of any stream.

@@ -13,8 +13,8 @@ use crate::DeliveredFrame;
 /// One reader's position in each track.
 #[derive(Debug, Default)]
 pub struct ReaderCursor {
-    /// The frame of each track that would follow without a gap.
-    next_positions: BTreeMap<Arc<str>, (Incarnation, u64)>,
+    /// The latest frame of each track.
+    last_positions: BTreeMap<Arc<str>, (Incarnation, u64)>,
 }
 
 pub struct ReadableFrame {
@@ -35,14 +35,13 @@ impl ReaderCursor {
         if now > frame.expires_at {
             return None;
         }
-        if self.next_positions.len() > MAX_HOSTS_PER_SESSION * MAX_TRACKS_PER_HOST {
-            self.next_positions.clear();
+        if self.last_positions.len() > MAX_HOSTS_PER_SESSION * MAX_TRACKS_PER_HOST {
+            self.last_positions.clear();
         }
         let metadata = &mut frame.metadata;
-        let next = (metadata.incarnation, metadata.sequence.wrapping_add(1));
-        let expected = self.next_positions.insert(metadata.track.clone(), next);
-        let has_gap =
-            metadata.sequence > 0 && expected != Some((metadata.incarnation, metadata.sequence));
+        let position = (metadata.incarnation, metadata.sequence);
+        let expected = frame.previous_sequence.map(|sequence| (metadata.incarnation, sequence));
+        let has_gap = self.last_positions.insert(metadata.track.clone(), position) != expected;
         let needs_keyframe =
             has_gap && !metadata.gap && !metadata.keyframe && frame.kind == TrackKind::Video;
         metadata.gap |= has_gap;

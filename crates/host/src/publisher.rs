@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use trackmesh_host_core::{FrameAnnotations, PublishReceipt};
+use trackmesh_host_core::{FrameAnnotations, PublishError, PublishReceipt};
 use trackmesh_media::ingest::TrackTarget;
 use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
@@ -147,6 +147,7 @@ impl Publisher {
         if let Some(format) = describe_format(payload, keyframe) {
             next.format = format;
         }
+        next.record_payload(payload);
         let follows_loss = std::mem::take(&mut next.follows_loss);
         FrameAnnotations { follows_loss, ..next.clone() }
     }
@@ -173,19 +174,26 @@ impl Publisher {
                 backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
             let StreamName { track, rendition } = &*stream;
             state.core.set_local_readers(state.published_frames.has_receivers());
-            let receipt = state.core.publish_annotated_frame(
+            state.core.publish_annotated_frame(
                 now,
                 track,
                 rendition.as_deref(),
                 metadata,
                 &payload,
                 &annotations,
-            )?;
-            Ok::<_, HostError>(receipt)
+            )
         });
-        let receipt = result.await??;
-        self.annotations.lock().starts_connection = false;
-        Ok(receipt)
+        let result = result.await?;
+        match result {
+            // The frame has reached no stream, so the next one repeats its annotations.
+            Err(
+                PublishError::NotJoined
+                | PublishError::UnknownTrack { .. }
+                | PublishError::UnknownRendition { .. },
+            ) => self.annotations.lock().follows_loss = true,
+            _ => self.annotations.lock().starts_connection = false,
+        }
+        Ok(result?)
     }
 
     /// Waits until a subscriber needs a keyframe. Fails when the publisher is replaced or the

@@ -28,7 +28,14 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct StageSupervisor {
     executable: Option<PathBuf>,
     calls: mpsc::Sender<Call>,
-    workers: HashMap<StreamId, (mpsc::Sender<Box<StageJob>>, AbortOnDropHandle<()>)>,
+    workers: HashMap<StreamId, Worker>,
+}
+
+struct Worker {
+    jobs: mpsc::Sender<Box<StageJob>>,
+    /// A job was dropped, so the process lacks a reference until the next IDR picture.
+    awaits_idr: bool,
+    _task: AbortOnDropHandle<()>,
 }
 
 impl StageSupervisor {
@@ -37,13 +44,18 @@ impl StageSupervisor {
     }
 
     pub fn submit_job(&mut self, input: StreamId, job: Box<StageJob>) {
-        let (jobs, _) = self.workers.entry(input).or_insert_with(|| {
+        let worker = self.workers.entry(input).or_insert_with(|| {
             let (sender, jobs) = mpsc::channel(MAX_STAGE_JOBS);
             let worker = serve_jobs(self.executable.clone(), input, jobs, self.calls.clone());
-            (sender, AbortOnDropHandle::new(tokio::spawn(worker)))
+            Worker {
+                jobs: sender,
+                awaits_idr: false,
+                _task: AbortOnDropHandle::new(tokio::spawn(worker)),
+            }
         });
-        if jobs.try_send(job).is_err() {
-            tracing::debug!(?input, "job dropped, because the queue of the media stage is full");
+        worker.awaits_idr = worker.awaits_idr && !job.is_idr || worker.jobs.try_send(job).is_err();
+        if worker.awaits_idr {
+            tracing::debug!(?input, "job dropped, because the queue of the media stage was full");
         }
     }
 

@@ -31,10 +31,12 @@ pub struct PictureSize {
 }
 
 /// One access unit to decode, and what to make of its picture. Jobs are in decode order.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StageJob {
     pub timestamp: SessionTimestamp,
     pub is_idr: bool,
+    /// The job has no access unit. The pictures up to `timestamp` stop waiting for B-frames.
+    pub is_flush: bool,
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
     /// The regions to blacken.

@@ -33,6 +33,7 @@ fn main() -> anyhow::Result<()> {
         let job = StageJob {
             timestamp,
             is_idr,
+            is_flush: false,
             payload: frame.payload.into(),
             masks: Vec::new(),
             crops: Vec::new(),

@@ -13,18 +13,26 @@ const SCALABLE_BASELINE_PROFILE_IDC: u8 = 83;
 const BASELINE_PROFILE_IDC: u8 = 66;
 const START_CODE: [u8; 3] = [0, 0, 1];
 
+/// What a player needs beside the samples to show a picture.
+#[derive(Clone, Default, PartialEq)]
+pub struct DisplayFormat {
+    pub signal_type: Option<VideoSignalType>,
+    /// The width and the height of one pixel.
+    pub sample_aspect_ratio: Option<(u16, u16)>,
+}
+
 pub struct Decoder {
     codec: openh264::decoder::Decoder,
     /// `max_num_reorder_frames`, or 0 if the stream does not declare it.
     pub declared_reorder_depth: usize,
-    pub signal_type: Option<VideoSignalType>,
+    pub display_format: DisplayFormat,
 }
 
 impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
         let config = DecoderConfig::new().flush_after_decode(Flush::NoFlush);
         let codec = openh264::decoder::Decoder::with_api_config(crate::load_library()?, config)?;
-        Ok(Self { codec, declared_reorder_depth: 0, signal_type: None })
+        Ok(Self { codec, declared_reorder_depth: 0, display_format: DisplayFormat::default() })
     }
 
     /// Returns `None` if `access_unit` has no picture.
@@ -63,7 +71,10 @@ impl Decoder {
         let restrictions = vui.as_ref().and_then(|vui| vui.bitstream_restrictions.as_ref());
         self.declared_reorder_depth =
             restrictions.map_or(0, |restrictions| restrictions.max_num_reorder_frames as usize);
-        self.signal_type = vui.and_then(|vui| vui.video_signal_type);
+        self.display_format = DisplayFormat {
+            sample_aspect_ratio: vui.as_ref().and_then(|vui| vui.aspect_ratio_info.as_ref()?.get()),
+            signal_type: vui.and_then(|vui| vui.video_signal_type),
+        };
         if profile_idc != BASELINE_PROFILE_IDC {
             sps.profile_idc = SCALABLE_BASELINE_PROFILE_IDC.into();
         }

@@ -8,16 +8,16 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 
 use anyhow::ensure;
-use h264_reader::nal::sps::VideoSignalType;
 use openh264::OpenH264API;
 use openh264_sys2::{
-    API, CONSTANT_ID, ENCODER_OPTION_FRAME_RATE, ENCODER_OPTION_TRACE_LEVEL, ISVCEncoder,
-    LOW_COMPLEXITY, PRO_MAIN, RC_TIMESTAMP_MODE, SEncParamExt, SFrameBSInfo, SSourcePicture,
-    WELS_LOG_QUIET, videoFormatI420, videoFrameTypeIDR,
+    API, ASP_EXT_SAR, CONSTANT_ID, ENCODER_OPTION_FRAME_RATE, ENCODER_OPTION_TRACE_LEVEL,
+    ISVCEncoder, LOW_COMPLEXITY, PRO_MAIN, RC_TIMESTAMP_MODE, SEncParamExt, SFrameBSInfo,
+    SSourcePicture, WELS_LOG_QUIET, videoFormatI420, videoFrameTypeIDR,
 };
 use trackmesh_protocol::stage::PictureSize;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use crate::decoder::DisplayFormat;
 use crate::picture::{Picture, SUBSAMPLING};
 
 /// The rate control overshoots, so it aims at this percentage of the declared bitrate.
@@ -28,7 +28,7 @@ const TARGET_PERCENT: u64 = 92;
 pub struct EncoderSettings {
     pub size: PictureSize,
     pub bitrate_bps: u64,
-    pub signal_type: Option<VideoSignalType>,
+    pub display_format: DisplayFormat,
 }
 
 pub struct Encoder {
@@ -137,7 +137,11 @@ impl EncoderSettings {
         (layer.iVideoWidth, layer.iVideoHeight) = (parameters.iPicWidth, parameters.iPicHeight);
         (layer.iSpatialBitrate, layer.fFrameRate) = (bitrate_bps, frame_rate);
         layer.uiProfileIdc = PRO_MAIN;
-        if let Some(signal_type) = &self.signal_type {
+        if let Some(ratio) = self.display_format.sample_aspect_ratio {
+            (layer.bAspectRatioPresent, layer.eAspectRatio) = (true, ASP_EXT_SAR);
+            (layer.sAspectRatioExtWidth, layer.sAspectRatioExtHeight) = ratio;
+        }
+        if let Some(signal_type) = &self.display_format.signal_type {
             layer.bVideoSignalTypePresent = true;
             layer.bFullRange = signal_type.video_full_range_flag;
             if let Some(colors) = &signal_type.colour_description {

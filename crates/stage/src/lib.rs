@@ -5,6 +5,7 @@
 
 mod decoder;
 mod encoder;
+mod hidden_area;
 mod picture;
 mod transcoder;
 

@@ -1,19 +1,16 @@
 //! Pictures in planar YUV 4:2:0, and the operations on their pixels.
 
-use std::ops::Range;
-
 use fast_image_resize::images::{Image, ImageRef};
 use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
 use openh264::formats::YUVSource;
-use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::stage::{PictureSize, StageOutput};
+
+use crate::hidden_area::HiddenArea;
 
 /// The least width and height that OpenH264 encodes.
 const MIN_PIXELS: u32 = 16;
 /// By plane, how many luma pixels one sample spans in each direction.
 pub const SUBSAMPLING: [u32; 3] = [1, 2, 2];
-/// In samples. An edge this close to a sample boundary is on it.
-const ROUNDING_ERROR: f64 = 1e-6;
 const NEUTRAL_CHROMA: u8 = 128;
 
 /// Rows have no padding, and the width and the height are even.
@@ -37,34 +34,14 @@ impl Picture {
         Self { size, planes }
     }
 
-    /// Blackens each sample that overlaps one of `masks` or the outside of one of `crops`.
-    pub fn hide_regions(&mut self, masks: &[Region], crops: &[Region], black_luma: u8) {
-        let (mut left, mut top, mut right, mut bottom) = (0_f64, 0_f64, 1_f64, 1_f64);
-        for crop in crops {
-            (left, right) = (left.max(crop.x), right.min(crop.x + crop.width));
-            (top, bottom) = (top.max(crop.y), bottom.min(crop.y + crop.height));
-        }
-        let outside = [
-            [0.0..left, 0.0..1.0],
-            [right..1.0, 0.0..1.0],
-            [0.0..1.0, 0.0..top],
-            [0.0..1.0, bottom..1.0],
-        ];
-        let inside =
-            masks.iter().map(|mask| [mask.x..mask.x + mask.width, mask.y..mask.y + mask.height]);
-        for [columns, rows] in inside.chain(outside) {
-            let columns = find_covering_pixels(columns, self.size.width);
-            self.fill_black(columns, find_covering_pixels(rows, self.size.height), black_luma);
-        }
-    }
-
-    fn fill_black(&mut self, columns: Range<usize>, rows: Range<usize>, black_luma: u8) {
+    pub fn fill_black(&mut self, area: &HiddenArea, black_luma: u8) {
         let values = [black_luma, NEUTRAL_CHROMA, NEUTRAL_CHROMA];
         for ((plane, value), factor) in self.planes.iter_mut().zip(values).zip(SUBSAMPLING) {
-            let factor = factor as usize;
-            let plane_rows = plane.chunks_mut(self.size.width as usize / factor);
-            for row in plane_rows.take(rows.end / factor).skip(rows.start / factor) {
-                row[columns.start / factor..columns.end / factor].fill(value);
+            let scale = (2 / factor) as usize;
+            let area_rows = area.rows.iter().flat_map(|spans| std::iter::repeat_n(spans, scale));
+            for (row, spans) in plane.chunks_mut((self.size.width / factor) as usize).zip(area_rows)
+            {
+                spans.iter().for_each(|span| row[span.start * scale..span.end * scale].fill(value));
             }
         }
     }
@@ -114,15 +91,4 @@ fn halve_plane(plane: &[u8], width: usize) -> Vec<u8> {
         );
     }
     output
-}
-
-/// Rounds `fractions` of `pixel_count` outward to whole chroma samples.
-fn find_covering_pixels(fractions: Range<f64>, pixel_count: u32) -> Range<usize> {
-    if fractions.is_empty() {
-        return 0..0;
-    }
-    let to_samples = |fraction: f64| fraction.clamp(0.0, 1.0) * f64::from(pixel_count / 2);
-    let first = (to_samples(fractions.start) + ROUNDING_ERROR).floor() as usize;
-    let end = (to_samples(fractions.end) - ROUNDING_ERROR).ceil() as usize;
-    2 * first..2 * end.max(first)
 }

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use fast_image_resize::Resizer;
-use h264_reader::nal::sps::VideoSignalType;
 use trackmesh_protocol::stage::{StageJob, StageOutput, StagePicture};
 use trackmesh_protocol::time::SessionTimestamp;
 
-use crate::decoder::Decoder;
+use crate::decoder::{Decoder, DisplayFormat};
 use crate::encoder::{Encoder, EncoderSettings};
+use crate::hidden_area::HiddenArea;
 use crate::picture::Picture;
 
 /// The size of the largest decoded picture buffer.
@@ -17,6 +17,8 @@ const MAX_REORDER_DEPTH: usize = 16;
 /// Suffices for a hierarchy of 15 B-frames. A wrong timestamp also looks like reordering, and a
 /// greater depth would then make every later picture miss its deadline.
 const MAX_OBSERVED_REORDER_DEPTH: usize = 4;
+/// The observed depth is reset after this many pictures in presentation order.
+const REORDER_MEMORY_COUNT: usize = 900;
 /// The frame rate is the mean over this many pictures.
 const RECENT_PICTURE_COUNT: usize = 16;
 const DEFAULT_FRAME_RATE: f32 = 30.0;
@@ -24,7 +26,8 @@ const DEFAULT_FRAME_RATE: f32 = 30.0;
 /// A picture without its hidden regions.
 struct PendingPicture {
     picture: Picture,
-    signal_type: Option<VideoSignalType>,
+    hidden_area: HiddenArea,
+    display_format: DisplayFormat,
     outputs: Vec<StageOutput>,
 }
 
@@ -36,6 +39,10 @@ pub struct Transcoder {
     reorder_buffer: BTreeMap<SessionTimestamp, Option<PendingPicture>>,
     /// The least depth that the order of timestamps has required so far.
     observed_reorder_depth: usize,
+    /// The pictures since the latest one that preceded an earlier job's.
+    ordered_picture_count: usize,
+    /// Of the latest picture that was encoded.
+    hidden_area: HiddenArea,
     /// The latest pictures that left `reorder_buffer`, in ascending order.
     recent_timestamps: VecDeque<SessionTimestamp>,
     /// By rendition, like `encoders`.
@@ -57,6 +64,10 @@ impl Transcoder {
         job: StageJob,
         pictures: &mut Vec<StagePicture>,
     ) -> anyhow::Result<()> {
+        if job.is_flush {
+            let later = self.reorder_buffer.keys().filter(|other| **other > job.timestamp);
+            return self.release_pictures(later.count(), pictures);
+        }
         if job.is_idr {
             self.release_pictures(0, pictures)?;
             self.recent_timestamps.retain(|timestamp| *timestamp < job.timestamp);
@@ -70,14 +81,26 @@ impl Transcoder {
             }
         }
         let decoder = self.decoder.as_mut().context("decoding starts at an IDR picture")?;
-        let Some(decoded) = decoder.decode_picture(&job.payload)? else { return Ok(()) };
+        let Some(decoded) = decoder.decode_picture(&job.payload)? else {
+            // Later frames would be predicted from the previous group, which an edit may hide.
+            ensure!(!job.is_idr, "the IDR frame at timestamp={} has no picture", job.timestamp);
+            return Ok(());
+        };
         let pending = (!job.outputs.is_empty()).then(|| Picture::copy_from(&decoded));
         let pending = pending.map(|mut picture| {
-            let signal_type = decoder.signal_type.clone();
-            let is_full_range = signal_type.as_ref().is_some_and(|it| it.video_full_range_flag);
-            picture.hide_regions(&job.masks, &job.crops, if is_full_range { 0 } else { 16 });
-            PendingPicture { picture, signal_type, outputs: job.outputs }
+            let display_format = decoder.display_format.clone();
+            let signal_type = display_format.signal_type.as_ref();
+            let is_full_range = signal_type.is_some_and(|it| it.video_full_range_flag);
+            let hidden_area = HiddenArea::new(picture.size, &job.masks, &job.crops);
+            picture.fill_black(&hidden_area, if is_full_range { 0 } else { 16 });
+            PendingPicture { picture, hidden_area, display_format, outputs: job.outputs }
         });
+        let newest = self.reorder_buffer.keys().next_back().or(self.recent_timestamps.back());
+        self.ordered_picture_count =
+            if newest > Some(&job.timestamp) { 0 } else { self.ordered_picture_count + 1 };
+        if self.ordered_picture_count == REORDER_MEMORY_COUNT {
+            self.observed_reorder_depth = 0;
+        }
         if self.recent_timestamps.back() < Some(&job.timestamp) {
             self.reorder_buffer.insert(job.timestamp, pending);
         } else if self.recent_timestamps.back() != Some(&job.timestamp) {
@@ -114,10 +137,13 @@ impl Transcoder {
     fn encode_outputs(
         &mut self,
         timestamp: SessionTimestamp,
-        PendingPicture { picture, signal_type, outputs }: PendingPicture,
+        PendingPicture { picture, hidden_area, display_format, outputs }: PendingPicture,
         pictures: &mut Vec<StagePicture>,
     ) -> anyhow::Result<()> {
         let frame_rate = self.estimate_frame_rate();
+        // At a coarse quantizer, a predicted picture keeps dark content that it should replace.
+        let hides_more = !self.hidden_area.contains(&hidden_area);
+        self.hidden_area = hidden_area;
         let mut scaled: Option<Picture> = None;
         for output @ StageOutput { rendition, bitrate_bps, .. } in outputs {
             let size = picture.compute_output_size(&output);
@@ -127,7 +153,8 @@ impl Transcoder {
                 let source = larger.as_ref().unwrap_or(&picture);
                 scaled = Some(source.scale_to(size, &mut self.resizer)?);
             }
-            let settings = EncoderSettings { size, bitrate_bps, signal_type: signal_type.clone() };
+            let settings =
+                EncoderSettings { size, bitrate_bps, display_format: display_format.clone() };
             let mut encoder = match self.encoders.remove(&rendition) {
                 Some(encoder) if encoder.settings == settings => encoder,
                 _ => Encoder::new(settings, frame_rate)?,
@@ -136,8 +163,9 @@ impl Transcoder {
                 .keyframe_requests
                 .extract_if(rendition..=rendition, |_, first| *first <= timestamp);
             let input = scaled.as_ref().unwrap_or(&picture);
+            let force_keyframe = request.next().is_some() || hides_more;
             let (payload, keyframe) =
-                encoder.encode_picture(input, timestamp, frame_rate, request.next().is_some())?;
+                encoder.encode_picture(input, timestamp, frame_rate, force_keyframe)?;
             self.encoders.insert(rendition, encoder);
             pictures.push(StagePicture { rendition, timestamp, keyframe, payload });
         }

@@ -52,6 +52,7 @@ fn build_jobs(options: &str, outputs: &[StageOutput]) -> Vec<StageJob> {
     let jobs = frames.enumerate().map(|(index, frame)| StageJob {
         timestamp: SessionTimestamp(frame.presentation_time_us.cast_unsigned()),
         is_idr: index % 40 == 0,
+        is_flush: false,
         payload: frame.payload.into(),
         masks: Vec::new(),
         crops: Vec::new(),
@@ -177,5 +178,47 @@ fn wrong_timestamps_delay_the_pictures_of_later_groups_by_at_most_four_jobs() {
         jobs[wrong_indexes].iter_mut().for_each(|job| job.timestamp.0 += 60_000_000);
         let last_timestamp = transcode_jobs(&jobs).last().unwrap().timestamp;
         assert_eq!(last_timestamp, jobs[FRAME_COUNT - 1 - expected_delay].timestamp);
+    }
+}
+
+#[test]
+fn the_first_picture_with_more_hidden_pixels_is_predicted_from_no_earlier_one() {
+    let mut jobs = build_jobs("-tune zerolatency", &[OUTPUT]);
+    let region = Region { x: 0.25, y: 0.25, width: 0.5, height: 0.5 };
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.masks = match index {
+            10..20 => vec![region],
+            20..30 => vec![region, Region { width: 0.1, ..region }],
+            30..50 => vec![Region { x: 0.3, ..region }],
+            _ => Vec::new(),
+        };
+        job.crops.extend((index >= 60).then_some(region));
+    }
+    let keyframes = (0..).zip(transcode_jobs(&jobs)).filter(|(_, picture)| picture.keyframe);
+    assert_eq!(Vec::from_iter(keyframes.map(|(index, _)| index)), [0, 10, 30, 60]);
+}
+
+#[test]
+fn outputs_keep_the_sample_aspect_ratio() {
+    let small = StageOutput { rendition: 1, size_divisor: 2, ..OUTPUT };
+    let pictures = transcode_jobs(&build_jobs("-vf setsar=4/3", &[OUTPUT, small])[..5]);
+    for picture in &pictures[..2] {
+        let output = run_ffmpeg("-f h264 -i - -f framecrc -", &picture.payload);
+        let output = String::from_utf8(output).unwrap();
+        assert!(output.contains("#sar 0: 4/3"), "output={output}");
+    }
+}
+
+#[test]
+fn a_flush_releases_the_pictures_that_wait_for_b_frames() {
+    let mut transcoder = Transcoder::default();
+    let mut jobs = build_jobs("-tune zerolatency", &[OUTPUT]);
+    jobs[10].timestamp.0 -= 60_000;
+    jobs.drain(..40).for_each(|job| drop(transcoder.process_job(job).unwrap()));
+    for job in jobs {
+        let timestamp = job.timestamp;
+        assert!(transcoder.process_job(job).unwrap().iter().all(|it| it.timestamp < timestamp));
+        let flush = StageJob { timestamp, is_flush: true, ..StageJob::default() };
+        assert_eq!(transcoder.process_job(flush).unwrap()[0].timestamp, timestamp);
     }
 }

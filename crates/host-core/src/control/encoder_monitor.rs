@@ -50,7 +50,8 @@ impl Encoder {
 pub(crate) struct EncoderMonitor {
     /// At most one for each stream of this host in the manifest.
     encoders: Vec<Encoder>,
-    /// Why input that belongs to no stream was last refused. Ends when an encoder starts.
+    /// Why input that belongs to no stream was last refused. Ends when an encoder starts, or when
+    /// the missing stream is added.
     pub refused_input: Option<String>,
 }
 
@@ -62,15 +63,19 @@ impl EncoderMonitor {
         frame: &SubmittedFrame,
         error: Option<&PublishError>,
     ) {
+        let index = self.encoders.iter().position(|encoder| {
+            encoder.track == frame.track && encoder.rendition.as_deref() == frame.rendition
+        });
         if let Some(PublishError::UnknownTrack { .. } | PublishError::UnknownRendition { .. }) =
             error
         {
             self.refused_input = error.map(ToString::to_string);
+            // Its next accepted frame counts as a start.
+            if let Some(index) = index {
+                self.encoders.swap_remove(index);
+            }
             return;
         }
-        let index = self.encoders.iter().position(|encoder| {
-            encoder.track == frame.track && encoder.rendition.as_deref() == frame.rendition
-        });
         let index = index.unwrap_or_else(|| {
             self.encoders.push(Encoder {
                 track: frame.track.to_owned(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use trackmesh_protocol::control::{Checkpoint, HostReport, Peer};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
 use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::measurement::{EncoderState, HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEvent};
 
@@ -196,6 +196,9 @@ impl Member {
             {
                 links.events.queue.extend(publisher.handle_keyframe_request(now, stream));
             }
+            Some(PeerMessage::Signal(stream, Signal::IdleKeyframeRequest)) => {
+                publisher.record_pending_keyframe(stream);
+            }
             Some(PeerMessage::Observation(Observation::Address(address))) => {
                 self.addresses.by_peer.insert(message.peer, address);
             }
@@ -238,6 +241,7 @@ impl Member {
         self.endpoint
             .poll_timeout()
             .min(self.relay.poll_timeout())
+            .min(self.publisher.poll_timeout())
             .min(self.reporter.poll_timeout())
             .min(self.decisions.poll_timeout())
             .min(self.proxy_client.poll_timeout())
@@ -344,8 +348,7 @@ impl Member {
         let inbound_losses = (self.peers.keys())
             .filter_map(|&peer| Some((peer, self.endpoint.get_link_status(peer)?.inbound_loss)));
         let mut encoders = self.encoder_monitor.list_states(now, &self.manifest, self.host);
-        let derived_streams = self.publisher.iter_derived_streams(now);
-        encoders.extend(derived_streams.map(|stream| (stream, EncoderState::Sending)));
+        encoders.extend(self.publisher.iter_derived_streams(now));
         HostMeasurement {
             links: self.iter_links().collect(),
             inbound_losses: inbound_losses.filter(|(_, loss)| loss.lost_count > 0).collect(),

@@ -238,7 +238,7 @@ impl Member {
             }
         }
         self.publisher.apply_manifest(&manifest);
-        self.relay.delivery.apply_manifest(now, self.host, &manifest);
+        self.relay.delivery.apply_manifest(now, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
         let bitrates_bps = (manifest.tracks.values())
             .filter(|track| track.subscriptions.contains_key(&self.host))

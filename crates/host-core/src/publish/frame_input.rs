@@ -15,7 +15,7 @@ use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
 use super::source_gate::{PayloadKind, StreamFormat};
 use super::stage_output::SourcePosition;
 use super::track::PublishedTrack;
-use super::{PublishError, PublishReceipt, SubmittedFrame, compute_oldest_timestamp};
+use super::{PublishError, PublishReceipt, StageError, SubmittedFrame, compute_oldest_timestamp};
 use crate::control::ENCODER_TIMEOUT;
 use crate::event::HostEvent;
 use crate::links::FRAME_LIFETIME;
@@ -34,36 +34,15 @@ impl PublishedTrack {
         submitted: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
         let timestamp = submitted.metadata.timestamp_us.unwrap_or(submitted.session_time);
-        let has_input_loss = std::mem::take(&mut self.streams[input].has_input_loss);
-        if has_input_loss || submitted.annotations.follows_loss {
-            self.skip_sequence(input);
-            self.streams[input].stage.invalidate_references();
-        }
-        // A refused frame also takes a sequence number, so that subscribers see the gap.
-        let sequence = self.assign_sequence(input, timestamp);
         let now = context.links.now;
-        let is_derived = self.is_derived(now, input);
-        let stream = &mut self.streams[input];
-        if is_derived {
-            stream.stop_stage_output();
-        }
-        stream.last_input_at = Some(now);
-        if submitted.annotations.starts_connection && stream.gate.format == StreamFormat::Opaque {
-            stream.gate = Default::default();
-        }
-        let kind = match self.descriptor.kind {
-            TrackKind::Video => {
-                stream.gate.classify_payload(submitted.payload, submitted.metadata.keyframe)
-            }
-            TrackKind::Audio => PayloadKind::Opaque,
-        };
+        let (sequence, kind) = self.record_input(now, input, submitted, timestamp);
         let captured_at = validate_frame(submitted, timestamp, &self.edits)
             .and_then(|()| estimate_capture_time(now, submitted, timestamp))
             .inspect_err(|_| self.refuse_frame(context, input, submitted, kind, timestamp))?;
         let size_check =
             self.streams[input].validate_size(submitted.payload.len(), context.uplink_limit_bps);
         // The stage may still make smaller pictures of an H.264 frame.
-        if kind == PayloadKind::Opaque {
+        if !kind.is_h264() {
             size_check.clone()?;
         }
         let frame = self.admit_frame(context, submitted, timestamp, captured_at)?;
@@ -76,7 +55,7 @@ impl PublishedTrack {
         let mut is_excess = false;
         if let Some(payload) = payload {
             let (queue, keyframe) = (&mut self.streams[input].queue, submitted.metadata.keyframe);
-            if queue.is_empty() && (content == Content::Source || kind == PayloadKind::Opaque) {
+            if queue.is_empty() && (content == Content::Source || !kind.is_h264()) {
                 is_excess = self.send_frame(context, input, sequence, &frame, keyframe, payload);
             } else {
                 let queued = QueuedFrame { frame, content, keyframe, payload: payload.to_vec() };
@@ -93,15 +72,67 @@ impl PublishedTrack {
         Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
     }
 
-    /// Returns whether the stage produces the stream `index` from the source.
-    pub fn is_derived(&self, now: MonotonicTime, index: usize) -> bool {
-        let has_encoder = |index: usize| {
-            self.streams[index].last_input_at.is_some_and(|time| now - time < ENCODER_TIMEOUT)
+    /// Numbers and classifies a frame, also one that is then refused, so that readers see the gap.
+    fn record_input(
+        &mut self,
+        now: MonotonicTime,
+        input: usize,
+        SubmittedFrame { metadata, payload, annotations, .. }: &SubmittedFrame,
+        timestamp: SessionTimestamp,
+    ) -> (u64, PayloadKind) {
+        let previous_sequence = self.streams[input].last_sequence;
+        let sequence = self.assign_sequence(input, timestamp);
+        let is_derived = self.is_derived(now, input);
+        let stream = &mut self.streams[input];
+        if is_derived {
+            stream.stop_stage_output();
+        }
+        stream.last_input_at = Some(now);
+        if annotations.starts_connection {
+            stream.gate.start_connection();
+        }
+        let kind = match self.descriptor.kind {
+            TrackKind::Video => {
+                stream.gate.classify_payload(payload, metadata.keyframe, annotations.codec)
+            }
+            TrackKind::Audio => PayloadKind::Opaque,
         };
+        let changes_source = annotations.starts_connection || is_derived;
+        let follows_loss = std::mem::take(&mut stream.has_input_loss)
+            || annotations.follows_loss
+            || changes_source && !metadata.keyframe && Some(sequence) > stream.last_sent_sequence;
+        if follows_loss || annotations.starts_connection {
+            stream.stage.invalidate_references();
+        }
+        for index in 0..self.streams.len() {
+            if self.find_input(now, index) == input {
+                let chain = &mut self.streams[index].chain;
+                let has_missed_source = chain.get_last_sequence() < previous_sequence;
+                chain.record_frame(sequence, follows_loss || has_missed_source);
+            }
+        }
+        (sequence, kind)
+    }
+
+    pub fn has_encoder(&self, now: MonotonicTime, index: usize) -> bool {
+        self.streams[index].last_input_at.is_some_and(|time| now - time < ENCODER_TIMEOUT)
+    }
+
+    /// Returns whether the stage would produce the stream `index` from a frame of the source.
+    pub fn is_derivable(&self, now: MonotonicTime, index: usize) -> bool {
         (1..=self.descriptor.renditions.len()).contains(&index)
             && self.streams[0].gate.format == StreamFormat::H264
-            && has_encoder(0)
-            && !has_encoder(index)
+            && !self.has_encoder(now, index)
+    }
+
+    /// Returns whether the stage produces the stream `index` from the source.
+    fn is_derived(&self, now: MonotonicTime, index: usize) -> bool {
+        self.is_derivable(now, index) && self.has_encoder(now, 0)
+    }
+
+    /// Returns the stream whose encoder feeds the stream `index`.
+    pub fn find_input(&self, now: MonotonicTime, index: usize) -> usize {
+        if self.is_derived(now, index) { 0 } else { index }
     }
 
     /// The stage still decodes the frame, and encodes those that refer to it.
@@ -113,13 +144,13 @@ impl PublishedTrack {
         kind: PayloadKind,
         timestamp: SessionTimestamp,
     ) {
-        if kind == PayloadKind::Opaque {
+        if !kind.is_h264() {
             return;
         }
         self.streams[input].gate.close();
-        if submitted.payload.len() <= MAX_FRAME_BYTES
-            && let Some(job) = self.start_job(context, input, submitted, kind, timestamp)
-        {
+        if submitted.payload.len() > MAX_FRAME_BYTES {
+            self.streams[input].stage.invalidate_references();
+        } else if let Some(job) = self.start_job(context, input, submitted, kind, timestamp) {
             self.submit_job(context, input, job);
         }
     }
@@ -145,6 +176,7 @@ impl PublishedTrack {
         Ok(AdmittedFrame {
             timestamp,
             captured_at,
+            submitted_at: context.links.now,
             edit_version,
             edits,
             is_held,
@@ -170,8 +202,19 @@ impl PublishedTrack {
         let is_unedited =
             stream.gate.admit_frame(kind, timestamp, !frame.edits.is_empty(), &self.edits);
         let removes_payload = frame.edits.removes_payload();
-        if kind == PayloadKind::Opaque {
-            return Ok(if removes_payload { Content::Format } else { Content::Source });
+        let reveals_muted_audio = self.descriptor.kind == TrackKind::Audio
+            && stream.opus_gate.reveals_muted_audio(submitted.payload, frame, &self.edits);
+        match kind {
+            PayloadKind::Idr | PayloadKind::Dependent => {}
+            _ if removes_payload => return Ok(Content::Format),
+            _ if reveals_muted_audio => return Ok(Content::Lost),
+            PayloadKind::Undecodable { .. } if !is_unedited => {
+                if frame.edits.is_empty() {
+                    context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
+                }
+                return Err(PublishError::StageUnavailable(StageError::UnsupportedCodec));
+            }
+            _ => return Ok(Content::Source),
         }
         // An encoder that takes over from the stage may start at a picture that was already sent.
         let is_repeated = Some(sequence) <= stream.last_sent_sequence;
@@ -264,6 +307,7 @@ impl PublishedTrack {
         self.streams[input].stage.admit_job(now, timestamp, is_idr, has_readers).then(|| StageJob {
             timestamp,
             is_idr,
+            is_flush: false,
             payload: submitted.payload.to_vec(),
             masks: Vec::new(),
             crops: Vec::new(),
@@ -271,7 +315,7 @@ impl PublishedTrack {
         })
     }
 
-    fn submit_job(&self, context: &mut SendContext, input: usize, job: StageJob) {
+    pub fn submit_job(&self, context: &mut SendContext, input: usize, job: StageJob) {
         let input = StreamId { track: self.id, rendition: input as u8 };
         context.links.events.push_event(HostEvent::StageJob { input, job: Box::new(job) });
     }

@@ -118,13 +118,20 @@ impl PublishedTrack {
         let now = context.links.now;
         let captured_at = frame.captured_at.min(now);
         self.complete_switches(index, sequence);
+        let frame_type = match (keyframe, frame.is_encoder_keyframe) {
+            (false, _) => FrameType::Dependent,
+            (true, true) if self.has_switching_subscriber(index) => FrameType::SwitchKeyframe,
+            (true, true) => FrameType::AlignedKeyframe,
+            (true, false) => FrameType::UnalignedKeyframe,
+        };
         let bitrate_bps = self.get_bitrate_bps(index);
         let stream = &mut self.streams[index];
         let is_excess = stream.meter.record_frame(now, payload.len(), bitrate_bps);
         if Some(sequence) <= stream.last_sent_sequence {
             return is_excess;
         }
-        stream.last_sent_sequence = Some(sequence);
+        let last_sent_sequence = stream.last_sent_sequence.replace(sequence);
+        let previous_sequence = stream.chain.take_predecessor(sequence);
         stream.newest_sent_timestamp =
             stream.newest_sent_timestamp.filter(|_| !keyframe).max(Some(frame.timestamp));
         stream.stage_output.is_decodable = false;
@@ -132,19 +139,17 @@ impl PublishedTrack {
             let outgoing = OutgoingFrame {
                 incarnation: context.incarnation,
                 sequence,
+                previous_sequence,
                 timestamp: frame.timestamp,
                 captured_at,
-                frame_type: match (keyframe, frame.is_encoder_keyframe) {
-                    (false, _) => FrameType::Dependent,
-                    (true, true) => FrameType::AlignedKeyframe,
-                    (true, false) => FrameType::UnalignedKeyframe,
-                },
+                frame_type,
                 excess: is_excess,
                 edit_version: frame.edit_version,
                 payload,
             };
             stream.send_frame(context.links, context.relay, &outgoing);
             stream.needs_keyframe &= !keyframe;
+            stream.is_keyframe_pending &= !keyframe;
         }
         let output = &stream.stage_output;
         // Subscribers of other renditions are already past an earlier keyframe of the stage.
@@ -165,9 +170,11 @@ impl PublishedTrack {
                     keyframe,
                     edits: frame.edits.clone(),
                     rendition: 0,
-                    gap: false,
+                    gap: previous_sequence
+                        .map_or(sequence > 0, |it| Some(it) != last_sent_sequence),
                     delay_us: to_microseconds_u32(now - captured_at),
                 },
+                previous_sequence,
                 kind: self.descriptor.kind,
                 payload,
                 format,

@@ -3,14 +3,18 @@
 mod bitrate_meter;
 mod edit_ledger;
 mod error;
+mod frame_chain;
 mod frame_input;
 mod frame_output;
+mod maintenance;
+mod opus_gate;
 mod output_queue;
 mod source_gate;
 mod stage_output;
 mod stage_session;
 mod stream;
 mod track;
+mod video_signature;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +26,7 @@ use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::measurement::EncoderState;
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -29,6 +34,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use self::edit_ledger::{EditLedger, compute_min_timestamp};
 pub use self::error::PublishError;
 use self::frame_output::SendContext;
+pub use self::source_gate::VideoCodec;
 pub use self::stage_session::{MAX_STAGE_JOBS, StageError};
 use self::track::PublishedTrack;
 use crate::event::HostEvent;
@@ -66,6 +72,15 @@ pub struct FrameAnnotations {
     /// The frame may have waited this long to be read. That counts as its age, unless it has a
     /// timestamp in the past.
     pub max_wait: Duration,
+    /// What the source's frames have proven, also before the host joined or the track was added.
+    pub codec: Option<VideoCodec>,
+}
+
+impl FrameAnnotations {
+    /// Updates `codec` for the source's next frame.
+    pub fn record_payload(&mut self, payload: &[u8]) {
+        self.codec = VideoCodec::detect(payload).or(self.codec);
+    }
 }
 
 /// A frame as a local client submitted it.
@@ -97,7 +112,7 @@ pub(crate) struct Publisher {
     /// A new track continues after the sequence numbers of removed ones, whose name it may have.
     first_sequence: u64,
     newest_route_id: Option<RouteId>,
-    next_edit_update_at: MonotonicTime,
+    next_edit_update_at: Option<MonotonicTime>,
 }
 
 impl Publisher {
@@ -120,7 +135,7 @@ impl Publisher {
             tracks: BTreeMap::new(),
             first_sequence: 0,
             newest_route_id: None,
-            next_edit_update_at: MonotonicTime::MIN,
+            next_edit_update_at: None,
         }
     }
 
@@ -192,15 +207,33 @@ impl Publisher {
         }
     }
 
-    /// Returns the renditions that no encoder sends, and that the media stage can produce.
-    pub fn iter_derived_streams(&self, now: MonotonicTime) -> impl Iterator<Item = StreamId> {
+    /// Returns the renditions that no encoder sends, and that the media stage can produce. Each has
+    /// the state of its source.
+    pub fn iter_derived_streams(
+        &self,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = (StreamId, EncoderState)> {
         let tracks =
             self.tracks.values().filter(move |track| track.streams[0].stage.is_available(now));
         tracks.flat_map(move |track| {
             let indexes =
-                (0..track.streams.len()).filter(move |index| track.is_derived(now, *index));
-            indexes.map(|index| StreamId { track: track.id, rendition: index as u8 })
+                (0..track.streams.len()).filter(move |index| track.is_derivable(now, *index));
+            let state = if track.has_encoder(now, 0) {
+                EncoderState::Sending
+            } else {
+                EncoderState::Stopped
+            };
+            indexes.map(move |index| {
+                (StreamId { track: track.id, rendition: index as u8 }, state.clone())
+            })
         })
+    }
+
+    /// Returns when `update_edits` is due, if a frame waits for it.
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let mut streams = self.tracks.values().flat_map(|track| &track.streams);
+        let has_queued_frame = streams.any(|stream| !stream.queue.is_empty());
+        self.next_edit_update_at.filter(|_| has_queued_frame).unwrap_or(MonotonicTime::MAX)
     }
 
     /// Advances the edit logs of this host's tracks, sends those whose encoder is silent, and reports
@@ -212,12 +245,16 @@ impl Publisher {
         manifest: &Manifest,
         session_time: SessionTimestamp,
     ) {
-        if links.now < self.next_edit_update_at {
+        if Some(links.now) < self.next_edit_update_at {
             return;
         }
-        self.next_edit_update_at = links.now + EDIT_INTERVAL;
+        self.next_edit_update_at = Some(links.now + EDIT_INTERVAL);
         let mut context = self.build_context(links, relay);
-        self.tracks.values_mut().for_each(|track| track.flush_queues(&mut context));
+        for track in self.tracks.values_mut() {
+            track.flush_queues(&mut context);
+            track.flush_stages(&mut context);
+            track.request_idle_keyframes(&mut context);
+        }
         let oldest_timestamp = compute_oldest_timestamp(session_time);
         let min_timestamp = compute_min_timestamp(oldest_timestamp);
         for (id, track) in &mut self.tracks {
@@ -229,6 +266,13 @@ impl Publisher {
                 stream.send_idle_segment(links, relay, self.incarnation, edit_version);
             }
         }
+        let mut context = self.build_context(links, relay);
+        for track in self.tracks.values_mut() {
+            track.send_edits_to_unrouted_subscribers(&mut context);
+        }
+        // The relay's own timer runs only while it has streams.
+        relay.send_edit_requests(links);
+        relay.delivery.send_idle_keyframe_requests(links);
         relay.delivery.edit_logs.report_changes(links, manifest, session_time);
     }
 
@@ -261,6 +305,7 @@ impl Publisher {
         routes: &[Arc<Route>],
         is_removed: impl Fn(StreamId) -> bool,
     ) {
+        self.tracks.values_mut().for_each(|track| track.record_routed_subscribers(now));
         for route in routes {
             self.newest_route_id = self.newest_route_id.max(Some(route.id));
             if let Some(track) = self.tracks.get_mut(&route.stream.track) {
@@ -341,12 +386,22 @@ impl Publisher {
         self.tracks.contains_key(&track)
     }
 
+    /// Makes the encoder of `stream` get a request if it is idle before its next keyframe.
+    pub fn record_pending_keyframe(&mut self, stream: StreamId) {
+        if let Some(track) = self.tracks.get_mut(&stream.track)
+            && let Some(stream) = track.streams.get_mut(usize::from(stream.rendition))
+        {
+            stream.is_keyframe_pending = true;
+        }
+    }
+
     /// Returns the event for the encoder, unless it was asked recently.
     pub fn handle_keyframe_request(
         &mut self,
         now: MonotonicTime,
         stream: StreamId,
     ) -> Option<HostEvent> {
+        self.record_pending_keyframe(stream);
         let (track, index) = (self.tracks.get_mut(&stream.track)?, usize::from(stream.rendition));
         if track.streams.get_mut(index)?.request_stage_keyframe() {
             return None;

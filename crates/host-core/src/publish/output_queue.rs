@@ -13,9 +13,14 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use crate::links::FRAME_LIFETIME;
 
 /// Beyond this many frames, the first one stops waiting.
-const MAX_QUEUE_LENGTH: usize = 256;
+pub(super) const MAX_QUEUE_LENGTH: usize = 256;
 /// The longest that a frame which needs no stage waits for earlier ones.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(150);
+/// The stage holds a picture for B-frames this long after both its capture and its submission.
+const REORDER_TIMEOUT: Duration = Duration::from_millis(70);
+/// Within `REORDER_MEMORY_US` of a B-frame, it also holds a picture up to this age.
+const MAX_REORDERED_AGE: Duration = Duration::from_millis(250);
+const REORDER_MEMORY_US: u64 = 2_000_000;
 
 /// A frame whose edits are decided.
 #[derive(Clone)]
@@ -23,6 +28,7 @@ pub(super) struct AdmittedFrame {
     pub timestamp: SessionTimestamp,
     /// With B-frames, this can be ahead of the time of submission.
     pub captured_at: MonotonicTime,
+    pub submitted_at: MonotonicTime,
     pub edit_version: u64,
     pub edits: EditSet,
     /// Whether only local readers may get it.
@@ -54,8 +60,8 @@ pub(super) struct OutputQueue {
     /// Each frame with the time at which it stops waiting.
     frames: VecDeque<(QueuedFrame, MonotonicTime)>,
     sequences: VecDeque<u64>,
-    /// Whether the source has had a frame that precedes an earlier one in presentation order.
-    has_reordering: bool,
+    /// `boundary` at the source's latest frame that precedes an earlier one in presentation order.
+    reordered_at: Option<SessionTimestamp>,
     /// The latest `SourcePosition::boundary`.
     boundary: SessionTimestamp,
 }
@@ -67,8 +73,22 @@ impl OutputQueue {
 
     /// Takes the `SourcePosition::boundary` of each source frame, queued or not.
     pub fn record_boundary(&mut self, boundary: Option<SessionTimestamp>) {
-        self.has_reordering |= boundary.is_none();
-        self.boundary = boundary.unwrap_or(self.boundary);
+        match boundary {
+            Some(boundary) => self.boundary = boundary,
+            None => self.reordered_at = Some(self.boundary),
+        }
+    }
+
+    /// Returns the greatest timestamp of a picture that the stage must not hold any longer.
+    pub fn find_due_picture(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
+        let is_due = |frame: &&AdmittedFrame| {
+            let expects_b_frames = (self.reordered_at)
+                .is_some_and(|it| frame.timestamp.0.saturating_sub(it.0) < REORDER_MEMORY_US);
+            now - frame.captured_at.max(frame.submitted_at) >= REORDER_TIMEOUT
+                && (!expects_b_frames || now - frame.captured_at >= MAX_REORDERED_AGE)
+        };
+        let awaited = self.frames.iter().filter(|(queued, _)| queued.content == Content::Awaited);
+        awaited.map(|(queued, _)| &queued.frame).filter(is_due).map(|frame| frame.timestamp).max()
     }
 
     pub fn push_frame(&mut self, now: MonotonicTime, sequence: u64, queued: QueuedFrame) {
@@ -124,7 +144,9 @@ impl OutputQueue {
         let must_wait = match first.content {
             Content::Awaited => true,
             // B-frames from before the edit's target may follow.
-            Content::Format => self.has_reordering && first.frame.timestamp >= self.boundary,
+            Content::Format => {
+                self.reordered_at.is_some() && first.frame.timestamp >= self.boundary
+            }
             Content::Source | Content::Encoded | Content::Lost => false,
         };
         if must_wait && now < *deadline && self.frames.len() <= MAX_QUEUE_LENGTH {

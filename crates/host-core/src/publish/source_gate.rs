@@ -1,12 +1,13 @@
 //! Decides whether an encoder's own bytes may leave the publisher.
 //!
-//! An H.264 picture that is predicted from a hidden one shows what changed there. So once an edit
+//! A picture that is predicted from a hidden one shows what changed there. So once an edit
 //! touches a group of pictures, none of its remaining source frames passes.
 
 use trackmesh_protocol::stage::is_annex_b;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::edit_ledger::EditLedger;
+use super::video_signature::{has_long_start_code, has_video_signature};
 
 const START_CODE: [u8; 3] = [0, 0, 1];
 /// The forbidden bit and the type of a NAL unit header.
@@ -19,11 +20,38 @@ const H265_DELIMITER_HEADER: [u8; 2] = [0x46, 0x01];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PayloadKind {
-    /// Not H.264. It passes with its edits as metadata.
+    /// Audio, or video without pixels. It passes with its edits as metadata.
     Opaque,
+    /// Video that the stage cannot decode. It passes only unedited.
+    Undecodable {
+        keyframe: bool,
+    },
     Idr,
     /// Any other frame of an H.264 stream.
     Dependent,
+}
+
+impl PayloadKind {
+    pub fn is_h264(self) -> bool {
+        matches!(self, Self::Idr | Self::Dependent)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VideoCodec {
+    /// In Annex B.
+    H264,
+    Other,
+}
+
+impl VideoCodec {
+    /// Returns `None` unless `payload` alone proves its codec, as a keyframe does.
+    pub(super) fn detect(payload: &[u8]) -> Option<Self> {
+        if inspect_units(payload).1 {
+            return Some(Self::H264);
+        }
+        has_video_signature(payload).then_some(Self::Other)
+    }
 }
 
 /// What the earlier frames of an encoder have shown. It decides the frames that are ambiguous.
@@ -45,31 +73,60 @@ pub(super) struct SourceGate {
     /// The greatest timestamp since the latest IDR picture.
     pub newest_timestamp: Option<SessionTimestamp>,
     pub format: StreamFormat,
+    /// What the encoder's connection has proven last. None of its later frames is `Opaque`.
+    codec: Option<VideoCodec>,
+    /// The same for the previous connection, until the current one sends a keyframe.
+    previous_codec: Option<VideoCodec>,
 }
 
 impl SourceGate {
-    pub fn classify_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
-        let (slice_type, has_parameter_sets) = inspect_units(payload);
-        let is_h264 = has_parameter_sets
-            || match self.format {
-                StreamFormat::Unknown => starts_as_h264(payload),
-                StreamFormat::Opaque => false,
-                StreamFormat::H264 => starts_as_h264(payload) || !keyframe || payload.is_empty(),
-            };
+    /// Prepares for a connection whose format may be another.
+    pub fn start_connection(&mut self) {
+        self.previous_codec = self.codec.take().or(self.previous_codec);
+        if self.format == StreamFormat::Opaque {
+            self.format = StreamFormat::Unknown;
+        }
+        // Its first frames may be predicted from pictures that an earlier edit hid.
+        self.close();
+    }
+
+    /// `source_codec` is `FrameAnnotations::codec`.
+    pub fn classify_payload(
+        &mut self,
+        payload: &[u8],
+        keyframe: bool,
+        source_codec: Option<VideoCodec>,
+    ) -> PayloadKind {
+        let detected_codec = VideoCodec::detect(payload);
+        self.codec = detected_codec.or(source_codec).or(self.codec);
+        self.previous_codec.take_if(|_| keyframe);
+        let codec = self.codec.or(self.previous_codec);
+        let is_h264 = match (codec, self.format) {
+            (Some(VideoCodec::Other), _) => false,
+            _ if detected_codec.is_some() => true,
+            (_, StreamFormat::H264) => starts_as_h264(payload) || !keyframe || payload.is_empty(),
+            (Some(VideoCodec::H264), _) | (_, StreamFormat::Unknown) => starts_as_h264(payload),
+            (None, StreamFormat::Opaque) => false,
+        };
         if !is_h264 {
             // An empty payload says nothing about the next one.
             if !payload.is_empty() {
                 self.format = StreamFormat::Opaque;
             }
-            return PayloadKind::Opaque;
+            return if codec.is_some() || has_long_start_code(payload) {
+                PayloadKind::Undecodable { keyframe: keyframe || detected_codec.is_some() }
+            } else {
+                PayloadKind::Opaque
+            };
         }
         if std::mem::replace(&mut self.format, StreamFormat::H264) != StreamFormat::H264 {
             self.close();
         }
+        let (slice_type, _) = inspect_units(payload);
         if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
     }
 
-    /// Returns whether the frame may pass, if it is H.264.
+    /// Returns whether the frame may pass, unless it is `Opaque`.
     pub fn admit_frame(
         &mut self,
         kind: PayloadKind,
@@ -77,7 +134,7 @@ impl SourceGate {
         is_edited: bool,
         ledger: &EditLedger,
     ) -> bool {
-        if kind != PayloadKind::Dependent {
+        if !matches!(kind, PayloadKind::Dependent | PayloadKind::Undecodable { keyframe: false }) {
             (self.unedited_since, self.newest_timestamp) = (Some(timestamp), None);
         }
         let newest = self.newest_timestamp.map_or(timestamp, |newest| newest.max(timestamp));

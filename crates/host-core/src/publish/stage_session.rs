@@ -28,6 +28,8 @@ pub enum StageError {
     Overloaded,
     #[error("the media stage failed: {0}")]
     Failed(String),
+    #[error("the media stage decodes only H.264 in Annex B")]
+    UnsupportedCodec,
 }
 
 struct PendingJob {
@@ -45,6 +47,8 @@ pub(super) struct StageSession {
     failure: Option<String>,
     /// Whether the latest IDR picture failed, so that waiting for the next one may not help.
     is_broken: bool,
+    /// The timestamp of the latest flush, until the next job.
+    flushed_through: Option<SessionTimestamp>,
     started_at: Option<MonotonicTime>,
     overloaded_since: Option<MonotonicTime>,
     unavailable_until: Option<MonotonicTime>,
@@ -72,9 +76,21 @@ impl StageSession {
         // A broken stage keeps trying, because its renditions get no subscribers until it works.
         self.is_decoding &= (has_readers || self.is_broken) && self.jobs.len() < MAX_STAGE_JOBS;
         if self.is_decoding {
+            self.flushed_through = None;
             self.jobs.push_back(PendingJob { timestamp, is_idr, submitted_at: now });
         }
         self.is_decoding
+    }
+
+    /// Returns whether the stage may hold the pictures up to `timestamp` although it has no job. If
+    /// so, the caller submits a flush.
+    pub fn admit_flush(&mut self, now: MonotonicTime, timestamp: SessionTimestamp) -> bool {
+        let is_needed = self.jobs.is_empty() && self.flushed_through < Some(timestamp);
+        if is_needed {
+            self.flushed_through = Some(timestamp);
+            self.jobs.push_back(PendingJob { timestamp, is_idr: false, submitted_at: now });
+        }
+        is_needed
     }
 
     /// Stops decoding until an IDR picture. After a lost frame, the decoder would predict from an

@@ -12,6 +12,8 @@ use trackmesh_transport::InboundMessage;
 
 use super::PublishError;
 use super::bitrate_meter::BitrateMeter;
+use super::frame_chain::FrameChain;
+use super::opus_gate::OpusGate;
 use super::output_queue::OutputQueue;
 use super::source_gate::SourceGate;
 use super::stage_output::StageOutputState;
@@ -34,6 +36,7 @@ const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct OutgoingFrame<'a> {
     pub incarnation: Incarnation,
     pub sequence: u64,
+    pub previous_sequence: Option<u64>,
     pub timestamp: SessionTimestamp,
     pub captured_at: MonotonicTime,
     pub frame_type: FrameType,
@@ -58,12 +61,16 @@ pub(super) struct PublishedStream {
     pub meter: BitrateMeter,
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
+    /// Whether a subscriber waits for a keyframe for which no encoder was asked.
+    pub is_keyframe_pending: bool,
+    pub chain: FrameChain,
     /// The latest sequence number and frame of the stream's own encoder.
     pub last_sequence: Option<u64>,
     pub last_input_at: Option<MonotonicTime>,
     /// Whether a frame of that encoder was dropped since the latest one that reached the track.
     pub has_input_loss: bool,
     pub gate: SourceGate,
+    pub opus_gate: OpusGate,
     /// Decodes the frames of the stream's own encoder.
     pub stage: StageSession,
     pub stage_output: StageOutputState,
@@ -150,6 +157,7 @@ impl PublishedStream {
                 .wrapping_sub(segment.base_timestamp.0)
                 .cast_signed(),
             sequence_offset: frame.sequence - self.next_frame,
+            sequence_step: frame.previous_sequence.map_or(0, |previous| frame.sequence - previous),
             frame_type: frame.frame_type,
             edit_version: frame.edit_version,
         };
@@ -203,6 +211,13 @@ impl PublishedStream {
         (self.queue, self.stage_output) = Default::default();
     }
 
+    /// Forgets the encoder, because the stream now carries another rendition or none.
+    pub fn reset_input(&mut self) {
+        self.stop_stage_output();
+        (self.gate, self.opus_gate, self.chain, self.last_input_at) = Default::default();
+        self.has_input_loss = true;
+    }
+
     /// Returns whether a keyframe request may be passed to the encoder now.
     pub fn admit_keyframe_request(&mut self, now: MonotonicTime) -> bool {
         let is_admitted = self
@@ -210,7 +225,7 @@ impl PublishedStream {
             .is_none_or(|last| now - last >= KEYFRAME_REQUEST_INTERVAL);
         if is_admitted {
             self.last_keyframe_request_at = Some(now);
-            self.needs_keyframe = false;
+            (self.needs_keyframe, self.is_keyframe_pending) = (false, false);
         }
         is_admitted
     }

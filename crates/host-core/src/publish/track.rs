@@ -11,6 +11,7 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::edit_ledger::EditLedger;
+use super::maintenance::EditAnnouncements;
 use super::stream::{DeferredRoute, PublishedStream};
 use crate::event::HostEvent;
 
@@ -28,6 +29,7 @@ pub(super) struct PublishedTrack {
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
+    pub edit_announcements: EditAnnouncements,
     recent_frames: VecDeque<(SessionTimestamp, u64)>,
 }
 
@@ -39,17 +41,19 @@ impl PublishedTrack {
             edits,
             streams: Default::default(),
             next_sequence: first_sequence,
+            edit_announcements: EditAnnouncements::default(),
             recent_frames: VecDeque::new(),
         }
     }
 
-    /// Skips a sequence number if a stream now carries another rendition, so that its subscribers
-    /// see a gap and wait for a keyframe.
+    /// Resets each stream that now carries another rendition, so that its subscribers see a gap and
+    /// wait for a keyframe.
     pub fn update_descriptor(&mut self, descriptor: &Track) {
-        let mut pairs = self.descriptor.renditions.iter().zip(&descriptor.renditions);
-        if pairs.any(|(old, new)| old.name != new.name) {
-            self.next_sequence += 1;
-            self.recent_frames.clear();
+        let streams = self.streams[1..].iter_mut().zip(&self.descriptor.renditions);
+        for (index, (stream, old)) in streams.enumerate() {
+            if descriptor.renditions.get(index).is_none_or(|new| new.name != old.name) {
+                stream.reset_input();
+            }
         }
         self.descriptor.clone_from(descriptor);
     }
@@ -82,10 +86,14 @@ impl PublishedTrack {
         })
     }
 
-    /// Leaves a sequence number unused, unless the rendition has already missed one.
-    pub fn skip_sequence(&mut self, rendition: usize) {
-        let next_sequence = self.streams[rendition].last_sequence.map(|last| last + 1);
-        self.next_sequence += u64::from(next_sequence == Some(self.next_sequence));
+    /// Returns whether a subscriber of the stream `index` is also one of another stream.
+    pub fn has_switching_subscriber(&self, index: usize) -> bool {
+        let Some(route) = &self.streams[index].route else { return false };
+        let routes = self.streams.iter().filter_map(|stream| stream.route.as_ref());
+        let others = routes.filter(|other| other.stream != route.stream);
+        others
+            .flat_map(|other| &other.nodes)
+            .any(|it| it.subscriber && has_subscriber(route, it.host))
     }
 
     /// Returns the sequence number that another rendition used for `timestamp`, or a new one.
@@ -135,6 +143,7 @@ impl PublishedTrack {
             |host| stream.route.as_ref().is_some_and(|current| has_subscriber(current, host));
         stream.needs_keyframe |= route.kind == TrackKind::Video
             && route.nodes.iter().any(|node| node.subscriber && !was_subscriber(node.host));
+        stream.is_keyframe_pending |= stream.needs_keyframe;
         stream.stage_output.switch_sequence = None;
         let is_dropped = |host: HostId| was_subscriber(host) && !has_subscriber(route, host);
         let other_renditions = batch.iter().filter(|other| {

@@ -116,11 +116,14 @@ pub(super) fn admit_outputs(
         for (&route, position) in stream.positions.iter_mut() {
             let is_relayed = position.upstream.is_some();
             let lacks_supplier = position.upstream.as_ref().is_some_and(Upstream::lacks_supplier);
+            let leaving = leaving || position.needs_handover(links);
+            let revoked_hosts = position.list_revoked_hosts(links.now);
             position.outputs.retain_mut(|output| {
                 let restriction = restrictions.get(&(stream.id, output.host)).copied();
                 let restriction = restriction.filter(|_| Some(route) == current_route);
                 let is_shed =
-                    matches!(restriction, Some(Restriction::Shed | Restriction::Bypassed));
+                    matches!(restriction, Some(Restriction::Shed | Restriction::Bypassed))
+                        || revoked_hosts.contains(&output.host);
                 output.is_deferred = restriction == Some(Restriction::Deferred);
                 // A child without a backup gets no advertisement, so it would not notice the outage.
                 let is_unaware = lacks_supplier
@@ -180,7 +183,10 @@ fn find_copies_over_budget(
         let Some(position) = stream.get_current_position() else { continue };
         let may_bypass =
             !(MAX_BYPASS_DURATION..BYPASS_PERIOD).contains(&(links.now - stream.bypass_started_at));
-        let outputs = position.outputs.iter().filter(|output| !links.is_absent(output.host));
+        let revoked_hosts = position.list_revoked_hosts(links.now);
+        let outputs = (position.outputs.iter()).filter(|output| {
+            !links.is_absent(output.host) && !revoked_hosts.contains(&output.host)
+        });
         candidates.extend(outputs.enumerate().map(|(output_index, output)| {
             // Just after a decrease, this uplink's own queue is why an orphan lags.
             let precedence = if !has_decreased && may_bypass && is_bypassed(position, output) {

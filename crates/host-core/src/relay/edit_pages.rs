@@ -16,7 +16,9 @@ const MAX_RECENT_PAGES: usize = 32;
 impl Relay {
     pub(super) fn handle_edit_page(&mut self, links: &mut Links, peer: HostId, page: EditPage) {
         let (track, incarnation) = (page.track, page.incarnation);
-        if iter_streams(&self.streams, track, incarnation).next().is_none() {
+        if iter_streams(&self.streams, track, incarnation).next().is_none()
+            && !self.delivery.is_subscribed(links.local_host, track)
+        {
             return;
         }
         self.delivery.edit_logs.handle_page(links, peer, page);
@@ -50,7 +52,7 @@ impl Relay {
         }
     }
 
-    /// Answers only a member of one of the track's routes.
+    /// Answers only a subscriber, or a member of one of the track's routes.
     pub(super) fn handle_edit_request(
         &self,
         links: &mut Links,
@@ -61,15 +63,22 @@ impl Relay {
     ) {
         let streams = iter_streams(&self.streams, track, incarnation);
         let mut positions = streams.flat_map(|stream| stream.positions.values());
-        if positions.any(|position| position.find_node(peer).is_some()) {
+        if positions.any(|position| position.find_node(peer).is_some())
+            || self.delivery.is_subscribed(peer, track)
+        {
             self.delivery.edit_logs.handle_request(links, peer, track, incarnation, base_version);
         }
     }
 
-    pub(super) fn send_edit_requests(&mut self, links: &mut Links) {
+    pub fn send_edit_requests(&mut self, links: &mut Links) {
+        let (host, manifest) = (links.local_host, &self.delivery.manifest);
         self.delivery.edit_logs.send_due_requests(links, |track, incarnation| {
             iter_streams(&self.streams, track, incarnation)
                 .any(|stream| !stream.positions.is_empty())
+                || manifest
+                    .tracks
+                    .get(&track)
+                    .is_some_and(|it| it.subscriptions.contains_key(&host))
         });
     }
 }

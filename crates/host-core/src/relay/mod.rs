@@ -186,6 +186,8 @@ impl Relay {
                 }
             }
             Signal::KeyframeRequest => self.send_keyframe_request(links, stream_id),
+            // `Member` handles it.
+            Signal::IdleKeyframeRequest => {}
             Signal::EditRequest { incarnation, base_version } => {
                 self.handle_edit_request(links, peer, stream_id.track, incarnation, base_version)
             }
@@ -297,6 +299,9 @@ impl Relay {
 
     fn admit_outputs(&mut self, links: &mut Links) {
         self.next_admission_at = links.now + ADMISSION_INTERVAL;
+        for position in self.streams.values_mut().flat_map(|stream| stream.positions.values_mut()) {
+            position.review_subscriptions(&self.delivery);
+        }
         let monitoring_hosts =
             admission::admit_outputs(links, &mut self.streams, &mut self.offloader, self.leaving);
         self.offloader.send_due_requests(links, &self.streams);

@@ -10,6 +10,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use super::parity::SentFrame;
 use super::subtree::{Subtree, measure_subtrees};
 use super::upstream::Upstream;
+use crate::delivery::Delivery;
 use crate::links::Links;
 use crate::message::RepairCause;
 
@@ -18,6 +19,10 @@ use crate::message::RepairCause;
 const MAX_REQUESTED_REPAIR_DISTANCE: Duration = Duration::from_millis(105);
 /// An unrequested lease lasts one round trip plus this time, unless its holder asks for it.
 const PROVISIONAL_LEASE_MARGIN: Duration = Duration::from_millis(200);
+/// An unsubscribed host whose route is not replaced in this time sends its children to their backups.
+const UNSUBSCRIBED_HANDOVER_DELAY: Duration = Duration::from_millis(2500);
+/// After this time, nobody supplies that host.
+const UNSUBSCRIBED_SUPPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct RoutePosition {
     pub route: Arc<Route>,
@@ -28,6 +33,9 @@ pub(crate) struct RoutePosition {
     pub outputs: Vec<Output>,
     /// `None` at the publisher.
     pub upstream: Option<Upstream>,
+    /// The members whose subscription `reviewed_version` of the manifest lacks, and since when.
+    unsubscribed_hosts: Vec<(HostId, MonotonicTime)>,
+    reviewed_version: u64,
 }
 
 /// One copy of the stream that leaves this host.
@@ -109,7 +117,36 @@ impl RoutePosition {
             is_subscriber,
             outputs,
             upstream: Upstream::new(route, index),
+            unsubscribed_hosts: Vec::new(),
+            reviewed_version: route.manifest_version,
         })
+    }
+
+    /// Finds the members that the applied manifest has unsubscribed since the route was planned.
+    pub fn review_subscriptions(&mut self, delivery: &Delivery) {
+        let (version, applied_at) = (delivery.manifest.version, delivery.manifest_applied_at);
+        if std::mem::replace(&mut self.reviewed_version, version) != version {
+            self.unsubscribed_hosts = (delivery.iter_unsubscribed_hosts(&self.route))
+                .map(|host| (host, self.find_unsubscription_time(host).unwrap_or(applied_at)))
+                .collect();
+        }
+    }
+
+    fn find_unsubscription_time(&self, host: HostId) -> Option<MonotonicTime> {
+        self.unsubscribed_hosts.iter().find(|(other, _)| *other == host).map(|(_, time)| *time)
+    }
+
+    /// Returns the members of the route that must get none of its frames.
+    pub fn list_revoked_hosts(&self, now: MonotonicTime) -> Vec<HostId> {
+        let hosts = self.unsubscribed_hosts.iter();
+        let revoked = hosts.filter(|(_, time)| now - *time >= UNSUBSCRIBED_SUPPLY_TIMEOUT);
+        revoked.map(|(host, _)| *host).collect()
+    }
+
+    /// Returns whether this host is about to lose its supply, because it is unsubscribed.
+    pub fn needs_handover(&self, links: &Links) -> bool {
+        let unsubscribed_at = self.find_unsubscription_time(links.local_host);
+        unsubscribed_at.is_some_and(|time| links.now - time >= UNSUBSCRIBED_HANDOVER_DELAY)
     }
 
     /// Continues the repairs of the `previous` route, as holder and as supplier, for each host whose
@@ -132,8 +169,9 @@ impl RoutePosition {
 
     /// Gives the outputs their measurements before the first admission.
     pub fn initialize_outputs(&mut self, links: &Links, previous: Option<&Self>) {
+        let revoked_hosts = self.list_revoked_hosts(links.now);
         for output in &mut self.outputs {
-            output.sending = !links.is_absent(output.host);
+            output.sending = !links.is_absent(output.host) && !revoked_hosts.contains(&output.host);
             output.one_way_delay = links.get_round_trip(output.host) / 2;
             let mut previous_outputs = previous.iter().flat_map(|previous| &previous.outputs);
             if let Some(other) = previous_outputs.find(|other| other.host == output.host) {

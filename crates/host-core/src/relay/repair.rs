@@ -199,7 +199,8 @@ impl Stream {
             return RequestOutcome::Refused;
         };
         // Only members of the route may receive its frames.
-        let Some(&node) = position.find_node(peer) else {
+        let is_revoked = position.list_revoked_hosts(now).contains(&peer);
+        let Some(&node) = position.find_node(peer).filter(|_| !is_revoked) else {
             return RequestOutcome::Refused;
         };
         let peer_end_frame = request.first_frame + request.holdings.len() as u64;
@@ -282,8 +283,10 @@ impl Stream {
     pub fn push_repairs(&mut self, links: &mut Links, suspect: HostId) {
         let Some(position) = self.get_current_position() else { return };
         let route = position.route.clone();
+        let revoked_hosts = position.list_revoked_hosts(links.now);
         let orphans = route.nodes.iter().filter(|node| {
             node.backup == Some(position.index)
+                && !revoked_hosts.contains(&node.host)
                 && node.parent == route.find_index(suspect)
                 && links.is_reachable(node.host)
                 && !links.was_outbound_congested(node.host)

@@ -129,6 +129,7 @@ impl Stream {
             if let Some(previous) = self.get_current_position() {
                 position.inherit_repairs(links, previous);
             }
+            position.review_subscriptions(delivery);
             position.initialize_outputs(links, self.get_current_position());
             // The route may have been planned before its parent failed.
             if let Some(upstream) =
@@ -378,6 +379,7 @@ impl Stream {
             true
         });
         for range in skipped {
+            delivery.record_skipped_frames(self.id);
             let count = range.end - range.start;
             links.events.counters.skipped_frames += count;
             links.events.push_trace(|| TraceEvent::FramesSkipped {

@@ -105,6 +105,7 @@ fn encode_keyframe() -> Vec<Bytes> {
     let frame_header = FrameHeader {
         timestamp_offset_us: 0,
         sequence_offset: 0,
+        sequence_step: 1,
         frame_type: FrameType::AlignedKeyframe,
         edit_version: 0,
     };

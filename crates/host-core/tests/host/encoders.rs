@@ -2,9 +2,12 @@ use trackmesh_protocol::control::HostReport;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::StreamId;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
+use trackmesh_protocol::operation::Operation;
 
 use crate::network::Network;
+use crate::subscriptions::change_manifest;
 
 fn get_last_measurement(network: &Network) -> &HostMeasurement {
     let measurement = network.hosts[0].reports.iter().rev().find_map(|report| match report {
@@ -54,5 +57,18 @@ fn input_for_an_unknown_track_is_reported_until_an_encoder_starts() {
     network.advance_time(2250);
     assert!(get_last_measurement(&network).refused_input.as_ref().unwrap().contains("camrea"));
     network.publish_frames(9);
+    assert_eq!(get_last_measurement(&network).refused_input, None);
+}
+
+#[test]
+fn input_for_a_removed_track_is_reported_until_the_track_returns() {
+    let mut network = Network::new(1);
+    network.publish_frames(9);
+    let (track, kind) = (String::from("h0/camera"), TrackKind::Video);
+    change_manifest(&mut network, &[0], [Operation::RemoveTrack { track: track.clone() }]);
+    network.publish_frame(None, false, &[0]).unwrap_err();
+    let addition = Operation::AddTrack { track, kind, bitrate_bps: 1_500_000, renditions: vec![] };
+    change_manifest(&mut network, &[0], [addition]);
+    network.publish_frames(90);
     assert_eq!(get_last_measurement(&network).refused_input, None);
 }

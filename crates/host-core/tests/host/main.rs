@@ -1,5 +1,7 @@
 //! Several host cores on a virtual network, with the test in the director's role.
 
+mod codecs;
+mod continuity;
 mod dormant;
 mod edit_log;
 mod edits;
@@ -15,4 +17,5 @@ mod repair;
 mod scheduling;
 mod session;
 mod stage;
+mod subscriptions;
 mod uplink_limit;

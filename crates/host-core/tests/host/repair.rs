@@ -7,6 +7,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
 
 use crate::network::Network;
+use crate::subscriptions::build_subscription;
 
 /// Host 2 relays to hosts 3 and 4, and host 3 to host 5. Host 4's backup is its sibling.
 fn start_tree() -> Network {
@@ -64,7 +65,9 @@ fn a_removed_relay_loses_its_media_and_its_children_lose_no_frame() {
                     ended_incarnation: trackmesh_protocol::ids::Incarnation(1),
                 }
             } else {
-                let operations = [Operation::RemoveHost { host: "h2".into() }].into();
+                let subscriptions = [1, 3, 4, 5].into_iter().map(build_subscription);
+                let operations =
+                    subscriptions.chain([Operation::RemoveHost { host: "h2".into() }]).collect();
                 SessionUpdate::ManifestChanged { version: 2, operations }
             };
             if does_exit {
@@ -224,10 +227,15 @@ fn an_unplanned_audio_lease_displaces_no_planned_video() {
     let operation =
         Operation::AddTrack { track: track.into(), kind, bitrate_bps, renditions: Vec::new() };
     let manifest = network.manifest.apply_operations(std::slice::from_ref(&operation)).unwrap();
-    network.send_update(
-        0,
-        SessionUpdate::ManifestChanged { version: 2, operations: [operation].into() },
-    );
+    let subscribe_audio = |index| Operation::Subscribe {
+        host: format!("h{index}"),
+        track: track.into(),
+        priority: 0,
+        standby: false,
+    };
+    let subscriptions = [[1, 2, 3].map(subscribe_audio), [1, 3, 4].map(build_subscription)];
+    let operations = [operation].into_iter().chain(subscriptions.concat()).collect();
+    network.send_update(0, SessionUpdate::ManifestChanged { version: 2, operations });
     let audio_route = Route {
         stream: StreamId::primary(manifest.find_track(track).unwrap()),
         track_name: track.into(),

@@ -1,6 +1,7 @@
 //! H.264 through a model of the media stage. A payload's last byte says who encoded it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use trackmesh_host_core::{DeliveredFrame, FrameAnnotations, HostEvent, PublishError, StageError};
 use trackmesh_protocol::control::{HostReport, SessionUpdate};
@@ -16,29 +17,33 @@ use crate::edits::build_edit;
 use crate::network::Network;
 
 const MASK: EditOperation = EditOperation::Mask(Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 });
-const INTERVAL_MS: u64 = 40;
+pub const INTERVAL_MS: u64 = 40;
 /// Pictures from one IDR picture to the next.
-const GROUP_LENGTH: u64 = 13;
+pub const GROUP_LENGTH: u64 = 13;
 /// The presentation indexes of a group in decode order.
-const B_FRAME_ORDER: [u64; GROUP_LENGTH as usize] = [0, 4, 2, 1, 3, 8, 6, 5, 7, 12, 10, 9, 11];
+pub const B_FRAME_ORDER: [u64; GROUP_LENGTH as usize] = [0, 4, 2, 1, 3, 8, 6, 5, 7, 12, 10, 9, 11];
 
 #[derive(Default)]
-struct StageModel {
+pub struct StageModel {
     is_decoding: bool,
     reorder_buffer: BTreeMap<SessionTimestamp, StageJob>,
     keyframe_requests: BTreeMap<u8, SessionTimestamp>,
 }
 
 impl StageModel {
-    fn process_job(&mut self, job: StageJob, reorder_depth: usize) -> StageResult {
+    pub fn process_job(&mut self, job: StageJob, reorder_depth: usize) -> StageResult {
         self.is_decoding |= job.is_idr;
         if !self.is_decoding {
             return Err("its process has ended".into());
         }
-        let remaining_count = if job.is_idr { reorder_depth.min(1) } else { reorder_depth };
+        let remaining_count = match (job.is_flush, job.is_idr) {
+            (true, _) => self.reorder_buffer.keys().filter(|it| **it > job.timestamp).count(),
+            (false, true) => reorder_depth.min(1),
+            (false, false) => reorder_depth,
+        };
         let requests = job.outputs.iter().filter_map(|it| Some((it.rendition, it.keyframe_from?)));
         self.keyframe_requests.extend(requests);
-        self.reorder_buffer.insert(job.timestamp, job);
+        self.reorder_buffer.extend((!job.is_flush).then_some((job.timestamp, job)));
         let mut pictures = Vec::new();
         while self.reorder_buffer.len() > remaining_count {
             let (timestamp, job) = self.reorder_buffer.pop_first().unwrap();
@@ -387,4 +392,58 @@ fn h265_with_delimiters_passes_as_an_opaque_payload() {
     }
     network.advance_time(100);
     assert_eq!(network.get_sequences(1), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_stage_that_awaits_b_frames_releases_the_pictures_of_a_slow_track_in_time() {
+    for interval_ms in [200, 500, 11_000] {
+        let mut show = Show::start(true);
+        show.schedule_edit(MASK, 0, 10_000);
+        for index in 0..4 {
+            show.network.advance_time(if index == 0 { 100 } else { interval_ms - 200 });
+            let payload = [0, 0, 1, if index == 0 { 0x65 } else { 0x41 }, b's'];
+            show.network.publish_frame(None, index == 0, &payload).unwrap();
+            for _ in 0..40 {
+                show.network.advance_time(5);
+                show.run_stages();
+            }
+            let frame_counts = [1, 2].map(|host| show.network.hosts[host].frames.len());
+            assert_eq!(frame_counts, [index + 1; 2], "interval_ms={interval_ms}");
+        }
+        [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
+    }
+}
+
+#[test]
+fn a_rendition_of_the_stage_stops_with_its_source() {
+    let mut show = Show::start(false);
+    show.publish_until(1);
+    show.network.advance_time(2800);
+    let states = [0, 1].map(|rendition| show.get_encoder_state(rendition));
+    assert_eq!(states, [const { Some(EncoderState::Stopped) }; 2]);
+}
+
+#[test]
+fn no_frame_of_an_edited_group_passes_after_a_loss_or_a_change_of_encoder() {
+    for is_paused in [false, true] {
+        let mut show = Show::start(false);
+        show.schedule_edit(EditOperation::Blank, 3, 10);
+        show.publish_until(6);
+        if is_paused {
+            show.network.now += Duration::from_millis(62 * INTERVAL_MS);
+            show.network.publish_frame(None, false, &[0, 0, 1, 0x41]).unwrap_err();
+        } else {
+            show.network.advance_time(62 * INTERVAL_MS);
+            let annotations = FrameAnnotations { starts_connection: true, ..Default::default() };
+            let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+            let (metadata, payload) = (PublishMetadata::default(), [0, 0, 1, 0x41]);
+            core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations)
+                .unwrap_err();
+        }
+        show.network.advance_time(INTERVAL_MS);
+        show.frame_count = 69;
+        show.publish_until(120);
+        let pictures = show.describe_pictures(1, 118).replace('.', "");
+        assert!(pictures.starts_with("Sss___Sss"), "pictures={pictures}");
+    }
 }

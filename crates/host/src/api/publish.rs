@@ -131,7 +131,7 @@ async fn receive_frames(
             never = &mut on_empty_socket => match never {},
         };
         let result = match message {
-            Some(Ok(Message::Binary(bytes))) => publish_message(&publisher, &bytes).await,
+            Some(Ok(Message::Binary(bytes))) => publish_message(&mut publisher, &bytes).await,
             Some(Ok(Message::Text(_))) => Err(Problem::new(
                 400,
                 "invalid_frame",
@@ -161,9 +161,10 @@ fn has_same_cause(previous: &Problem, problem: &Problem) -> bool {
     previous == problem || (previous.code == problem.code && problem.code == INVALID_TIMESTAMP_CODE)
 }
 
-async fn publish_message(publisher: &Publisher, message: &Bytes) -> Result<(), Problem> {
-    let (metadata, payload) =
-        decode_frame_message(message).map_err(|error| Problem::new(400, "invalid_frame", error))?;
+async fn publish_message(publisher: &mut Publisher, message: &Bytes) -> Result<(), Problem> {
+    let (metadata, payload) = decode_frame_message(message)
+        .inspect_err(|_| publisher.record_loss())
+        .map_err(|error| Problem::new(400, "invalid_frame", error))?;
     publisher.publish_frame(metadata, payload).await?;
     Ok(())
 }

@@ -1,0 +1,104 @@
+//! What a track must do in time although its encoder sends no frame, or no route carries one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::stage::StageJob;
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::frame_output::SendContext;
+use super::track::PublishedTrack;
+
+/// After this long without a frame, a keyframe request does not wait for the next one.
+const KEYFRAME_IDLE_TIME: Duration = Duration::from_millis(500);
+/// How often subscribers without a route get the changes of the edit log.
+const EDIT_REPETITION_INTERVAL: Duration = Duration::from_secs(1);
+/// For this long after its last route, a subscriber may hold a picture, and gets each change at once.
+const PICTURE_HOLD_TIME: Duration = Duration::from_secs(10);
+
+/// What the subscribers without a route have been sent of the edit log.
+#[derive(Default)]
+pub(super) struct EditAnnouncements {
+    /// The subscribers that have had a route. Others have no picture of this incarnation.
+    last_routed_at: BTreeMap<HostId, MonotonicTime>,
+    /// The version that those subscribers were sent.
+    immediate_version: u64,
+    /// The version that all were sent, and when.
+    periodic_version: u64,
+    repeated_at: Option<MonotonicTime>,
+}
+
+impl PublishedTrack {
+    /// Makes each stage encode the pictures that cannot wait any longer for B-frames.
+    pub fn flush_stages(&mut self, context: &mut SendContext) {
+        let now = context.links.now;
+        for input in 0..self.streams.len() {
+            let outputs = (0..self.streams.len()).filter(|it| self.find_input(now, *it) == input);
+            let due = outputs.filter_map(|index| self.streams[index].queue.find_due_picture(now));
+            if let Some(timestamp) = due.max()
+                && self.streams[input].stage.admit_flush(now, timestamp)
+            {
+                let job = StageJob { timestamp, is_flush: true, ..StageJob::default() };
+                self.submit_job(context, input, job);
+            }
+        }
+    }
+
+    pub fn request_idle_keyframes(&mut self, context: &mut SendContext) {
+        let now = context.links.now;
+        for index in 0..self.streams.len() {
+            let stream = &self.streams[index];
+            let has_encoder = stream.last_input_at.is_some()
+                && stream.last_sequence == stream.chain.get_last_sequence();
+            let input = if has_encoder { index } else { 0 };
+            let idle_time = self.streams[input].last_input_at.map(|time| now - time);
+            if stream.is_keyframe_pending
+                && idle_time >= Some(KEYFRAME_IDLE_TIME)
+                && let Some(event) = self.request_encoder_keyframe(now, input)
+            {
+                self.streams[index].is_keyframe_pending = false;
+                context.links.events.push_event(event);
+            }
+        }
+    }
+
+    /// A subscriber that no route includes may still show its last picture, so it gets the edit log
+    /// directly. It requests the changes that it has missed.
+    pub fn send_edits_to_unrouted_subscribers(&mut self, context: &mut SendContext) {
+        let SendContext { links, relay, incarnation, .. } = context;
+        let edit_logs = &relay.delivery.edit_logs;
+        let version = edit_logs.get_version(self.id, *incarnation);
+        let (now, state) = (links.now, &mut self.edit_announcements);
+        let immediate_base = Some(std::mem::replace(&mut state.immediate_version, version))
+            .filter(|it| *it < version);
+        let is_due = state.repeated_at.is_none_or(|time| now - time >= EDIT_REPETITION_INTERVAL);
+        let periodic_base = (is_due && version > 0).then(|| {
+            state.repeated_at = Some(now);
+            std::mem::replace(&mut state.periodic_version, version).min(version - 1)
+        });
+        if periodic_base.or(immediate_base).is_none() {
+            return;
+        }
+        state.last_routed_at.retain(|host, _| self.descriptor.subscriptions.contains_key(host));
+        for &host in self.descriptor.subscriptions.keys() {
+            let mut routes = self.streams.iter().filter_map(|stream| stream.route.as_ref());
+            let routed_at = state.last_routed_at.get(&host);
+            let is_recent = routed_at.is_some_and(|time| now - *time < PICTURE_HOLD_TIME);
+            if let Some(base_version) = periodic_base.or(immediate_base.filter(|_| is_recent))
+                && (routed_at.is_some() || incarnation.0 > 1)
+                && routes.all(|route| route.find_index(host).is_none())
+                && links.is_reachable(host)
+            {
+                edit_logs.handle_request(links, host, self.id, *incarnation, base_version);
+            }
+        }
+    }
+
+    /// Call this before the routes change.
+    pub fn record_routed_subscribers(&mut self, now: MonotonicTime) {
+        let routes = self.streams.iter().filter_map(|stream| stream.route.as_ref());
+        let hosts = routes.flat_map(|route| &route.nodes).map(|node| (node.host, now));
+        self.edit_announcements.last_routed_at.extend(hosts);
+    }
+}

@@ -1,0 +1,133 @@
+//! Edits hide the content of formats that the media stage does not decode.
+
+use trackmesh_host_core::{FrameAnnotations, HostEvent};
+use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::operation::Operation;
+
+use crate::edits::build_edit;
+use crate::network::Network;
+use crate::subscriptions::change_manifest;
+
+const REGION: Region = Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 };
+const CLEAR: EditOperation = EditOperation::Clear { edit_id: EditId(1) };
+/// The first bytes of a keyframe and of a dependent frame.
+const VIDEO_FORMATS: [(&str, &[u8], &[u8]); 10] = [
+    ("H.265", b"\0\0\0\x01\x40\x01\x0c\0\0\0\x01\x42\x01\x01", b"\0\0\0\x01\x02\x01\xd0"),
+    (
+        "H.265 with delimiters",
+        b"\0\0\0\x01\x46\x01\x10\0\0\x01\x40\x01\x0c\0\0\x01\x42\x01\x01",
+        b"\0\0\0\x01\x46\x01\x30\0\0\x01\x02\x01\xd0",
+    ),
+    ("H.264 with lengths", b"\0\0\0\x02\x09\x10\0\0\0\x03\x65\x88\x84", b"\0\0\0\x03\x41\x9a\x24"),
+    ("H.265 with lengths", b"\0\0\0\x03\x28\x01\xaf", b"\0\0\0\x03\x02\x01\xd0"),
+    ("VP8", b"\x50\x42\x00\x9d\x01\x2a\x40\x01\xb4\x00", b"\x31\x02\x00\x04\x10"),
+    ("VP9", b"\x82\x49\x83\x42\x00\x13\xf0", b"\x86\x00\x40\x92"),
+    ("AV1", b"\x12\x00\x0a\x03\x00\x00\x00\x32\x02\x10\x00", b"\x12\x00\x32\x02\x30\x03"),
+    ("MPEG-2", b"\0\0\x01\xb3\x14\x00\xb4\x35\0\0\x01\xb8\0", b"\0\0\x01\0\x01\x57"),
+    ("JPEG", b"\xff\xd8\xff\xe0\x00\x10JFIF\xff\xd9", b"\xff\xd8\xff\xe0\x00\x10JFIF\xff\xd9"),
+    ("WebM", b"\x1a\x45\xdf\xa3\x9f\x42\x86", b"\xa3\x41\x02\x81"),
+];
+
+fn send_edit(network: &mut Network, track: &str, id: u64, operation: EditOperation) {
+    let track = network.manifest.find_track(track).unwrap();
+    let edit = Edit { track, ..build_edit(network, id, Some(0), operation) };
+    network.send_update(0, SessionUpdate::EditChanged(edit));
+}
+
+fn list_sequences_with_payload(network: &Network) -> Vec<u64> {
+    let frames = network.hosts[1].frames.iter().filter(|frame| !frame.payload.is_empty());
+    frames.map(|frame| frame.metadata.sequence).collect()
+}
+
+#[test]
+fn video_that_the_stage_cannot_decode_is_withheld_from_an_edit_to_the_keyframe_after_it() {
+    for (name, keyframe, dependent) in VIDEO_FORMATS {
+        for operation in
+            [EditOperation::Mask(REGION), EditOperation::Crop(REGION), EditOperation::Blank]
+        {
+            let mut network = Network::new(2);
+            network.set_route(&[(1, 0, None)]);
+            for index in 0..12 {
+                match index {
+                    3 => send_edit(&mut network, "h0/camera", 1, operation),
+                    7 => send_edit(&mut network, "h0/camera", 2, CLEAR),
+                    _ => {}
+                }
+                let payload = if index % 5 == 0 { keyframe } else { dependent };
+                let result = network.publish_frame(None, payload == keyframe, payload);
+                if (3..7).contains(&index) {
+                    assert_eq!(result.is_ok(), operation == EditOperation::Blank, "name={name}");
+                }
+                network.advance_time(40);
+            }
+            let resumed = if keyframe == dependent { 7..12 } else { 10..12 };
+            let expected = Vec::from_iter((0..3).chain(resumed));
+            assert_eq!(list_sequences_with_payload(&network), expected, "{name} {operation:?}");
+        }
+    }
+}
+
+#[test]
+fn malformed_keyframes_let_no_h264_pass_a_mask() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION));
+    let idr = b"\0\0\x01\x67\0\0\x01\x68\0\0\x01\x65s";
+    let frames: [(&[u8], _); 5] =
+        [(idr, true), (b"odd", true), (b"\0\0\x01\x41s", false), (b"odd", true), (b"odd", false)];
+    for (payload, keyframe) in frames.into_iter().chain([frames[2]]) {
+        // Whether a frame is refused depends on the stage, which never answers.
+        let _ = network.publish_frame(None, keyframe, payload);
+        network.advance_time(40);
+    }
+    // Another source may send synthetic frames.
+    let annotations = FrameAnnotations { starts_connection: true, ..Default::default() };
+    let (now, metadata) = (network.now, PublishMetadata { keyframe: true, timestamp_us: None });
+    let core = &mut network.hosts[0].core;
+    core.publish_annotated_frame(now, "camera", None, metadata, b"new", &annotations).unwrap();
+    network.advance_time(400);
+    assert_eq!(list_sequences_with_payload(&network), [6]);
+}
+
+#[test]
+fn an_opus_packet_with_a_copy_of_muted_audio_is_withheld() {
+    // 20 ms of SILK with and without the copy, of CELT, and bytes that are not Opus.
+    type PayloadBuilder = fn(u8) -> [u8; 4];
+    let build_payloads: [(PayloadBuilder, bool); 4] = [
+        (|index| [0x48, 0xc0, index, 7], true),
+        (|index| [0x48, 0x80, index, 7], false),
+        (|index| [0xf8, 0xc0, index, 7], false),
+        (|_| *b"xxxx", false),
+    ];
+    for (build_payload, is_withheld) in build_payloads {
+        let mut network = Network::new(1);
+        let (track, kind) = ("h0/voice".into(), TrackKind::Audio);
+        let addition = Operation::AddTrack { track, kind, bitrate_bps: 64_000, renditions: vec![] };
+        change_manifest(&mut network, &[0], [addition]);
+        network.hosts[0].core.set_local_readers(true);
+        for index in 0..22 {
+            match index {
+                10 => send_edit(&mut network, "h0/voice", 1, EditOperation::Mute),
+                20 => send_edit(&mut network, "h0/voice", 2, CLEAR),
+                _ => {}
+            }
+            let (now, core) = (network.now, &mut network.hosts[0].core);
+            let payload = build_payload(index);
+            core.publish_frame(now, "voice", None, PublishMetadata::default(), &payload).unwrap();
+            network.advance_time(20);
+        }
+        let audible = network.hosts[0].events.iter().filter_map(|event| match event {
+            HostEvent::FramePublished(frame) if !frame.payload.is_empty() => {
+                Some((frame.metadata.sequence, frame.metadata.gap))
+            }
+            _ => None,
+        });
+        let expected: &[_] = if is_withheld { &[(21, true)] } else { &[(20, false), (21, false)] };
+        assert_eq!(Vec::from_iter(audible.skip(10)), expected);
+    }
+}

@@ -1,0 +1,199 @@
+//! What follows from the manifest's subscriptions when routes disagree with them or carry no frames.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use trackmesh_host_core::HostEvent;
+use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::ids::EditId;
+use trackmesh_protocol::manifest::Rendition;
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::route::Route;
+
+use crate::edits::build_edit;
+use crate::network::Network;
+
+/// Commits `operations`, which only the hosts `indexes` learn of.
+pub fn change_manifest(
+    network: &mut Network,
+    indexes: &[usize],
+    operations: impl IntoIterator<Item = Operation>,
+) {
+    let operations = Vec::from_iter(operations);
+    network.manifest = network.manifest.apply_operations(&operations).unwrap().into();
+    for index in indexes {
+        let (version, operations) = (network.manifest.version, operations.clone().into());
+        network.send_update(*index, SessionUpdate::ManifestChanged { version, operations });
+    }
+}
+
+pub fn build_subscription(index: usize) -> Operation {
+    Operation::Subscribe {
+        host: format!("h{index}"),
+        track: "h0/camera".into(),
+        priority: 0,
+        standby: false,
+    }
+}
+
+fn build_unsubscription(index: usize) -> Operation {
+    Operation::Unsubscribe { host: format!("h{index}"), track: "h0/camera".into() }
+}
+
+/// Returns a route that was planned for the current manifest.
+pub fn build_current_route(
+    network: &mut Network,
+    rendition: u8,
+    subscribers: &[(usize, u8, Option<u8>)],
+) -> Arc<Route> {
+    let route = Route::clone(&network.build_route(rendition, subscribers));
+    Route { manifest_version: network.manifest.version, ..route }.into()
+}
+
+fn set_current_route(network: &mut Network, subscribers: &[(usize, u8, Option<u8>)]) {
+    let routes = vec![build_current_route(network, 0, subscribers)];
+    network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+}
+
+fn take_keyframe_request_count(network: &mut Network) -> usize {
+    let is_request = |event: &mut HostEvent| matches!(event, HostEvent::KeyframeRequested { .. });
+    network.hosts[0].events.extract_if(.., is_request).count()
+}
+
+#[test]
+fn a_host_whose_snapshot_skips_its_subscription_delivers_nothing() {
+    let mut network = Network::new(2);
+    change_manifest(&mut network, &[0], [build_subscription(1)]);
+    set_current_route(&mut network, &[(1, 0, None)]);
+    network.publish_frames(3);
+    change_manifest(&mut network, &[], [build_unsubscription(1)]);
+    let snapshot = HostSnapshot {
+        revision: network.revision + 1,
+        manifest: network.manifest.clone(),
+        peers: network.list_peers(),
+        ..HostSnapshot::default()
+    };
+    let message = DirectorMessage::Snapshot(Box::new(snapshot));
+    network.hosts[1].core.handle_director_message(network.now, message);
+    network.publish_frames(5);
+    assert_eq!(network.get_sequences(1), [0, 1, 2]);
+}
+
+#[test]
+fn senders_stop_supplying_an_unsubscribed_relay_without_a_new_route() {
+    let mut network = Network::new(4);
+    change_manifest(&mut network, &[0, 1, 2, 3], [1, 2, 3].map(build_subscription));
+    set_current_route(&mut network, &[(1, 0, None), (2, 1, Some(0)), (3, 1, None)]);
+    network.publish_frames(10);
+    change_manifest(&mut network, &[0, 2, 3], [build_unsubscription(1)]);
+    network.publish_frames(95);
+    let media_count = Rc::new(Cell::new(0));
+    let counter = media_count.clone();
+    network.drop_rule = Box::new(move |_, destination, length| {
+        counter.set(counter.get() + usize::from(destination == 1 && length > 1000));
+        false
+    });
+    network.publish_frames(185);
+    assert_eq!(media_count.get(), 0);
+    network.assert_all_delivered(&[2]);
+    assert!(network.get_sequences(3).ends_with(&Vec::from_iter(125..290)));
+    change_manifest(&mut network, &[0, 2, 3], [build_subscription(1)]);
+    network.publish_frames(30);
+    assert_eq!(network.get_sequences(1).last(), Some(&319));
+}
+
+#[test]
+fn a_subscriber_without_a_route_learns_each_edit_and_no_other_host_does() {
+    let mut network = Network::new(3);
+    change_manifest(&mut network, &[0, 1, 2], [build_subscription(1)]);
+    set_current_route(&mut network, &[(1, 0, None)]);
+    network.publish_frames(1);
+    set_current_route(&mut network, &[]);
+    network.publish_frames(20);
+    let clear = EditOperation::Clear { edit_id: EditId(1) };
+    for (id, operation, is_cut, expected_count) in [
+        (1, EditOperation::Blank, false, 1),
+        (2, clear, false, 0),
+        (3, EditOperation::Blank, true, 1),
+    ] {
+        network.isolate_hosts(if is_cut { &[1] } else { &[] });
+        let edit = build_edit(&network, id, Some(1000), operation);
+        network.send_update(0, SessionUpdate::EditChanged(edit));
+        if is_cut {
+            network.advance_time(11_000);
+            network.isolate_hosts(&[]);
+            network.advance_time(3000);
+        }
+        network.advance_time(150);
+        let edit_count = network.hosts[1].events.iter().rev().find_map(|event| match event {
+            HostEvent::EditsChanged(current) => Some(current.edits.len()),
+            _ => None,
+        });
+        assert_eq!(edit_count, Some(expected_count), "edit_id={id}");
+    }
+    assert!(!network.hosts[2].events.iter().any(|it| matches!(it, HostEvent::EditsChanged(_))));
+}
+
+#[test]
+fn an_idle_encoder_gets_the_keyframe_requests_of_new_routes_and_of_readers() {
+    let mut network = Network::new(3);
+    change_manifest(&mut network, &[0, 1, 2], [1, 2].map(build_subscription));
+    set_current_route(&mut network, &[(1, 0, None)]);
+    network.publish_frames(1);
+    network.advance_time(2000);
+    assert_eq!(take_keyframe_request_count(&mut network), 0);
+    set_current_route(&mut network, &[(1, 0, None), (2, 0, None)]);
+    network.advance_time(2000);
+    assert_eq!(take_keyframe_request_count(&mut network), 1);
+    // Host 2 has never seen the stream, and host 1 forgets it. The last request waits for its interval.
+    for (host, idle_ms, wait_ms) in [(1, 0, 600), (2, 2000, 600), (1, 11_000, 600), (2, 0, 1300)] {
+        network.advance_time(idle_ms);
+        network.hosts[host].core.request_keyframe(network.now, "h0/camera");
+        network.advance_time(wait_ms);
+        assert_eq!(take_keyframe_request_count(&mut network), 1, "host={host} idle_ms={idle_ms}");
+    }
+}
+
+#[test]
+fn a_reverted_change_of_rendition_costs_no_frame() {
+    for is_route_removed in [false, true] {
+        let mut network = Network::new(2);
+        for index in 0..60 {
+            let nodes: [&[_]; 2] = match index {
+                5 => [&[(1, 0, None)], &[]],
+                _ => [&[], &[(1, 0, None)]],
+            };
+            if matches!(index, 0 | 5 | 18) {
+                let mut routes =
+                    vec![network.build_route(0, nodes[0]), network.build_route(1, nodes[1])];
+                let is_removed = is_route_removed && index == 18;
+                let removed = Vec::from_iter(is_removed.then(|| routes.remove(0).stream));
+                network.send_update(0, SessionUpdate::RoutesChanged { routes, removed });
+            }
+            for rendition in [None, Some("low")] {
+                network.publish_frame(rendition, index % 20 == 0, &[0; 1000]).unwrap();
+            }
+            network.advance_time(33);
+        }
+        assert_eq!(network.get_sequences(1), Vec::from_iter(0..60));
+    }
+}
+
+#[test]
+fn a_change_of_the_rendition_list_sets_no_gap_on_the_source() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(3);
+    let renditions = vec![Rendition { name: "medium".into(), bitrate_bps: 900_000, size: None }];
+    let (track, bitrate_bps) = ("h0/camera".into(), 1_500_000);
+    change_manifest(
+        &mut network,
+        &[0],
+        [Operation::UpdateTrack { track, bitrate_bps, renditions }],
+    );
+    network.publish_frames(3);
+    network.assert_all_delivered(&[1]);
+    assert!(network.hosts[1].frames[1..].iter().all(|frame| !frame.metadata.gap));
+}
