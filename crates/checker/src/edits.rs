@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::event::{EditCommand, EditVerdict, Event, HostIndex};
+use crate::event::{EditCommand, EditEffect, EditVerdict, Event, FaultScope, HostIndex};
 use crate::findings::Findings;
 use crate::interval::INFINITY_US;
 use crate::run::Run;
@@ -14,7 +14,8 @@ pub struct EditHistory<'a> {
 pub struct EditResult<'a> {
     pub command: &'a EditCommand,
     pub submitted_us: i64,
-    /// When a restore discarded the command, or [`INFINITY_US`].
+    /// When a restore discarded the command, or [`INFINITY_US`]. A publisher that keeps running
+    /// retains each accepted edit other than a `clear`.
     pub discarded_us: i64,
     /// `None` unless the recording lists them.
     pub exposed_hosts: Option<&'a [HostIndex]>,
@@ -72,6 +73,15 @@ impl<'a> EditHistory<'a> {
                 None => findings.reject_recording(time_us, || {
                     format!("edit command={command} was never submitted")
                 }),
+            }
+        }
+        for result in results.values_mut().filter(|result| result.discarded_us < INFINITY_US) {
+            let publisher = run.get_track_declaration(result.command.track).publisher;
+            if matches!(result.verdict(), EditVerdict::Accepted { .. })
+                && !matches!(result.command.effect, EditEffect::Clear { .. })
+                && run.find_faults(FaultScope::Host(publisher)).next().is_none()
+            {
+                result.discarded_us = INFINITY_US;
             }
         }
         Self { results: results.into_values().collect() }

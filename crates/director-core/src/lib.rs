@@ -28,7 +28,7 @@ pub use leader::*;
 pub use loss_attribution::{LossSource, attribute_packet_loss};
 pub use preview::{Preview, preview_change};
 pub use rate_limit::{RateLimit, RateLimiter};
-pub use rollback_guard::{RollbackGuard, find_session_with_hosts, has_reporting_host};
+pub use rollback_guard::{AwaitedReport, RollbackGuard};
 pub use rules::RulesVersion;
 pub use state::*;
 

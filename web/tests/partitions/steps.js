@@ -501,12 +501,12 @@ export const DEFAULT_STEPS = {
   retryAcrossPausedReplica,
   restoreBackup,
   rollBackDisks,
+  rollBackDisksWithoutHosts,
   floodEdits,
   combineFaults,
 };
-/** The last two fail: they show open faults, which journal/independent-check.md describes. */
+/** The last one fails: it shows an open fault, which journal/independent-check.md describes. */
 export const STEPS = {
   ...DEFAULT_STEPS,
   cutWithEditBeforeOutage,
-  rollBackDisksWithoutHosts,
 };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{Checkpoint, RetainedEdits, RetainedState};
+use trackmesh_protocol::edit::{Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -134,13 +135,32 @@ impl Session {
         self.epoch_incarnation = self.epoch_incarnation.max(checkpoint.incarnation);
         self.recovery.retained_edits.insert(host, OrdMap::from_iter(retained.tracks.clone()));
         self.reinstate_edits();
+        self.refuse_missed_edits(host, checkpoint);
+    }
+
+    /// Refuses the pending edits that `publisher` had not received by their targets. The epoch has
+    /// ended the incarnations of the subscribers, which could have shown that.
+    fn refuse_missed_edits(&mut self, publisher: HostId, checkpoint: &Checkpoint) {
+        let missed = self.edits.list_pending().filter(|record| {
+            (record.publisher, record.edit.incarnation) == (publisher, checkpoint.incarnation)
+                && record.submitted_at > checkpoint.timestamp
+                && record.edit.target.is_some_and(|target| target <= self.updated_at)
+        });
+        for id in Vec::from_iter(missed.map(|record| record.edit.id)) {
+            self.settle_edit(id, Verdict::Refused(Refusal::PublisherUnavailable));
+        }
     }
 
     /// Starts an epoch after the lost update that a host applied at `checkpoint`.
     pub(super) fn start_epoch_after(&mut self, checkpoint: &Checkpoint) {
         if self.rules_version >= RulesVersion::V3 {
-            // Their verdicts may be among the lost commands.
-            self.edits.discard_pending_edits(checkpoint.timestamp);
+            // Their verdicts may be among the lost commands. A later start of the group may have
+            // had a slow clock, so its edits can precede the checkpoint too.
+            let start_id = self.find_start_id(u64::MAX);
+            let has_restarted = start_id.is_some_and(|id| id != checkpoint.proof.start_id);
+            let restarted_at =
+                if has_restarted { self.recovery.skipped_at } else { self.updated_at };
+            self.edits.discard_pending_edits(checkpoint.timestamp.min(restarted_at));
             self.revision = self.revision.max(checkpoint.revision);
             let min_version = &mut self.recovery.min_version;
             *min_version = (checkpoint.manifest_version + 1).max(*min_version);

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trackmesh_director_core::{
-    Action, CommandError, RateLimiter, RollbackGuard, SessionId, find_session_with_hosts,
-    has_reporting_host,
+    Action, AwaitedReport, CommandError, RateLimiter, RollbackGuard, SessionId,
 };
 
 use super::{Driver, SubmitError};
@@ -90,11 +89,11 @@ impl Driver {
     /// Returns at once unless this replica has just started. See [`RollbackGuard`].
     async fn wait_for_resumed_host(&self, action: &Action) -> Result<(), ConsensusError> {
         let read_guard = || self.inner.admission.lock().rollback_guard;
-        while let Some(name) = read_guard().find_guarded_session(self.get_monotonic_time(), action)
-            && let Some(session) = (self.inner.consensus)
-                .read_linearizable(|state| find_session_with_hosts(state, name))
+        while read_guard().is_active(self.get_monotonic_time())
+            && let Some(report) = (self.inner.consensus)
+                .read_linearizable(|state| AwaitedReport::new(state, action))
                 .await?
-            && !has_reporting_host(&self.fetch_measurements(session).await?)
+            && !report.is_received(&self.fetch_measurements(report.session).await?)
         {
             tokio::time::sleep(HOST_POLL_INTERVAL).await;
         }

@@ -180,6 +180,8 @@ impl<'a> Crew<'a> {
                     Some(Ok(Response::Edit { session, record })) => {
                         self.record_verdict(world, session, command, &record)
                     }
+                    // The publisher may not have reinstated the edit yet.
+                    Some(Err(_)) if self.edit_tracker.is_discarded_clear(command) => {}
                     Some(result) => {
                         let message = format!("edit command={command} failed: {result:?}");
                         world.record_event(Event::HarnessError { message });

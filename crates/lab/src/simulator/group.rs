@@ -11,8 +11,8 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use trackmesh_checker::Event;
 use trackmesh_director_core::{
-    Action, Command, CommandResult, ForwardedReport, Leader, LeaderOutput, PLAN_REJECTION_MESSAGE,
-    PlanOutcome, find_session_with_hosts, has_reporting_host,
+    Action, AwaitedReport, Command, CommandResult, ForwardedReport, Leader, LeaderOutput,
+    PLAN_REJECTION_MESSAGE, PlanOutcome,
 };
 use trackmesh_protocol::control::Hello;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -73,9 +73,10 @@ fn must_await_hosts(
     leader: &Leader,
     action: &Action,
 ) -> bool {
-    (replica.rollback_guard.find_guarded_session(now, action))
-        .and_then(|name| find_session_with_hosts(&replica.state, name))
-        .is_some_and(|session| !has_reporting_host(&leader.get_measurements(now, session)))
+    replica.rollback_guard.is_active(now)
+        && AwaitedReport::new(&replica.state, action).is_some_and(|report| {
+            !report.is_received(&leader.get_measurements(now, report.session))
+        })
 }
 
 pub(super) struct DirectorGroup {

@@ -58,6 +58,8 @@ pub struct EditTracker {
     deferred_clears: BTreeMap<u32, ScheduledEdit>,
     /// The `clear` commands without a final verdict, each with the ID of its edit.
     submitted_clears: BTreeMap<u32, (ScheduledEdit, EditId)>,
+    /// Those that had none at a restore.
+    discarded_clears: Vec<u32>,
     /// A repeated `clear` is a new command, whose number follows this one.
     last_command: u32,
     has_timeline_ended: bool,
@@ -115,7 +117,11 @@ impl EditTracker {
     pub fn discard_edits(&mut self) {
         self.answers.clear();
         self.deferred_clears.clear();
-        self.submitted_clears.clear();
+        self.discarded_clears.extend(std::mem::take(&mut self.submitted_clears).into_keys());
+    }
+
+    pub fn is_discarded_clear(&self, command: u32) -> bool {
+        self.discarded_clears.contains(&command)
     }
 
     /// Stops repeating refused `clear` commands, because no publisher returns after the timeline.

@@ -370,3 +370,20 @@ fn a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state() {
     let may_join = [0, 1, 2].map(|index| replica.connect_host(&create_join(index, 1)).is_ok());
     assert_eq!(may_join, [false, true, true]);
 }
+
+#[test]
+fn an_edit_is_refused_if_its_target_passed_while_its_publisher_was_on_the_lost_history() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let rejoin = create_rejoin(&replica, RetainedEdits::default());
+    replica.timestamp.0 += SECOND_US;
+    replica.state = backup;
+    start_group(&mut replica, 1);
+    let ids = [2, 0].map(|wait_s| {
+        let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        replica.timestamp.0 += wait_s * SECOND_US;
+        edit.id
+    });
+    replica.connect_host(&rejoin).unwrap();
+    let verdicts = ids.map(|id| replica.get_session().edits.get(id).unwrap().edit.verdict);
+    assert!(matches!(verdicts, [Verdict::Refused(_), Verdict::Pending]), "{verdicts:?}");
+}

@@ -56,8 +56,7 @@ pub(super) fn draw_session(random: &mut Random, class: ScheduleClass, demand_rat
         "changes": draw_track_changes(random),
     });
     if class == ScheduleClass::Restore {
-        // No promise covers the edits and removals that a restore discards.
-        session["generator"]["edit_interval"] = "0s".into();
+        // No promise covers the removals that a restore discards.
         session["generator"]["change_interval"] = "0s".into();
         session["changes"] = draw_repeatable_changes(random).into();
         return session;
