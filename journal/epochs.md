@@ -38,3 +38,8 @@ every rolling restart and the first `blank`. If every host is away for that seco
 A host learns of the epoch after the outage has raised its retry limit to 800 ms, and then waited that long again, without media.
 `Rejection::Expired` now resets the limit. It cannot cause a loop, because the next connection is a join. In the stored schedule
 `rejoin-after-restore-10536` with seeds 1 to 20, the longest freeze fell from 1,120 to 1,900 ms (median 1,550) to 800 to 1,320 ms (median 1,000).
+
+## Later changes
+
+The wait for a host was not enough. See [rollback](bug-rollback-reuses-versions.md), [wrong clocks](bug-restore-reverts-version.md),
+[edits](bug-restore-airs-hidden-media.md) and [signatures](bug-host-forces-epoch.md).

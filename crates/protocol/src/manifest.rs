@@ -11,7 +11,7 @@ use crate::stage::PictureSize;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// 0 when the session is created; each saved change adds 1.
+    /// 0 when the session is created; each saved change adds 1, or more after all replicas restart.
     pub version: u64,
     pub hosts: BTreeMap<HostId, Host>,
     pub tracks: BTreeMap<TrackId, Track>,

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request, State};
 use serde::Deserialize;
-use trackmesh_director_core::{Action, ChangeRecord, CrewRequest, Preview, Response};
+use trackmesh_director_core::{Action, ChangeRecord, CrewRequest, Preview, Response, Session};
 use trackmesh_protocol::api::{
     ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
 };
@@ -138,12 +138,15 @@ pub(super) async fn get_history(
 ) -> Result<Json<History>, Problem> {
     let session = access.read_session(&api).await?;
     let limit = query.limit.unwrap_or(DEFAULT_HISTORY_LIMIT);
-    // Versions are not consecutive.
-    let after_version = query.after_version.unwrap_or_else(|| {
+    Ok(Json(History { changes: list_changes(&session, query.after_version, limit) }))
+}
+
+/// Lists the latest changes unless `after_version` is present. Versions are not consecutive.
+fn list_changes(session: &Session, after_version: Option<u64>, limit: usize) -> Vec<HistoryEntry> {
+    let after_version = after_version.unwrap_or_else(|| {
         session.history.list_after(0).nth_back(limit).map_or(0, |record| record.version)
     });
-    let changes = session.history.list_after(after_version).take(limit).map(describe_change);
-    Ok(Json(History { changes: changes.collect() }))
+    session.history.list_after(after_version).take(limit).map(describe_change).collect()
 }
 
 async fn preview_change(
@@ -172,5 +175,33 @@ pub(super) fn describe_change(record: &ChangeRecord) -> HistoryEntry {
         timestamp_us: record.timestamp,
         author: record.author.clone(),
         operations: record.operations.clone().into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_director_core::{Command, DirectorState};
+    use trackmesh_protocol::time::SessionTimestamp;
+
+    use super::*;
+
+    #[test]
+    fn the_latest_changes_include_those_before_an_epoch() {
+        let mut state = DirectorState::default();
+        let creation = Action::CreateSession { session: "show".into() };
+        state.apply_command(&Command::new(SessionTimestamp(0), creation)).0.unwrap();
+        let versions = [1, 2, 3].map(|seconds| {
+            state.mark_restored();
+            let start = Action::StartGroup { start_id: 1, signer: Default::default() };
+            state
+                .apply_command(&Command::new(SessionTimestamp(seconds * 1_000_000), start))
+                .0
+                .unwrap();
+            state.find_session("show").unwrap().manifest.version
+        });
+        for (limit, expected) in [(2, &versions[1..]), (100, &versions)] {
+            let changes = list_changes(state.find_session("show").unwrap(), None, limit);
+            assert_eq!(Vec::from_iter(changes.iter().map(|change| change.version)), expected);
+        }
     }
 }

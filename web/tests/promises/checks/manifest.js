@@ -41,7 +41,8 @@ export function* checkChangeVersions(record) {
     if (results.size !== 1) yield `change marker=${marker} has results=[${[...results]}]`;
   }
   for (const [previous, { version }] of listAdjacentPairs(listSavedChanges(record))) {
-    if (!isSuccessor(previous.version, version)) yield `version=${version} follows ${previous.version}`;
+    if (!isSuccessor(previous.version, version))
+      yield `version=${version} follows ${previous.version}`;
   }
 }
 
@@ -130,7 +131,8 @@ export function* checkDirectorFeeds(record) {
     for (const event of events) {
       if (event.type === "synchronized") version = event.manifest_version;
       if (event.type !== "manifest_changed") continue;
-      if (!isSuccessor(version, event.version)) yield `${node}: version=${event.version} after ${version}`;
+      if (!isSuccessor(version, event.version))
+        yield `${node}: version=${event.version} after ${version}`;
       version = event.version;
     }
   }
