@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use trackmesh_planner::{PlanInput, preview_plan};
 use trackmesh_protocol::api::{AssumedUplink, ChangeRequest, UplinkSource};
@@ -22,18 +23,20 @@ pub struct Preview {
     pub manifest: Manifest,
     /// The plan on which the session would settle.
     pub plan: Plan,
-    /// The hosts in `plan` that are not up.
+    /// The hosts in `plan` that are not up, or have not reported to the leader.
     pub assumed_uplinks: Vec<AssumedUplink>,
 }
 
 /// Plans for all hosts of the manifest. If they fit but the hosts that are up do not fit without
 /// the others, returns the plan of those instead. Without `operations`, previews the manifest as is.
 ///
-/// `measurements` comes from [`crate::Leader::get_measurements`].
+/// `measurements` comes from [`crate::Leader::get_measurements`]. The result is invalid once
+/// `cancellation` is set.
 pub fn preview_change(
     session: &Session,
     measurements: &Measurements,
     change: &ChangeRequest,
+    cancellation: &AtomicBool,
 ) -> Result<Preview, CommandError> {
     let &ChangeRequest { ref operations, expected_version, keep_edits, .. } = change;
     let is_current = expected_version.is_none_or(|version| version == session.manifest.version);
@@ -54,16 +57,22 @@ pub fn preview_change(
             measurements,
             suspects: &session.list_suspects(measurements),
             retirable: &BTreeSet::new(),
+            cancellation: Some(cancellation),
         })
     };
-    let (all_measurements, assumed_uplinks) = add_absent_hosts(session, &manifest, measurements);
-    let plan = compute_plan(&all_measurements);
-    if !assumed_uplinks.is_empty() && is_within_capacity(&plan) {
-        let plan = compute_plan(measurements);
-        if !is_within_capacity(&plan) {
-            return Ok(Preview { manifest, plan, assumed_uplinks: Vec::new() });
+    let all_measurements = add_absent_hosts(session, &manifest, measurements);
+    let assume_links = |hosts| add_unmeasured_links(session, measurements, hosts);
+    let mut plan = compute_plan(&assume_links(all_measurements.clone()));
+    let mut planned_hosts = &all_measurements;
+    if manifest.hosts.keys().any(|id| !measurements.contains_key(id)) && is_within_capacity(&plan) {
+        let plan_of_up_hosts = compute_plan(&assume_links(measurements.clone()));
+        if !is_within_capacity(&plan_of_up_hosts) {
+            (plan, planned_hosts) = (plan_of_up_hosts, measurements);
         }
     }
+    let assumed_uplinks = (planned_hosts.keys())
+        .filter_map(|id| assume_uplink(session, &manifest, measurements, *id))
+        .collect();
     Ok(Preview { manifest, plan, assumed_uplinks })
 }
 
@@ -72,34 +81,105 @@ fn is_within_capacity(plan: &Plan) -> bool {
     !states.any(|(state, _)| matches!(state, DegradationState::Shed | DegradationState::Downgraded))
 }
 
-/// Adds a measurement for each host that is not up, with a link to every other host.
+/// The leader's estimate for a host that has not reported has the sequence number 0.
+fn has_reported(measurements: &Measurements, id: HostId) -> bool {
+    measurements.get(&id).is_some_and(|measurement| measurement.sequence > 0)
+}
+
+/// Returns `None` if the host has reported, or is not in `manifest`.
+fn assume_uplink(
+    session: &Session,
+    manifest: &Manifest,
+    measurements: &Measurements,
+    id: HostId,
+) -> Option<AssumedUplink> {
+    let host = manifest.hosts.get(&id).filter(|_| !has_reported(measurements, id))?;
+    let last_known = session.members.get(&id).and_then(|member| member.uplink);
+    let (uplink_bps, source) = match (measurements.get(&id), host.uplink_bps, last_known) {
+        (Some(estimate), ..) => (estimate.uplink_estimate_bps, UplinkSource::LastKnown),
+        (None, Some(stated_bps), _) => (stated_bps, UplinkSource::Stated),
+        (None, None, Some(uplink)) => (uplink.estimate_bps, UplinkSource::LastKnown),
+        (None, None, None) => (DEFAULT_UPLINK_BPS, UplinkSource::Default),
+    };
+    Some(AssumedUplink { host: host.name.clone(), uplink_bps, source })
+}
+
+/// Returns a measurement for each host of `manifest`.
 fn add_absent_hosts(
     session: &Session,
     manifest: &Manifest,
     measurements: &Measurements,
-) -> (Measurements, Vec<AssumedUplink>) {
-    let (mut completed, mut assumed_uplinks) = (Measurements::new(), Vec::new());
-    for (id, host) in &manifest.hosts {
-        let mut measurement = measurements.get(id).cloned().unwrap_or_else(|| {
-            let last_known = session.members.get(id).and_then(|member| member.uplink);
-            let (uplink_bps, source) = match (host.uplink_bps, last_known) {
-                (Some(stated_bps), _) => (stated_bps, UplinkSource::Stated),
-                (None, Some(uplink)) => (uplink.estimate_bps, UplinkSource::LastKnown),
-                (None, None) => (DEFAULT_UPLINK_BPS, UplinkSource::Default),
-            };
-            assumed_uplinks.push(AssumedUplink { host: host.name.clone(), uplink_bps, source });
-            Arc::new(HostMeasurement {
-                uplink_limit_bps: uplink_bps,
-                uplink_estimate_bps: uplink_bps,
-                ..HostMeasurement::default()
-            })
-        });
-        let is_measured =
-            |peer: &HostId| measurements.contains_key(id) && measurements.contains_key(peer);
-        for peer in manifest.hosts.keys().filter(|peer| *peer != id && !is_measured(peer)) {
-            Arc::make_mut(&mut measurement).links.insert(*peer, ASSUMED_LINK);
+) -> Measurements {
+    let assume_measurement = |id| {
+        let AssumedUplink { uplink_bps, .. } = assume_uplink(session, manifest, measurements, id)?;
+        Some(Arc::new(HostMeasurement {
+            uplink_limit_bps: uplink_bps,
+            uplink_estimate_bps: uplink_bps,
+            ..HostMeasurement::default()
+        }))
+    };
+    (manifest.hosts.keys())
+        .filter_map(|&id| {
+            Some((id, measurements.get(&id).cloned().or_else(|| assume_measurement(id))?))
+        })
+        .collect()
+}
+
+/// Adds each link that two of `hosts` cannot have reported in `measurements`.
+fn add_unmeasured_links(
+    session: &Session,
+    measurements: &Measurements,
+    mut hosts: Measurements,
+) -> Measurements {
+    let ids = Vec::from_iter(hosts.keys().copied());
+    for (&id, measurement) in &mut hosts {
+        for &peer in ids.iter().filter(|peer| **peer != id) {
+            let pair = [id, peer];
+            if !session.may_link(id, peer) || !pair.iter().all(|id| measurements.contains_key(id)) {
+                Arc::make_mut(measurement).links.insert(peer, ASSUMED_LINK);
+            } else if !pair.iter().all(|id| has_reported(measurements, *id)) {
+                Arc::make_mut(measurement).links.entry(peer).or_insert(ASSUMED_LINK);
+            }
         }
-        completed.insert(*id, measurement);
     }
-    (completed, assumed_uplinks)
+    hosts
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::test_harness::Replica;
+
+    /// Both hosts are up, and neither has measured a link.
+    fn preview_operations(replica: &Replica, sequence: u64, operations: Value) -> Preview {
+        let measurement = Arc::new(HostMeasurement {
+            sequence,
+            uplink_limit_bps: DEFAULT_UPLINK_BPS,
+            uplink_estimate_bps: DEFAULT_UPLINK_BPS,
+            ..HostMeasurement::default()
+        });
+        let measurements = [0, 1].map(|index| (HostId(index), measurement.clone())).into();
+        let change = serde_json::from_value(json!({"operations": operations})).unwrap();
+        preview_change(replica.get_session(), &measurements, &change, &AtomicBool::new(false))
+            .unwrap()
+    }
+
+    #[test]
+    fn a_link_is_assumed_only_if_the_change_newly_allows_it() {
+        let mut replica = Replica::new(2);
+        assert!(!is_within_capacity(&preview_operations(&replica, 1, json!([])).plan));
+        let set_privacy =
+            |private| json!([{"op": "update_host", "host": "h1", "private": private}]);
+        replica.change_manifest(set_privacy(true));
+        assert!(is_within_capacity(&preview_operations(&replica, 1, set_privacy(false)).plan));
+    }
+
+    #[test]
+    fn hosts_that_have_not_reported_to_the_leader_are_listed_as_assumed() {
+        let preview = preview_operations(&Replica::new(2), 0, json!([]));
+        assert!(is_within_capacity(&preview.plan));
+        assert_eq!(preview.assumed_uplinks.len(), 2);
+    }
 }

@@ -10,6 +10,7 @@ mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
@@ -34,9 +35,15 @@ pub struct PlanInput<'a> {
     pub suspects: &'a BTreeSet<HostId>,
     /// Previous routes whose successor was adopted one deadline ago, or whose publisher is down.
     pub retirable: &'a BTreeSet<RouteId>,
+    /// Once it is set, the run admits no further subscription, and its result must be discarded.
+    pub cancellation: Option<&'a AtomicBool>,
 }
 
 impl PlanInput<'_> {
+    fn is_canceled(&self) -> bool {
+        self.cancellation.is_some_and(|flag| flag.load(Ordering::Relaxed))
+    }
+
     /// See [`list_usable_renditions`]. The list is empty only if the manifest lacks the track.
     fn list_renditions(&self, id: TrackId) -> Vec<(StreamId, u64)> {
         self.manifest.tracks.get(&id).map_or_else(Vec::new, |track| {
@@ -58,7 +65,7 @@ impl PlanInput<'_> {
 /// Returns the plan that results once all stages have run, if nothing else changes.
 pub fn preview_plan(input: &PlanInput) -> Plan {
     let mut plan = input.plan.clone();
-    for _ in 0..MAX_PREVIEW_STAGES {
+    for _ in (0..MAX_PREVIEW_STAGES).take_while(|_| !input.is_canceled()) {
         let retirable = plan.iter_previous_routes().map(|route| route.id).collect();
         let stage = PlanInput { plan: &plan, retirable: &retirable, ..*input };
         let Some(delta) = plan_session(&stage) else { break };

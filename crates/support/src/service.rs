@@ -2,8 +2,11 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use anyhow::Context;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 
@@ -11,6 +14,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 const LISTEN_BACKLOG: u32 = 4096;
 /// Holds more than one delivery deadline of traffic. The system may grant less.
 const UDP_BUFFER_BYTES: usize = 4 << 20;
+/// The value that RFC 8305, section 5, recommends.
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Creates a socket that will listen on, or connect to, `address`.
 ///
@@ -31,13 +36,23 @@ fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Tries each address of `destination` in turn, and returns the last error if none connects.
+/// Races the addresses of `destination` (RFC 8305), and returns the last error if none connects.
 pub async fn connect_tcp_stream(destination: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(destination).await? {
-        result = async { create_tcp_socket(address)?.connect(address).await }.await;
-        if result.is_ok() {
-            break;
+    let mut addresses = Vec::from_iter(lookup_host(destination).await?);
+    let mut attempts = FuturesUnordered::new();
+    let (mut result, mut was_ipv4) = (Err(io::ErrorKind::AddrNotAvailable.into()), None);
+    while result.is_err() && !(addresses.is_empty() && attempts.is_empty()) {
+        if !addresses.is_empty() {
+            let other_family =
+                addresses.iter().position(|address| Some(address.is_ipv4()) != was_ipv4);
+            let address = addresses.remove(other_family.unwrap_or(0));
+            was_ipv4 = Some(address.is_ipv4());
+            attempts.push(async move { create_tcp_socket(address)?.connect(address).await });
+        }
+        if let Ok(Some(outcome)) =
+            tokio::time::timeout(CONNECTION_ATTEMPT_DELAY, attempts.next()).await
+        {
+            result = outcome;
         }
     }
     result

@@ -8,6 +8,21 @@ fn decode_file(bytes: &[u8]) -> anyhow::Result<String> {
     read_text_file(file.path())
 }
 
+/// Linux drops the SYN segments for a listener whose backlog is full.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_address_that_drops_packets_does_not_block_the_next() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listeners =
+        [socket.listen(0).unwrap(), crate::bind_tcp_listener(([127, 0, 0, 1], 0).into()).unwrap()];
+    let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    let _queued = crate::connect_tcp_stream(addresses[0]).await.unwrap();
+    let attempt = crate::connect_tcp_stream(&addresses[..]);
+    let stream = tokio::time::timeout(std::time::Duration::from_secs(20), attempt).await.unwrap();
+    assert_eq!(stream.unwrap().peer_addr().unwrap(), addresses[1]);
+}
+
 #[test]
 fn byte_order_marks_and_line_ends_do_not_change_the_text() {
     let windows_text = "\u{feff}さくら\r\nb\r\n";

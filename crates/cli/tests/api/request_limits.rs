@@ -1,9 +1,10 @@
 //! A request is bounded before it enters the log, and one within the limits is served.
 
+use futures_util::future::select_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::fixture::{Cluster, assert_contains, send_request};
+use crate::fixture::{Cluster, assert_contains, send_request, wait_until};
 
 /// NFKC expands it to 18 characters.
 const LIGATURE: &str = "\u{fdfa}";
@@ -154,4 +155,38 @@ async fn headers_just_over_64_kib_are_refused() {
         let response = request.header("cookie", "a".repeat(value_bytes)).send().await.unwrap();
         assert_eq!(response.status(), expected_status);
     }
+}
+
+/// Planning the large show takes minutes.
+#[tokio::test]
+async fn a_long_dry_run_blocks_no_other_session_and_ends_with_its_request() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["session", "create", "large"]);
+    let relays = (0..25).map(|index| format!("relay-{index}")).flat_map(|host| {
+        [
+            json!({"op": "add_host", "host": host, "role": "relay"}),
+            json!({"op": "update_host", "host": host, "uplink_bps": 100_000_000}),
+        ]
+    });
+    let hosts = (0..220).map(
+        |index| json!({"op": "add_host", "host": index.to_string(), "private": index % 10 != 9}),
+    );
+    let tracks = (0..10).flat_map(|publisher| {
+        let track = format!("{publisher}/camera");
+        let addition =
+            json!({"op": "add_track", "track": track, "kind": "video", "bitrate_bps": 1_500_000});
+        let subscribers = (0..220).filter(move |index| *index != publisher);
+        [addition].into_iter().chain(subscribers.map(
+            move |index| json!({"op": "subscribe", "host": index.to_string(), "track": track}),
+        ))
+    });
+    let change = json!({"operations": Vec::from_iter(relays.chain(hosts).chain(tracks))});
+    let path = "/v1/sessions/large/changes?dry_run=true";
+    // The third request ends once it has waited in vain for a worker.
+    let (_, _, long_runs) =
+        select_all([(); 3].map(|()| Box::pin(cluster.post_body(path, &change)))).await;
+    wait_until(async || cluster.post_body("scenes/finale/take?dry_run=true", "").await.0 == 200)
+        .await;
+    drop(long_runs);
+    wait_until(async || cluster.post_body(path, json!({"operations": []})).await.0 == 200).await;
 }

@@ -69,6 +69,7 @@ impl PlanJob {
         measurements: &Measurements,
     ) -> Result<Option<PlanDelta>, PlanViolation> {
         let input = PlanInput {
+            cancellation: None,
             manifest: &self.session.manifest,
             plan: &self.session.plan,
             measurements,

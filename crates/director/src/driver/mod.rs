@@ -5,21 +5,20 @@ mod control_socket;
 mod credential_read;
 mod event_loop;
 mod leader_task;
+mod previews;
 mod replica_messages;
 mod session_hub;
 mod startup;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, CheckpointSigner, Command, CommandError, CommandResult, DirectorState, ForwardedReport,
-    GroupClock, Measurements, Preview, Response, Session, SessionId, SessionShard, preview_change,
+    GroupClock, Measurements, Response, Session, SessionId, SessionShard,
 };
-use trackmesh_protocol::api::ChangeRequest;
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
@@ -27,6 +26,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 use self::admission::Admission;
 use self::credential_read::SharedRead;
 use self::event_loop::EventLoop;
+use self::previews::PreviewWorkers;
 use self::replica_messages::{DriverMessage, MeasurementSource};
 use self::session_hub::SessionHub;
 use crate::consensus::{Consensus, ConsensusError, ReplicaId, ReplicaMessage, ReplicatedState};
@@ -35,9 +35,6 @@ use crate::server::ServerConfig;
 
 /// Holds two reports from each of 25,000 hosts after an election.
 const REPORT_QUEUE_CAPACITY: usize = 65_536;
-/// Dry runs have their own workers, so that they never delay the plan of a running show.
-const PREVIEW_WORKER_COUNT: usize = 2;
-const PREVIEW_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Further joins wait, so that a surge of them fills neither the log nor the queue to the leader.
 const MAX_JOINS_IN_FLIGHT: usize = 32;
 /// Gives each shard two planner workers, so that one long run delays no other session.
@@ -80,7 +77,7 @@ struct Shared {
     /// Set by `startup::run_startup`.
     started: SetOnce<()>,
     admission: Mutex<Admission>,
-    preview_workers: Arc<Semaphore>,
+    preview_workers: PreviewWorkers,
     join_permits: Semaphore,
     credential_read: SharedRead,
 }
@@ -103,7 +100,7 @@ impl Driver {
             clock: Mutex::new(GroupClock::new(MonotonicTime(0))),
             started: SetOnce::new(),
             admission: Mutex::default(),
-            preview_workers: Arc::new(Semaphore::new(PREVIEW_WORKER_COUNT)),
+            preview_workers: PreviewWorkers::default(),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
             credential_read: SharedRead::default(),
         };
@@ -183,27 +180,6 @@ impl Driver {
         let request = encode_wire(&DriverMessage::GetMeasurements(session, source));
         decode(&self.inner.consensus.call_leader(request).await?)
             .map_err(ConsensusError::from_rejection)
-    }
-
-    /// Returns the manifest that the change would save, and the plan that would result.
-    pub async fn preview_change(
-        &self,
-        mut session: Arc<Session>,
-        change: ChangeRequest,
-    ) -> Result<Preview, SubmitError> {
-        Arc::make_mut(&mut session).updated_at = self.get_timestamp();
-        let worker = self.inner.preview_workers.clone().acquire_owned();
-        let worker = tokio::time::timeout(PREVIEW_QUEUE_TIMEOUT, worker).await.map_err(|_| {
-            ConsensusError::Unavailable(format!(
-                "no dry-run worker was idle within {PREVIEW_QUEUE_TIMEOUT:?}"
-            ))
-        })?;
-        let measurements = self.fetch_measurements(session.id).await?;
-        let preview = tokio::task::spawn_blocking(move || {
-            let _worker = worker;
-            preview_change(&session, &measurements, &change)
-        });
-        Ok(preview.await.map_err(ConsensusError::from_rejection)??)
     }
 
     fn get_monotonic_time(&self) -> MonotonicTime {

@@ -241,6 +241,9 @@ impl Draft<'_> {
             self.replace_node(stream, Node { is_subscriber: true, ..node });
             return true;
         }
+        if self.input.is_canceled() {
+            return false;
+        }
         let Range { start, end } = request.renditions;
         let mut streams = if lowest_only { end - 1 } else { start }..end;
         // A staged subscription could wait seconds for the keyframe of another track's upgrade.
@@ -283,6 +286,9 @@ impl Draft<'_> {
         request: &Request,
         failure_counts: &mut [u8],
     ) -> Result<(), DegradationCause> {
+        if self.input.is_canceled() {
+            return Err(DegradationCause::UplinkCapacity);
+        }
         let (stream, host) = (request.renditions.end - 1, request.host);
         let tree = &self.streams[stream].tree;
         let parents = self.list_linked_hosts(stream, host);

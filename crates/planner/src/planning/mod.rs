@@ -40,7 +40,11 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     let draft = Draft::load_plan(input);
     let may_fit = draft.may_fit;
     let first = draft.run_phases(&BTreeSet::new());
-    if may_fit { retry::select_best_attempt(input, first).delta } else { first.delta }
+    if may_fit && !input.is_canceled() {
+        retry::select_best_attempt(input, first).delta
+    } else {
+        first.delta
+    }
 }
 
 /// The result of all phases on one draft.
@@ -65,6 +69,9 @@ impl Draft<'_> {
         unprotectable_count += self.restore_protection(&postponed);
         self.relocate_staged_nodes();
         let mut unserved = self.admit_subscriptions();
+        if self.input.is_canceled() {
+            return Attempt { delta: None, unprotectable_count };
+        }
         self.resume_shed_subscriptions(&mut unserved);
         // A moved edge could make a staged subscription wait for another retirement.
         if !has_waiting_reservation && !self.has_prepared_edit {

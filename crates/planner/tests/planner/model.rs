@@ -210,7 +210,7 @@ impl Session {
 
     pub fn get_input(&self) -> PlanInput<'_> {
         let Self { manifest, plan, measurements, suspects, retirable, .. } = self;
-        PlanInput { manifest, plan, measurements, suspects, retirable }
+        PlanInput { cancellation: None, manifest, plan, measurements, suspects, retirable }
     }
 
     /// Runs the planner once, and validates and applies its delta.

@@ -130,7 +130,7 @@ pub struct ChangeResponse {
     /// Only after a dry run: the plan that would result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanView>,
-    /// Only after a dry run: the hosts that `plan` includes although they are not up.
+    /// Only after a dry run: the hosts that `plan` includes without a report of their uplink.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assumed_uplinks: Vec<AssumedUplink>,
 }

@@ -1,0 +1,102 @@
+//! Runs dry runs on their own workers, so that they delay neither a plan nor another session's.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use trackmesh_director_core::{Preview, Session, SessionId, preview_change};
+use trackmesh_protocol::api::ChangeRequest;
+
+use super::{Driver, SubmitError};
+use crate::consensus::ConsensusError;
+
+const SHORT_RUN_COUNT: usize = 2;
+/// A run that takes longer continues as a long run, or fails.
+const SHORT_RUN_TIMEOUT: Duration = Duration::from_millis(500);
+const LONG_RUN_COUNT: usize = 2;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct PreviewWorkers {
+    short_runs: Semaphore,
+    long_runs: Semaphore,
+    /// One permit for each session.
+    session_runs: Mutex<HashMap<SessionId, Weak<Semaphore>>>,
+}
+
+impl Default for PreviewWorkers {
+    fn default() -> Self {
+        Self {
+            short_runs: Semaphore::new(SHORT_RUN_COUNT),
+            long_runs: Semaphore::new(LONG_RUN_COUNT),
+            session_runs: Mutex::default(),
+        }
+    }
+}
+
+impl PreviewWorkers {
+    fn get_session_runs(&self, session: SessionId) -> Arc<Semaphore> {
+        let mut sessions = self.session_runs.lock();
+        sessions.retain(|_, runs| runs.strong_count() > 0);
+        let runs = sessions.get(&session).and_then(Weak::upgrade);
+        let runs = runs.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        sessions.insert(session, Arc::downgrade(&runs));
+        runs
+    }
+}
+
+/// Sets the flag when dropped.
+#[derive(Default)]
+struct CancellationGuard(Arc<AtomicBool>);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Driver {
+    /// Returns the manifest that the change would save, and the plan that would result. Dropping
+    /// the future, as a closed connection does, cancels the planner.
+    pub async fn preview_change(
+        &self,
+        mut session: Arc<Session>,
+        change: ChangeRequest,
+    ) -> Result<Preview, SubmitError> {
+        let workers = &self.inner.preview_workers;
+        let acquisition = async {
+            let session_permit = workers.get_session_runs(session.id).acquire_owned().await;
+            (session_permit, workers.short_runs.acquire().await)
+        };
+        let (session_permit, short_permit) =
+            timeout(QUEUE_TIMEOUT, acquisition).await.map_err(|_| {
+                ConsensusError::Unavailable(format!(
+                    "no dry-run worker was idle within {QUEUE_TIMEOUT:?}"
+                ))
+            })?;
+        let measurements = self.fetch_measurements(session.id).await?;
+        Arc::make_mut(&mut session).updated_at = self.get_timestamp();
+        let guard = CancellationGuard::default();
+        let cancellation = guard.0.clone();
+        let mut run = tokio::task::spawn_blocking(move || {
+            let _session_permit = session_permit;
+            preview_change(&session, &measurements, &change, &cancellation)
+        });
+        let result = match timeout(SHORT_RUN_TIMEOUT, &mut run).await {
+            Ok(result) => result,
+            Err(_) => {
+                let _long_permit = workers.long_runs.try_acquire().map_err(|_| {
+                    ConsensusError::Unavailable(format!(
+                        "the dry run takes over {SHORT_RUN_TIMEOUT:?}, as do {LONG_RUN_COUNT} others"
+                    ))
+                })?;
+                drop(short_permit);
+                run.await
+            }
+        };
+        Ok(result.map_err(ConsensusError::from_rejection)??)
+    }
+}
