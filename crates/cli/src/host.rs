@@ -142,6 +142,7 @@ async fn serve_host(
         trace_file: arguments.trace_file,
         stage_executable: Some(find_own_executable()?),
         whip_state_directory: Some(whip_state_directory),
+        track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
         clock_skew,
     };
     let host = Host::start(options).await?;

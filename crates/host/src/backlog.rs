@@ -34,12 +34,19 @@ type StallSender = watch::Sender<Option<Stall>>;
 /// Tells each [`SocketBacklog`] when the driver has not run on time.
 pub struct StallDetector {
     last_run_at: MonotonicTime,
+    /// The start of the host, or the end of its latest pause.
+    resumed_at: MonotonicTime,
     sockets: Vec<Weak<StallSender>>,
 }
 
 impl StallDetector {
     pub fn new(now: MonotonicTime) -> Self {
-        Self { last_run_at: now, sockets: Vec::new() }
+        Self { last_run_at: now, resumed_at: now, sockets: Vec::new() }
+    }
+
+    /// Returns whether a connection that is first read `now` may have waited for the host.
+    pub fn has_just_resumed(&self, now: MonotonicTime) -> bool {
+        now - self.resumed_at < MIN_PAUSE_LATENESS
     }
 
     pub fn register_socket(&mut self) -> SocketBacklog {
@@ -59,6 +66,7 @@ impl StallDetector {
         let mut drained_at = now;
         if lateness > MIN_PAUSE_LATENESS {
             tracing::warn!(duration = ?lateness, "the host process was paused");
+            self.resumed_at = now;
             drained_at += ENCODER_DRAIN_DURATION;
         }
         for socket in self.sockets.iter().filter_map(Weak::upgrade) {

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use trackmesh_host_core::{HostStatus, PublishError};
 use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
@@ -16,6 +16,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::clock::Clock;
 use crate::driver::{Call, HostState};
+use crate::ingest::TrackOrderStore;
 use crate::media_status::MediaRegistry;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +43,7 @@ pub struct HostHandle {
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
     pub(crate) media: Arc<MediaRegistry>,
     pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
+    pub(crate) track_order: Arc<Mutex<TrackOrderStore>>,
 }
 
 impl HostHandle {
@@ -57,6 +59,7 @@ impl HostHandle {
             reader_dropped_frames: Arc::default(),
             media: Arc::default(),
             whip_state_directory: None,
+            track_order: Arc::default(),
         }
     }
 

@@ -71,6 +71,8 @@ pub struct HostOptions {
     pub stage_executable: Option<PathBuf>,
     /// Where WHIP connections leave what [`close_orphaned_whip_connections`] needs after a crash.
     pub whip_state_directory: Option<PathBuf>,
+    /// Where the default mapping of encoders' streams outlasts a restart.
+    pub track_order_file: Option<PathBuf>,
     /// `None` except in fault tests.
     pub clock_skew: Option<&'static dyn ClockSkew>,
 }
@@ -103,6 +105,10 @@ impl Host {
                 }
             };
         let trace = options.trace_file.as_deref().map(TraceWriter::open).transpose()?;
+        let track_order = match options.track_order_file {
+            Some(path) => ingest::TrackOrderStore::open(path, &invitation.secret)?,
+            None => ingest::TrackOrderStore::default(),
+        };
         let config = HostConfig {
             session: invitation.session,
             invitation: invitation.secret,
@@ -123,6 +129,7 @@ impl Host {
             clock,
             options.stage_executable,
         );
+        handle.track_order = tokio::sync::Mutex::new(track_order).into();
         handle.whip_state_directory = options.whip_state_directory.map(Into::into);
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
     }

@@ -158,6 +158,17 @@ impl ConnectionRecord {
         update(&mut self.0.lock().streams[stream_index]);
     }
 
+    /// Marks the connection as closed while its transport continues, or as open again.
+    pub fn set_open(&self, registry: &MediaRegistry, is_open: bool) {
+        let mut connections = registry.0.lock();
+        let mut status = self.0.lock();
+        if !std::mem::replace(&mut status.open, is_open) && is_open {
+            status.error = None;
+            connections.retain(|other| !Arc::ptr_eq(other, &self.0));
+            connections.push(self.0.clone());
+        }
+    }
+
     pub fn record_error(&self, problem: &Problem) {
         let ConnectionStatus { role, transport, error, .. } = &mut *self.0.lock();
         tracing::error!(?role, transport, reason = problem.detail, "media connection closed");

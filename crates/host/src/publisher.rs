@@ -27,14 +27,9 @@ struct StreamName {
 
 struct Registration {
     keyframe_requests: watch::Sender<()>,
-    /// `None` unless the previous publisher was still sending.
-    reservation: Option<Reservation>,
-}
-
-/// Keeps a replaced encoder from taking its stream back when it reconnects. Only its protocol
-/// identifies it then.
-struct Reservation {
-    replaced_protocol: String,
+    /// That of the previous publisher, if it was still sending. This keeps a replaced encoder from
+    /// taking its stream back when it reconnects. Only its protocol identifies it then.
+    replaced_protocol: Option<String>,
     last_frame_at: MonotonicTime,
 }
 
@@ -46,10 +41,16 @@ pub struct PublisherRegistry {
 
 impl PublisherRegistry {
     /// Closes the channel of the stream's previous publisher.
-    fn register_publisher(&mut self, stream: Arc<StreamName>) -> watch::Receiver<()> {
+    fn register_publisher(
+        &mut self,
+        now: MonotonicTime,
+        stream: Arc<StreamName>,
+    ) -> watch::Receiver<()> {
         let (keyframe_requests, receiver) = watch::channel(());
         self.registrations.retain(|_, registration| !registration.keyframe_requests.is_closed());
-        self.registrations.insert(stream, Registration { keyframe_requests, reservation: None });
+        let registration =
+            Registration { keyframe_requests, replaced_protocol: None, last_frame_at: now };
+        self.registrations.insert(stream, registration);
         receiver
     }
 
@@ -60,28 +61,38 @@ impl PublisherRegistry {
         replaced_protocol: String,
     ) {
         if let Some(registration) = self.registrations.get_mut(stream) {
-            registration.reservation = Some(Reservation { replaced_protocol, last_frame_at: now });
+            registration.replaced_protocol = Some(replaced_protocol);
+            registration.last_frame_at = now;
         }
     }
 
     fn record_frame(&mut self, now: MonotonicTime, stream: &StreamName) {
-        if let Some(Registration { reservation: Some(reservation), .. }) =
-            self.registrations.get_mut(stream)
-        {
-            reservation.last_frame_at = now;
+        if let Some(registration) = self.registrations.get_mut(stream) {
+            registration.last_frame_at = now;
         }
+    }
+
+    fn find_active_registration(
+        &self,
+        now: MonotonicTime,
+        target: TrackTarget,
+    ) -> Option<&Registration> {
+        let stream = StreamName { track: target.track, rendition: target.rendition };
+        (self.registrations.get(&stream))
+            .filter(|registration| !registration.keyframe_requests.is_closed())
+            .filter(|registration| now - registration.last_frame_at < RESERVATION_TIMEOUT)
+    }
+
+    /// Returns whether the publisher of `target` has disconnected or stopped.
+    pub fn is_vacant(&self, now: MonotonicTime, target: TrackTarget) -> bool {
+        self.find_active_registration(now, target).is_none()
     }
 
     /// Returns whether the publisher of `target` replaced one of `protocol` that was still
     /// sending, and has not stopped.
     pub fn is_reserved(&self, now: MonotonicTime, target: TrackTarget, protocol: &str) -> bool {
-        let stream = StreamName { track: target.track, rendition: target.rendition };
-        (self.registrations.get(&stream))
-            .filter(|registration| !registration.keyframe_requests.is_closed())
-            .and_then(|registration| registration.reservation.as_ref())
-            .is_some_and(|Reservation { replaced_protocol, last_frame_at }| {
-                replaced_protocol == protocol && now - *last_frame_at < RESERVATION_TIMEOUT
-            })
+        self.find_active_registration(now, target)
+            .is_some_and(|registration| registration.replaced_protocol.as_deref() == Some(protocol))
     }
 
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
@@ -113,7 +124,7 @@ impl Publisher {
         let stream = Arc::new(StreamName { track, rendition });
         let key = stream.clone();
         let keyframe_requests =
-            host.call(|state, _| state.publishers.register_publisher(key)).await?;
+            host.call(|state, now| state.publishers.register_publisher(now, key)).await?;
         Ok(Self {
             host: host.clone(),
             stream,
@@ -140,6 +151,16 @@ impl Publisher {
     /// Makes the next frame carry `gap`.
     pub(crate) fn record_loss(&mut self) {
         self.annotations.get_mut().follows_loss = true;
+    }
+
+    /// Records that the encoder sends, although the frame is not published.
+    pub(crate) async fn record_withheld_frame(&self) -> Result<(), HostError> {
+        let (stream, is_current) =
+            (self.stream.clone(), self.keyframe_requests.has_changed().is_ok());
+        if !is_current {
+            return Ok(());
+        }
+        self.host.call(move |state, now| state.publishers.record_frame(now, &stream)).await
     }
 
     fn annotate_frame(&self, payload: &[u8], keyframe: bool) -> FrameAnnotations {

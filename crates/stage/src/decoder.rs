@@ -1,16 +1,19 @@
 //! Decodes access units to pictures, in decode order.
 
 use anyhow::{Context, anyhow, ensure};
-use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, SeqParameterSet, VideoSignalType};
+use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, VideoSignalType};
 use h264_reader::nal::{Nal, RefNal, UnitType, WritableNal};
 use openh264::decoder::{DecodedYUV, DecoderConfig, Flush};
 use openh264::nal_units;
+use trackmesh_media::codec::h264::parse_sequence_set;
 
 /// OpenH264 reorders the pictures of the Main and High profiles by a heuristic, which holds one
 /// even without B-frames, and its flush leaks picture buffers. It decodes a stream that declares
 /// this profile with the same tools, and returns each picture at once.
 const SCALABLE_BASELINE_PROFILE_IDC: u8 = 83;
 const BASELINE_PROFILE_IDC: u8 = 66;
+/// The highest level of OpenH264. The declared one may be too low for the pictures.
+const MAX_LEVEL_IDC: u8 = 52;
 const START_CODE: [u8; 3] = [0, 0, 1];
 
 /// What a player needs beside the samples to show a picture.
@@ -47,7 +50,7 @@ impl Decoder {
             input.extend(START_CODE);
             if nal.header().is_ok_and(|header| header.nal_unit_type() == UnitType::SeqParameterSet)
             {
-                self.convert_sequence_set(&nal, &mut input)?;
+                self.convert_sequence_set(&unit[..length], &mut input)?;
             } else {
                 input.extend(&unit[..length]);
             }
@@ -57,9 +60,9 @@ impl Decoder {
         })
     }
 
-    fn convert_sequence_set(&mut self, nal: &RefNal, output: &mut Vec<u8>) -> anyhow::Result<()> {
-        let mut sps = SeqParameterSet::from_bits(nal.rbsp_bits())
-            .map_err(|error| anyhow!("invalid H.264 SPS: {error:?}"))?;
+    fn convert_sequence_set(&mut self, unit: &[u8], output: &mut Vec<u8>) -> anyhow::Result<()> {
+        let mut sps = parse_sequence_set(unit).context("invalid H.264 SPS")?;
+        sps.level_idc = MAX_LEVEL_IDC;
         let profile_idc = u8::from(sps.profile_idc);
         ensure!(
             sps.chroma_info.chroma_format == ChromaFormat::YUV420
@@ -78,7 +81,7 @@ impl Decoder {
         if profile_idc != BASELINE_PROFILE_IDC {
             sps.profile_idc = SCALABLE_BASELINE_PROFILE_IDC.into();
         }
-        let header = nal.header().ok().context("invalid NAL header")?;
+        let header = RefNal::new(unit, &[], true).header().ok().context("invalid NAL header")?;
         Ok(sps.write_with_header(header, output)?)
     }
 }

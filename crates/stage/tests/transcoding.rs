@@ -84,6 +84,8 @@ fn each_kind_of_stream_keeps_its_pictures_and_their_order() {
         ("-preset medium -bf 3 -b_strategy 0", 2),
         ("-preset slow -x264-params cqm=jvt:nal-hrd=cbr -b:v 1M -maxrate 1M -bufsize 1M", 2),
         ("-coder cavlc -color_range pc", 2),
+        ("-level 6.2", 2),
+        ("-level 1.0 -refs 8", 2),
     ] {
         let jobs = build_jobs(options, &[OUTPUT]);
         let pictures = transcode_jobs(&jobs);

@@ -10,6 +10,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::stream;
 use trackmesh_media::ingest::TrackMapping;
+use trackmesh_media::mpegts::Framing;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::ApiPath;
 use utoipa::openapi::path::{Parameter, ParameterIn};
@@ -60,10 +61,9 @@ pub async fn ingest_mpegts(
 ) -> Result<StatusCode, Problem> {
     // FFmpeg closes its connection after the last chunk, which cancels this handler but not a task.
     let chunks = body.into_data_stream();
-    let task =
-        tokio::spawn(
-            async move { receive_byte_stream(&host, "http".into(), mapping, chunks).await },
-        );
+    let task = tokio::spawn(async move {
+        receive_byte_stream(&host, "http".into(), mapping, Framing::ByteStream, chunks).await
+    });
     task.await.map_err(|_| HostError::Stopped)??;
     Ok(StatusCode::NO_CONTENT)
 }

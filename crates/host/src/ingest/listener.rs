@@ -2,13 +2,17 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::serve::Listener;
+use futures_util::StreamExt;
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::io::ReaderStream;
 use trackmesh_media::ingest::TrackMapping;
+use trackmesh_media::mpegts::Framing;
 use trackmesh_protocol::validation::InvalidValue;
 use trackmesh_support::{bind_tcp_listener, bind_udp_socket};
 
@@ -17,6 +21,7 @@ use super::udp::receive_datagrams;
 use crate::handle::HostHandle;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+const PIPE_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Endpoint {
@@ -116,14 +121,23 @@ impl IngestListener {
         match self.input {
             Input::Udp(socket) => receive_datagrams(socket, host, self.mapping).await,
             Input::Tcp(listener) => accept_connections(listener, host, self.mapping).await,
-            Input::Pipe => {
-                let chunks = ReaderStream::with_capacity(tokio::io::stdin(), READ_BUFFER_BYTES);
-                if receive_byte_stream(&host, "pipe".into(), self.mapping, chunks).await.is_ok() {
-                    tracing::warn!("standard input has ended; the host continues to relay");
-                }
-            }
+            Input::Pipe => receive_pipe(host, self.mapping).await,
         }
     }
+}
+
+/// A pipe cannot reconnect, so a refused one is read on and retried.
+async fn receive_pipe(host: HostHandle, mapping: TrackMapping) {
+    let mut chunks = ReaderStream::with_capacity(tokio::io::stdin(), READ_BUFFER_BYTES).fuse();
+    let mut framing = Framing::ByteStream;
+    while receive_byte_stream(&host, "pipe".into(), mapping.clone(), framing, &mut chunks)
+        .await
+        .is_err()
+        && timeout(PIPE_RETRY_INTERVAL, chunks.by_ref().count()).await.is_err()
+    {
+        framing = Framing::Datagrams;
+    }
+    tracing::warn!("standard input has ended; the host continues to relay");
 }
 
 async fn accept_connections(mut listener: TcpListener, host: HostHandle, mapping: TrackMapping) {
@@ -134,7 +148,14 @@ async fn accept_connections(mut listener: TcpListener, host: HostHandle, mapping
         let (host, mapping) = (host.clone(), mapping.clone());
         let chunks = ReaderStream::with_capacity(stream, READ_BUFFER_BYTES);
         connections.spawn(async move {
-            receive_byte_stream(&host, format!("tcp {source}"), mapping, chunks).await
+            receive_byte_stream(
+                &host,
+                format!("tcp {source}"),
+                mapping,
+                Framing::ByteStream,
+                chunks,
+            )
+            .await
         });
     }
 }

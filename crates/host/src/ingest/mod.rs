@@ -3,6 +3,7 @@
 mod listener;
 mod mpegts;
 mod session;
+mod track_order_store;
 mod udp;
 mod whip;
 mod whip_recovery;
@@ -10,5 +11,6 @@ mod whip_sockets;
 
 pub use listener::{IngestAddress, IngestListener};
 pub(crate) use mpegts::receive_byte_stream;
+pub(crate) use track_order_store::TrackOrderStore;
 pub(crate) use whip::start_whip_connection;
 pub use whip_recovery::close_orphaned_whip_connections;

@@ -1,16 +1,15 @@
 //! One encoder connection that sends MPEG-TS.
 
 use std::fmt::Display;
-use std::pin::pin;
 
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use trackmesh_media::ingest::{IngestError, SourceEvent, TrackMapping};
 use trackmesh_media::mpegts::{Demuxer, Framing};
 use trackmesh_protocol::api::Problem;
 
 use super::session::{IngestSession, convert_ingest_error};
-use crate::handle::HostHandle;
+use crate::handle::{HostError, HostHandle};
 
 pub struct MpegTsIngest {
     demuxer: Demuxer,
@@ -26,6 +25,26 @@ impl MpegTsIngest {
     pub async fn handle_input(&mut self, bytes: &[u8]) -> Result<(), Problem> {
         let events = self.demuxer.handle_input(bytes);
         self.publish_events(events).await
+    }
+
+    /// Discards `chunks` until the host has joined, except their streams and decoder configuration.
+    async fn discard_until_joined(
+        &mut self,
+        host: &HostHandle,
+        chunks: &mut (impl Stream<Item = Result<Bytes, Problem>> + Unpin),
+    ) -> Result<(), Problem> {
+        let mut streams = None;
+        while host.get_manifest().await.is_err_and(|error| error == HostError::NotJoined) {
+            let chunk = chunks.next().await.ok_or(HostError::NotJoined)??;
+            for event in self.demuxer.handle_input(&chunk).map_err(convert_ingest_error)? {
+                self.session.discard_event(&event);
+                if matches!(event, SourceEvent::Streams(_)) {
+                    streams = Some(event);
+                }
+            }
+        }
+        let Some(streams) = streams else { return Ok(()) };
+        self.session.handle_event(streams).await
     }
 
     async fn publish_events(
@@ -47,16 +66,17 @@ pub async fn receive_byte_stream(
     host: &HostHandle,
     transport: String,
     mapping: TrackMapping,
-    mut chunks: impl Stream<Item = Result<Bytes, impl Display>> + Unpin,
+    framing: Framing,
+    chunks: impl Stream<Item = Result<Bytes, impl Display>> + Unpin,
 ) -> Result<(), Problem> {
     let session = IngestSession::open(host, transport, mapping)?;
-    let mut ingest = MpegTsIngest::new(session, Framing::ByteStream);
+    let mut ingest = MpegTsIngest::new(session, framing);
+    let mut chunks = chunks.map_err(|error| Problem::new(400, "invalid_body", error));
     // An encoder on a pipe starts together with the host and cannot reconnect.
-    pin!(host.watch_manifests().await?).next().await;
+    let result = ingest.discard_until_joined(host, &mut chunks).await;
+    result.inspect_err(|problem| ingest.session.record_error(problem))?;
     while let Some(chunk) = chunks.next().await {
-        let chunk = chunk
-            .map_err(|error| Problem::new(400, "invalid_body", error))
-            .inspect_err(|problem| ingest.session.record_error(problem))?;
+        let chunk = chunk.inspect_err(|problem| ingest.session.record_error(problem))?;
         ingest.handle_input(&chunk).await?;
     }
     let events = ingest.demuxer.finish_input();

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use trackmesh_media::ingest::{
-    IngestError, IngestPipeline, IngestWarning, SourceEvent, SourceFrame, StreamDescription,
-    TrackFrame, TrackMapping, TrackTarget,
+    BacklogDetector, IngestError, IngestPipeline, IngestWarning, SourceEvent, SourceFrame,
+    StreamDescription, TrackFrame, TrackMapping, TrackTarget,
 };
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::frame::PublishMetadata;
@@ -37,6 +37,11 @@ pub struct IngestSession {
     pipeline: IngestPipeline,
     /// By stream index; `None` if the stream has no track or a newer encoder has replaced it.
     publishers: Vec<Option<Publisher>>,
+    /// By stream index.
+    targets: Vec<Option<TrackTarget>>,
+    has_event: bool,
+    /// Set while the first frames may have waited for the host.
+    backlog: Option<BacklogDetector>,
     pub record: ConnectionRecord,
 }
 
@@ -50,11 +55,26 @@ impl IngestSession {
         let protocol = transport.split(' ').next().unwrap_or_default().to_owned();
         let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
         let pipeline = IngestPipeline::default();
-        Ok(Self { host: host.clone(), protocol, mapping, pipeline, publishers: Vec::new(), record })
+        Ok(Self {
+            host: host.clone(),
+            protocol,
+            mapping,
+            pipeline,
+            publishers: Vec::new(),
+            targets: Vec::new(),
+            has_event: false,
+            backlog: None,
+            record,
+        })
     }
 
     /// An error ends the connection.
     pub async fn handle_event(&mut self, event: SourceEvent) -> Result<(), Problem> {
+        if !std::mem::replace(&mut self.has_event, true)
+            && self.host.call(|state, now| state.stalls.has_just_resumed(now)).await?
+        {
+            self.backlog = Some(BacklogDetector::new(self.host.clock.now()));
+        }
         match event {
             SourceEvent::Streams(streams) => self.open_publishers(&streams).await?,
             SourceEvent::Progress { stream_index, decode_time_us } => {
@@ -79,6 +99,20 @@ impl IngestSession {
         Ok(())
     }
 
+    /// Takes an event that precedes the host's join. `handle_event` must get the streams again.
+    pub fn discard_event(&mut self, event: &SourceEvent) {
+        match event {
+            SourceEvent::Streams(streams) => {
+                self.pipeline.set_streams(streams, SessionTimestamp::default());
+            }
+            SourceEvent::Frame(frame) => {
+                self.backlog = Some(BacklogDetector::new(self.host.clock.now()));
+                self.pipeline.discard_frame(frame);
+            }
+            _ => {}
+        }
+    }
+
     /// Records why the connection ends, and tells the crew if the encoder's input is the cause.
     pub fn record_error(&self, problem: &Problem) {
         self.record.record_error(problem);
@@ -94,23 +128,29 @@ impl IngestSession {
     }
 
     pub fn needs_keyframe(&self, stream_index: usize) -> bool {
-        self.publishers[stream_index].is_some() && self.pipeline.needs_keyframe(stream_index)
+        self.targets[stream_index].is_some() && self.pipeline.needs_keyframe(stream_index)
     }
 
     /// Returns whether newer encoders have taken over all tracks of this one.
-    pub fn is_replaced(&self) -> bool {
+    fn is_replaced(&self) -> bool {
         !self.publishers.is_empty() && self.publishers.iter().all(Option::is_none)
     }
 
     /// Returns the target of each stream, and the total declared bitrate of the video targets.
     pub async fn assign_tracks(
-        &self,
+        &mut self,
         streams: &[StreamDescription],
     ) -> Result<(Vec<Option<TrackTarget>>, u64), Problem> {
         let (host_id, manifest) = self.host.get_membership().await?;
         let tracks: Vec<_> =
             manifest.tracks.values().filter(|track| track.publisher == host_id).collect();
-        let targets = self.mapping.assign_tracks(streams, &tracks).map_err(convert_ingest_error)?;
+        let mut store = self.host.track_order.lock().await;
+        let mut order = store.get_order();
+        let targets = self
+            .mapping
+            .assign_tracks(streams, &tracks, &mut order)
+            .map_err(convert_ingest_error)?;
+        store.store_order(order).await;
         let video_bitrate_bps = tracks
             .iter()
             .filter(|track| track.kind == TrackKind::Video)
@@ -153,6 +193,7 @@ impl IngestSession {
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
         let (targets, _) = self.assign_tracks(streams).await?;
         self.check_reservations(&targets).await?;
+        self.targets.clone_from(&targets);
         let mut statuses = Vec::new();
         let mut previous =
             self.record.list_streams().into_iter().zip(std::mem::take(&mut self.publishers));
@@ -205,27 +246,74 @@ impl IngestSession {
             .unwrap_or_default()
     }
 
+    /// Gives a replaced stream its track again if that is vacant, at a keyframe that follows the
+    /// frames of the other encoder.
+    async fn resume_stream(
+        &mut self,
+        now: SessionTimestamp,
+        stream_index: usize,
+        frame: &TrackFrame,
+    ) -> Result<(), HostError> {
+        let Some(target) = self.targets[stream_index].clone() else { return Ok(()) };
+        let TrackTarget { track, rendition } = target.clone();
+        if !self.host.call(|state, time| state.publishers.is_vacant(time, target)).await? {
+            return Ok(());
+        }
+        let status = &self.record.list_streams()[stream_index..=stream_index];
+        if !frame.keyframe || frame.timestamp <= self.find_newest_timestamp(status) {
+            self.pipeline.handle_keyframe_request(now, stream_index);
+            return Ok(());
+        }
+        let publisher = Publisher::open(&self.host, track, rendition).await?;
+        self.publishers[stream_index] = Some(publisher.with_protocol(self.protocol.clone()));
+        self.record.set_open(&self.host.media, true);
+        Ok(())
+    }
+
+    /// Returns whether `frame` has waited for the host before any frame could show its age.
+    fn detect_backlog(&mut self, frame: &SourceFrame) -> bool {
+        let now = self.host.clock.now();
+        self.backlog.take_if(|backlog| !backlog.record_frame(now, frame));
+        self.backlog.is_some()
+    }
+
     /// The outer error concerns the connection, the inner one this frame.
     async fn publish_frame(
         &mut self,
         frame: SourceFrame,
     ) -> Result<Result<(), HostError>, IngestError> {
         let stream_index = frame.stream_index;
-        let now = self.read_clock().await;
-        let Some(publisher) = &mut self.publishers[stream_index] else { return Ok(Ok(())) };
-        let now = match now {
-            Ok(now) => now,
-            Err(error) => return Ok(Err(error)),
-        };
-        if publisher.take_keyframe_request() {
-            self.pipeline.handle_keyframe_request(now, stream_index);
+        if self.targets[stream_index].is_none() {
+            return Ok(Ok(()));
         }
-        let Some(TrackFrame { timestamp, keyframe, payload }) =
-            self.pipeline.handle_frame(now, frame)?
-        else {
-            publisher.record_loss();
+        if self.detect_backlog(&frame) {
+            self.pipeline.discard_frame(&frame);
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
             return Ok(Ok(()));
+        }
+        let now = match self.read_clock().await {
+            Ok(now) => now,
+            Err(error) => {
+                self.pipeline.discard_frame(&frame);
+                return Ok(Err(error));
+            }
+        };
+        if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
+            self.pipeline.handle_keyframe_request(now, stream_index);
+        }
+        let frame = self.pipeline.handle_frame(now, frame)?;
+        if let (None, Some(frame)) = (&self.publishers[stream_index], &frame)
+            && let Err(error) = self.resume_stream(now, stream_index, frame).await
+        {
+            return Ok(Err(error));
+        }
+        if frame.is_none() || self.publishers[stream_index].is_none() {
+            self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
+        }
+        let Some(publisher) = &mut self.publishers[stream_index] else { return Ok(Ok(())) };
+        let Some(TrackFrame { timestamp, keyframe, payload }) = frame else {
+            publisher.record_loss();
+            return Ok(publisher.record_withheld_frame().await);
         };
         // An encoder that replaces this one while the frame is queued must start after it.
         self.record.update_stream(stream_index, |stream| stream.record_timestamp(timestamp));
@@ -257,6 +345,12 @@ impl IngestSession {
         });
         if matches!(error, HostError::PublisherReplaced { .. }) {
             self.publishers[stream_index] = None;
+        }
+        // These encoders would not notice a closed connection, so their streams wait for the tracks.
+        if self.is_replaced() && matches!(self.protocol.as_str(), "udp" | "pipe") {
+            self.record.record_error(&error.into());
+            self.record.set_open(&self.host.media, false);
+            return Ok(());
         }
         if error == HostError::Stopped || self.is_replaced() { Err(error) } else { Ok(()) }
     }

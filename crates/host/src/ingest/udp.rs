@@ -23,14 +23,6 @@ const MAX_SOURCES: usize = 16;
 enum SourceState {
     Connected(Box<MpegTsIngest>),
     Refused,
-    /// The source is ignored for as long as it sends, so that two encoders do not alternate.
-    Replaced,
-}
-
-impl SourceState {
-    fn from_failed(ingest: &MpegTsIngest) -> Self {
-        if ingest.session.is_replaced() { Self::Replaced } else { Self::Refused }
-    }
 }
 
 struct Source {
@@ -80,7 +72,7 @@ impl Source {
         if let SourceState::Connected(ingest) = &mut self.state
             && ingest.handle_input(datagram).await.is_err()
         {
-            self.state = SourceState::from_failed(ingest);
+            self.state = SourceState::Refused;
         }
     }
 }

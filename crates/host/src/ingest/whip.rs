@@ -34,7 +34,7 @@ pub async fn start_whip_connection(
     mapping: TrackMapping,
     offer: &str,
 ) -> Result<(String, String), Problem> {
-    let session = IngestSession::open(host, "whip".into(), mapping)?;
+    let mut session = IngestSession::open(host, "whip".into(), mapping)?;
     let negotiate = async {
         let sockets = CandidateSockets::bind(local_ip).map_err(convert_socket_error)?;
         let addresses = sockets.list_addresses();

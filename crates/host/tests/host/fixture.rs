@@ -68,6 +68,7 @@ impl MockDirector {
             stage_executable: None,
             clock_skew: None,
             whip_state_directory: None,
+            track_order_file: None,
             trace_file: None,
         }
     }

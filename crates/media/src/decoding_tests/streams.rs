@@ -26,6 +26,8 @@ fn streams_from_ffmpeg_arrive_intact() {
         "-flags +ildct -s 160x96 -omit_video_pes_length 0 -metadata service_provider=other",
         "-af aformat=channel_layouts=5.1(side)",
         "-af aformat=channel_layouts=2.1",
+        "-s 320x180 -level 1.0",
+        "-level 1.0 -refs 16",
     ] {
         eprintln!("options={options:?}");
         assert_stream_intact(&encode_clip(options));
@@ -56,6 +58,23 @@ fn streams_from_gstreamer_arrive_intact() {
         eprintln!("video={video:?} audio={audio:?}");
         assert_stream_intact(&run_tool(&command, &[]).0);
     }
+}
+
+#[test]
+fn pictures_that_are_missing_without_a_packet_loss_end_their_group() {
+    require_program!("ffmpeg");
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[crate::codec::Codec::H264.into()], SessionTimestamp(0));
+    let frames = select_frames(demux_frames(&encode_clip("-tune zerolatency -an")));
+    let mut withheld_indexes = Vec::new();
+    for (index, frame) in frames.into_iter().enumerate().filter(|(index, _)| index / 5 != 6) {
+        let now = SessionTimestamp((SESSION_START_US + frame.decode_time_us).cast_unsigned());
+        if pipeline.handle_frame(now, frame).unwrap().is_none() {
+            withheld_indexes.push(index);
+        }
+        assert_eq!(pipeline.take_warning().is_some(), index == 35, "index={index}");
+    }
+    assert_eq!(withheld_indexes, Vec::from_iter(35..50));
 }
 
 #[test]

@@ -3,9 +3,10 @@
 use std::fmt;
 
 use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::validation::{InvalidValue, validate_name};
 
-use super::{IngestError, StreamDescription};
+use super::{IngestError, StreamDescription, TrackOrder};
 
 /// A track without its host prefix, and optionally one of its lower renditions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +35,10 @@ impl TrackTarget {
         (track.local_name() == self.track).then_some(bitrate_bps)
     }
 
+    fn fold_names(&self) -> (String, Option<String>) {
+        (fold_name(&self.track), self.rendition.as_deref().map(fold_name))
+    }
+
     fn parse(parameter: &str, value: &str) -> Result<Self, InvalidValue> {
         value.splitn(2, '/').try_for_each(|name| validate_name(parameter, name))?;
         Ok(match value.split_once('/') {
@@ -44,11 +49,13 @@ impl TrackTarget {
 }
 
 /// The target of each stream, by kind and in the encoder's order. `None` skips a stream. An empty
-/// list stands for the host's tracks of that kind, in the order in which they were added.
+/// list stands for the host's tracks of that kind, in their [`TrackOrder`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TrackMapping {
     video: Vec<Option<TrackTarget>>,
     audio: Vec<Option<TrackTarget>>,
+    /// The latest result of `assign_tracks`.
+    assigned: Vec<Option<TrackTarget>>,
 }
 
 impl TrackMapping {
@@ -73,14 +80,16 @@ impl TrackMapping {
         Ok(mapping)
     }
 
-    /// Returns the target of each of `streams`, given the host's `tracks` in manifest order.
+    /// Returns the target of each of `streams`, given the host's `tracks` in manifest order. A
+    /// stream keeps the target of an earlier call, whatever has become of its track.
     pub fn assign_tracks(
-        &self,
+        &mut self,
         streams: &[StreamDescription],
         tracks: &[&Track],
+        order: &mut TrackOrder,
     ) -> Result<Vec<Option<TrackTarget>>, IngestError> {
-        let mut video = self.list_targets(TrackKind::Video, streams, tracks)?.into_iter();
-        let mut audio = self.list_targets(TrackKind::Audio, streams, tracks)?.into_iter();
+        let mut video = self.list_targets(TrackKind::Video, streams, tracks, order)?.into_iter();
+        let mut audio = self.list_targets(TrackKind::Audio, streams, tracks, order)?.into_iter();
         let mut assigned = Vec::new();
         for StreamDescription { kind, codec } in streams {
             let (targets, build_error): (_, fn(_) -> _) = match kind {
@@ -97,6 +106,7 @@ impl TrackMapping {
             let tracks = tracks.iter().map(|track| track.local_name().to_owned()).collect();
             return Err(IngestError::NoTrack { stream_count: streams.len(), tracks });
         }
+        self.assigned.clone_from(&assigned);
         Ok(assigned)
     }
 
@@ -105,10 +115,11 @@ impl TrackMapping {
         kind: TrackKind,
         streams: &[StreamDescription],
         tracks: &[&Track],
+        order: &mut TrackOrder,
     ) -> Result<Vec<Option<TrackTarget>>, InvalidValue> {
-        let (parameter, targets) = match kind {
-            TrackKind::Video => ("video", &self.video),
-            TrackKind::Audio => ("audio", &self.audio),
+        let (parameter, mut targets, order) = match kind {
+            TrackKind::Video => ("video", self.video.clone(), &mut order.video),
+            TrackKind::Audio => ("audio", self.audio.clone(), &mut order.audio),
         };
         let mut declared = Vec::new();
         for track in tracks.iter().filter(|track| track.kind == kind) {
@@ -116,13 +127,30 @@ impl TrackMapping {
             let renditions = [None].into_iter().chain(renditions);
             declared.extend(renditions.map(|name| TrackTarget::new(track.local_name(), name)));
         }
+        let indexes = (0..streams.len()).filter(|index| streams[*index].kind == kind);
+        let previous: Vec<_> = indexes.map(|index| self.assigned.get(index)?.clone()).collect();
+        let stream_count = previous.len();
         if targets.is_empty() {
             declared.retain(|target| target.rendition.is_none());
-            return Ok(declared.into_iter().map(Some).collect());
+            let names = declared.into_iter().map(|target| target.track).collect();
+            targets.extend(previous.into_iter().take_while(Option::is_some));
+            let fixed_count = targets.len();
+            let names = order.assign_tracks(names, stream_count, fixed_count);
+            let added = names.iter().skip(fixed_count);
+            targets.extend(added.map(|name| Some(TrackTarget::new(name, None))));
+            return Ok(targets);
         }
-        let stream_count = streams.iter().filter(|stream| stream.kind == kind).count();
-        for (index, target) in targets.iter().enumerate() {
+        for (index, target) in targets.iter_mut().enumerate() {
             let Some(target) = target else { continue };
+            if let Some(Some(fixed)) = previous.get(index) {
+                target.clone_from(fixed);
+                continue;
+            }
+            let spellings =
+                declared.iter().filter(|other| other.fold_names() == target.fold_names());
+            if let Some(spelling) = spellings.min_by_key(|other| *other != target) {
+                target.clone_from(spelling);
+            }
             let reason = if !declared.contains(target) {
                 let names: Vec<_> = declared.iter().map(TrackTarget::to_string).collect();
                 format!("is not among this host's {parameter} tracks in the manifest, {names:?}")
@@ -133,6 +161,6 @@ impl TrackMapping {
             };
             return Err(InvalidValue::new(parameter, target.to_string(), reason));
         }
-        Ok(targets.clone())
+        Ok(targets)
     }
 }

@@ -1,17 +1,21 @@
 //! Turns the streams of an encoder, in any container, into frames of a host's tracks.
 
+mod backlog_detector;
 mod clock;
 mod mapping;
 mod pipeline;
 mod timeline;
+mod track_order;
 
 use bytes::Bytes;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::validation::InvalidValue;
 
+pub use backlog_detector::BacklogDetector;
 pub use mapping::{TrackMapping, TrackTarget};
 pub use pipeline::{IngestPipeline, TrackFrame};
+pub use track_order::TrackOrder;
 
 use crate::codec::Codec;
 
@@ -47,6 +51,8 @@ pub enum LossCause {
     OversizedFrame,
     #[error("a picture continued after the muxer had marked its end")]
     LateRemainder,
+    #[error("pictures are missing between two that the encoder sent")]
+    MissingPictures,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

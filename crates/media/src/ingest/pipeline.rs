@@ -33,6 +33,7 @@ struct VideoStream {
     /// `None` from the start, and from a loss, until a keyframe.
     format: Option<VideoFormat>,
     keyframe_needed_since: Option<SessionTimestamp>,
+    next_frame_numbers: Option<[u32; 2]>,
 }
 
 enum Stream {
@@ -108,6 +109,18 @@ impl IngestPipeline {
         matches!(&self.streams[stream_index], Stream::H264(video) if video.keyframe_needed_since.is_some())
     }
 
+    /// Keeps only the decoder configuration of `frame`, which an encoder may send just once.
+    pub fn discard_frame(&mut self, frame: &SourceFrame) {
+        match &mut self.streams[frame.stream_index] {
+            Stream::H264(video) => {
+                video.parameter_sets.store_sets(&AccessUnit::parse(&frame.payload));
+                video.format = None;
+            }
+            Stream::Aac(layout) => drop(layout.complete_frame(&frame.payload)),
+            Stream::Other => {}
+        }
+    }
+
     /// Returns `None` for a video frame that no subscriber could decode.
     pub fn handle_frame(
         &mut self,
@@ -162,6 +175,20 @@ impl IngestPipeline {
 }
 
 impl VideoStream {
+    /// A continuity counter misses a loss of 16 packets, and pictures that were never muxed.
+    fn detect_missing_pictures(&mut self, access_unit: &AccessUnit) -> bool {
+        if !access_unit.has_picture() {
+            return false;
+        }
+        let expected = self.next_frame_numbers.take();
+        let Some(order) = self.parameter_sets.parse_picture_order(access_unit) else {
+            return false;
+        };
+        self.next_frame_numbers = order.next_frame_numbers;
+        !access_unit.is_keyframe()
+            && expected.is_some_and(|numbers| !numbers.contains(&order.frame_number))
+    }
+
     fn prepare_access_unit(
         &mut self,
         now: SessionTimestamp,
@@ -170,6 +197,9 @@ impl VideoStream {
     ) -> Option<AccessUnit> {
         let mut access_unit = AccessUnit::parse(payload);
         self.parameter_sets.complete_access_unit(&mut access_unit);
+        if self.detect_missing_pictures(&access_unit) && self.format.take().is_some() {
+            *warning = Some(IngestWarning::DataLoss(LossCause::MissingPictures));
+        }
         if access_unit.is_keyframe() {
             self.format = access_unit.parse_format();
             self.keyframe_needed_since = None;

@@ -147,7 +147,10 @@ impl Demuxer {
         }
         self.append_events(events);
         self.unidentified_streams.clear();
-        for listed in &program.streams {
+        let is_new = |pid| self.streams.iter().all(|stream| stream.original_pid != pid);
+        let mut listed_streams = Vec::from_iter(&program.streams);
+        listed_streams.sort_by_key(|listed| is_new(listed.pid));
+        for listed in listed_streams {
             match &listed.description {
                 Some(description) => self.add_stream(listed.pid, description.clone()),
                 None => self.unidentified_streams.push(listed.clone()),
@@ -164,10 +167,13 @@ impl Demuxer {
         if self.streams.iter().any(|stream| stream.pid == Some(pid)) {
             return;
         }
-        let is_vacant = |stream: &ElementaryStream| {
+        let is_vacant = |(_, stream): &(usize, &ElementaryStream)| {
             stream.pid.is_none() && stream.description.kind == description.kind
         };
-        let index = self.streams.iter().position(is_vacant).unwrap_or(self.streams.len());
+        // A stream that returns, or changes its codec, keeps its index and so its track.
+        let vacancies = self.streams.iter().enumerate().filter(is_vacant);
+        let vacancy = vacancies.min_by_key(|(_, stream)| stream.original_pid != pid);
+        let index = vacancy.map_or(self.streams.len(), |(index, _)| index);
         let stream = ElementaryStream::new(index, pid, description);
         match self.streams.get_mut(index) {
             Some(vacant) => *vacant = stream,

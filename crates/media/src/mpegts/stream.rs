@@ -48,6 +48,7 @@ enum Assembler {
 pub(super) struct ElementaryStream {
     /// `None` once the stream has left the program.
     pub pid: Option<Pid>,
+    pub original_pid: Pid,
     pub description: StreamDescription,
     reader: PesReader,
     /// `None` for an unsupported codec.
@@ -65,6 +66,7 @@ impl ElementaryStream {
         });
         Self {
             pid: Some(pid),
+            original_pid: pid,
             description,
             reader: PesReader::default(),
             assembler,

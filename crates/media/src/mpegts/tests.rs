@@ -65,6 +65,15 @@ fn frames_of_every_size_round_trip() {
 }
 
 #[test]
+fn a_stream_that_changes_its_codec_takes_no_other_vacant_index() {
+    let (mut muxer, mut input) = (Muxer::default(), mux_frames(&[Codec::Aac; 2], &[]));
+    muxer.set_codec(1, Codec::Opus);
+    muxer.write_tables(&mut input);
+    let expected = SourceEvent::Streams(vec![Codec::Aac.into(), Codec::Opus.into()]);
+    assert_eq!(demux_input(Framing::ByteStream, &input).last(), Some(&expected));
+}
+
+#[test]
 fn largest_program_fits_one_table_packet() {
     let codecs = [Codec::Opus; MAX_STREAM_COUNT];
     let events = demux_input(Framing::ByteStream, &mux_frames(&codecs, &[]));

@@ -18,6 +18,10 @@ const BASELINE_PROFILE_IDC: u8 = 66;
 /// The size of the largest decoded picture buffer.
 const MAX_REORDER_DEPTH: u32 = 16;
 const MAX_PICTURE_PIXELS: u32 = 4096;
+/// The index of `level_idc` in an SPS with its NAL header.
+const LEVEL_INDEX: usize = 3;
+const HIGHEST_LEVEL_IDC: u8 = 62;
+const MAX_TRAILING_BYTES: usize = 16;
 
 /// The NAL units of one picture, without start codes.
 #[derive(Clone, Debug, Default)]
@@ -57,6 +61,16 @@ fn is_slice(unit: &[u8]) -> bool {
 /// `unit` must not be empty.
 fn parse_unit(unit: &[u8]) -> RefNal<'_> {
     RefNal::new(unit, &[], true)
+}
+
+/// Parses an SPS as decoders do: its level may be too low for its pictures, and bytes may follow
+/// its stop bit. The result has the highest level.
+pub fn parse_sequence_set(unit: &[u8]) -> Option<SeqParameterSet> {
+    let mut unit = unit.to_vec();
+    *unit.get_mut(LEVEL_INDEX)? = HIGHEST_LEVEL_IDC;
+    let mut lengths = (LEVEL_INDEX..=unit.len()).rev().take(MAX_TRAILING_BYTES + 1);
+    lengths
+        .find_map(|length| SeqParameterSet::from_bits(parse_unit(&unit[..length]).rbsp_bits()).ok())
 }
 
 /// Returns what follows the start code, if `bytes` starts at a NAL unit.
@@ -144,7 +158,7 @@ impl AccessUnit {
     /// Returns `None` unless the access unit has a valid SPS and a PPS.
     pub fn parse_format(&self) -> Option<VideoFormat> {
         let unit = self.iter_units(UnitType::SeqParameterSet).next()?;
-        let sps = SeqParameterSet::from_bits(parse_unit(unit).rbsp_bits()).ok()?;
+        let sps = parse_sequence_set(unit)?;
         self.has_unit(UnitType::PicParameterSet).then(|| VideoFormat::from(&sps))
     }
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use h264_reader::Context;
 use h264_reader::nal::pps::PicParameterSet;
-use h264_reader::nal::slice::{PicOrderCountLsb, SliceHeader};
-use h264_reader::nal::sps::{PicOrderCntType, SeqParameterSet};
+use h264_reader::nal::slice::{
+    DecRefPicMarking, MemoryManagementControlOperation, PicOrderCountLsb, SliceHeader,
+};
+use h264_reader::nal::sps::PicOrderCntType;
 use h264_reader::nal::{Nal, UnitType};
 use h264_reader::rbsp::BitRead;
 
-use super::{AccessUnit, get_unit_type, parse_unit};
+use super::{AccessUnit, get_unit_type, parse_sequence_set, parse_unit};
 
 /// Exceeds a parameter set with all scaling lists, and bounds the cache.
 const MAX_UNIT_BYTES: usize = 4096;
@@ -21,6 +23,9 @@ pub struct PictureOrder {
     /// `pic_order_cnt_lsb` and its modulus, if the stream codes them.
     pub count: Option<(i64, i64)>,
     pub frame_interval_us: Option<i64>,
+    pub frame_number: u32,
+    /// The values of `frame_num` that the next picture may have, unless the SPS allows any.
+    pub next_frame_numbers: Option<[u32; 2]>,
 }
 
 #[derive(Default)]
@@ -50,7 +55,7 @@ impl ParameterSetCache {
         let iter_sets =
             |unit_type| access_unit.iter_units(unit_type).filter(|set| set.len() <= MAX_UNIT_BYTES);
         for unit in iter_sets(UnitType::SeqParameterSet) {
-            let Ok(sps) = SeqParameterSet::from_bits(parse_unit(unit).rbsp_bits()) else {
+            let Some(sps) = parse_sequence_set(unit) else {
                 continue;
             };
             let id = u32::from(sps.id().id());
@@ -129,6 +134,16 @@ impl ParameterSetCache {
             _ => None,
         };
         let frame_rate = sps.fps().filter(|rate| (1.0..=240.0).contains(rate));
-        Some(PictureOrder { count, frame_interval_us: frame_rate.map(|rate| (1e6 / rate) as i64) })
+        let frame_interval_us = frame_rate.map(|rate| (1e6 / rate) as i64);
+        let frame_number = u32::from(header.frame_num);
+        let is_reset = |operation: &_| {
+            matches!(operation, MemoryManagementControlOperation::AllRefPicturesUnused)
+        };
+        let next_frame_numbers = match &header.dec_ref_pic_marking {
+            _ if sps.gaps_in_frame_num_value_allowed_flag => None,
+            Some(DecRefPicMarking::Adaptive(list)) if list.iter().any(is_reset) => Some([0, 1]),
+            _ => Some([frame_number, (frame_number + 1) % (1 << sps.log2_max_frame_num())]),
+        };
+        Some(PictureOrder { count, frame_interval_us, frame_number, next_frame_numbers })
     }
 }

@@ -58,6 +58,12 @@ fn video_starts_and_resumes_after_a_loss_at_a_keyframe() {
 }
 
 #[test]
+fn bytes_after_the_stop_bit_of_an_sps_are_ignored() {
+    let sps = [SPS, b"\x01"].concat();
+    assert!(send_units(&mut create_pipeline(), 0, &[&sps, PPS, IDR_SLICE]).is_some());
+}
+
+#[test]
 fn unsuitable_encoder_settings_are_reported() {
     let mut pipeline = create_pipeline();
     assert_eq!(send_units(&mut pipeline, 0, &[IDR_SLICE]), None);

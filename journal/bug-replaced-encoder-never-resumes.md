@@ -1,0 +1,9 @@
+# A replaced encoder stayed off air
+
+**Found by:** An independent tester (a model). A second encoder played for 3 s and left.
+
+**Cause:** A replaced stream, and a replaced UDP source, were ignored for good.
+
+**Fix:** Such a stream takes its track again once that is vacant, at a keyframe that follows the other encoder's frames.
+
+**Test:** "a replaced encoder resumes once its tracks are vacant" in `web/tests/encoders/mpegts-recovery.test.js`.

@@ -1,0 +1,85 @@
+// An encoder keeps its tracks, and returns to them without an operator.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { waitUntil } from "../support/wait.js";
+import {
+  H264_OPTIONS,
+  LOW_DELAY_OPTIONS,
+  assertIncreasingTimestamps,
+  buildSourceOptions,
+} from "./ffmpeg.js";
+import { EncoderSession, buildApiUrl } from "./session.js";
+
+const OPTIONS = `${H264_OPTIONS} ${LOW_DELAY_OPTIONS} -c:a aac -f mpegts`;
+const FIRST_TRACKS = ["camera", "voice"];
+
+const startEncoder = (session, url, pairCount) =>
+  session.startFfmpeg(`${buildSourceOptions(pairCount)} ${OPTIONS} ${url}`);
+
+test("a renamed or removed track moves no other stream, also after a restart", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const url = buildApiUrl(session.publisher, "/v1/ingest");
+  await startEncoder(session, url, 2);
+  await session.waitForFrames(["screen", "music"], 1);
+  await session.cluster.submitChange([
+    { op: "remove_track", track: "host-00/camera" },
+    { op: "remove_track", track: "host-00/voice" },
+    { op: "add_track", track: "host-00/speech", kind: "audio", bitrate_bps: 160_000 },
+  ]);
+  await session.restartPublisher("SIGKILL");
+  await startEncoder(session, url, 2);
+  const { streams } = await waitUntil("the streams are mapped", async () =>
+    (await session.listConnections()).find((connection) => connection.streams.length > 0),
+  );
+  assert.equal(streams.map(({ track }) => track).join(), "camera,speech,screen,music");
+});
+
+for (const query of ["", "audio="]) {
+  test(`a replaced encoder resumes once its tracks are vacant, with query="${query}"`, async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const [udpUrl] = await session.enableIngestListeners();
+    await startEncoder(session, udpUrl);
+    await session.waitForFrames(FIRST_TRACKS, 10);
+    const other = await startEncoder(
+      session,
+      buildApiUrl(session.publisher, `/v1/ingest?${query}`),
+    );
+    await waitUntil("the other encoder is on air", async () => {
+      const { transport, streams } = (await session.listConnections()).at(-1);
+      return transport === "http" && streams[0]?.passed_frames > 25;
+    });
+    await other.stop("SIGKILL");
+    await session.waitForFrames(FIRST_TRACKS, 50);
+    Object.values(session.frames).forEach(assertIncreasingTimestamps);
+  });
+}
+
+test("a refused pipe is published once its track exists", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const [, , pipePath] = await session.enableIngestListeners("video=slides");
+  await startEncoder(session, pipePath);
+  await waitUntil("the pipe is refused", async () => (await session.listConnections())[0].error);
+  await session.cluster.submitChange([
+    { op: "add_track", track: "host-00/slides", kind: "video", bitrate_bps: 500_000 },
+  ]);
+  await session.waitForFrames(["voice"], 10);
+});
+
+test("input that has waited for a paused host is not published as current", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  process.kill(session.publisher.pid, "SIGSTOP");
+  try {
+    const url = buildApiUrl(session.publisher, "/v1/ingest");
+    const encoder = await startEncoder(session, `-progress pipe:2 ${url}`);
+    await waitUntil("the encoder sends", () => /frame=[1-9]/.test(encoder.getLog()));
+    await setTimeout(1000);
+  } finally {
+    process.kill(session.publisher.pid, "SIGCONT");
+  }
+  await session.waitForFrames(["camera"], 20);
+  // A backlog that is taken for the encoder's own burst has intervals of 2.5 ms.
+  const { camera } = session.frames;
+  assert(camera[19].timestamp_us - camera[0].timestamp_us > 19 * 20_000);
+});
