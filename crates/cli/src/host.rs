@@ -145,7 +145,10 @@ async fn serve_host(
         track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
         clock_skew,
     };
-    let host = Host::start(options).await?;
+    let host = tokio::select! {
+        host = Host::start(options) => host?,
+        () = &mut shutdown => return Ok(()),
+    };
     for ingest_listener in ingest_listeners {
         tokio::spawn(ingest_listener.serve(host.handle().clone()));
     }

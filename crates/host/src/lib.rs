@@ -100,7 +100,7 @@ impl Host {
                 Some(addresses) => (addresses, None),
                 None => {
                     let discovery =
-                        Discovery::start(socket.local_address, &control_urls.urls).await?;
+                        Discovery::start(socket.local_address, &control_urls.urls).await;
                     (discovery.list_addresses(), Some(discovery))
                 }
             };

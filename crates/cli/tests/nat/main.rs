@@ -9,4 +9,5 @@ mod media;
 mod namespace;
 mod show;
 mod traversal;
+mod vpn;
 mod whip;

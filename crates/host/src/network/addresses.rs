@@ -9,11 +9,33 @@ use trackmesh_support::bind_udp_socket;
 use url::{Position, Url};
 
 const MAX_LOCAL_ADDRESSES: usize = 6;
+/// Documentation addresses, which only a default route covers.
+const DEFAULT_ROUTE_IPS: [IpAddr; 2] = [
+    IpAddr::V4(Ipv4Addr::new(192, 0, 2, 255)),
+    IpAddr::V6(Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 1)),
+];
 
-/// Returns a free port on IPv4 and, if the system has it, IPv6.
+/// Returns a free port on IPv4 and, if the system has it, IPv6. It leaves out IPv6 if that has
+/// another interface, because it would reveal the address that an IPv4-only VPN hides.
 pub fn find_default_listen_address() -> SocketAddr {
     let dual_stack = (Ipv6Addr::UNSPECIFIED, 0).into();
-    bind_udp_socket(dual_stack).map_or((Ipv4Addr::UNSPECIFIED, 0).into(), |_| dual_stack)
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    let [ipv4_name, ipv6_name] = DEFAULT_ROUTE_IPS.map(|ip| {
+        let source_ip = find_source_ip((ip, 1).into())?;
+        Some(&interfaces.iter().find(|interface| interface.ip() == source_ip)?.name)
+    });
+    let is_split = ipv4_name.zip(ipv6_name).is_some_and(|(ipv4, ipv6)| ipv4 != ipv6);
+    if is_split {
+        tracing::info!(
+            ipv4_name,
+            ipv6_name,
+            "media uses only IPv4, as IPv6 may bypass a VPN; --listen '[::]:0' allows both"
+        );
+    }
+    if is_split || bind_udp_socket(dual_stack).is_err() {
+        return (Ipv4Addr::UNSPECIFIED, 0).into();
+    }
+    dual_stack
 }
 
 /// Validates `configured`. Returns `None` if the addresses must be discovered.

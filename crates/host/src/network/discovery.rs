@@ -7,6 +7,7 @@ use is::stun::{StunMessage, TransId};
 use itertools::Itertools;
 use tokio::sync::watch;
 use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_support::WarningThrottle;
 use trackmesh_support::stun::{BindingClient, MIN_REQUEST_BYTES};
 use url::Url;
 
@@ -20,6 +21,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MAPPED_ADDRESSES: usize = 4;
 /// A replaced replica may keep its name and get another address.
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(60);
+const RESOLUTION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Discovery {
     client: BindingClient,
@@ -36,10 +38,19 @@ pub struct Discovery {
 }
 
 impl Discovery {
-    pub async fn start(bound_address: SocketAddr, director_urls: &[Url]) -> anyhow::Result<Self> {
-        let (sender, directors) = watch::channel(resolve_directors(director_urls).await?);
+    /// Waits until the name of a director resolves.
+    pub async fn start(bound_address: SocketAddr, director_urls: &[Url]) -> Self {
+        let mut throttle = WarningThrottle::default();
+        let (sender, directors) = loop {
+            match resolve_directors(director_urls).await {
+                Ok(addresses) => break watch::channel(addresses),
+                Err(error) if throttle.admit_warning() => tracing::warn!(%error, "retrying"),
+                Err(_) => {}
+            }
+            tokio::time::sleep(RESOLUTION_RETRY_INTERVAL).await;
+        };
         tokio::spawn(refresh_directors(director_urls.to_vec(), sender));
-        Ok(Self::new(bound_address, directors))
+        Self::new(bound_address, directors)
     }
 
     fn new(bound_address: SocketAddr, directors: watch::Receiver<Vec<SocketAddr>>) -> Self {

@@ -63,3 +63,9 @@ async fn queries_follow_a_director_to_its_new_address() {
     drop((discovery, directors));
     task.await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn start_keeps_retrying_while_no_director_has_an_address() {
+    let start = Discovery::start("127.0.0.1:5000".parse().unwrap(), &[]);
+    assert!(tokio::time::timeout(RESOLUTION_INTERVAL, start).await.is_err());
+}
