@@ -107,7 +107,6 @@ async fn run_replica<S: ReplicatedState>(
 ) -> anyhow::Result<()> {
     let result = tokio::select! {
         result = consensus.run() => result.map(drop).context("the replica stopped"),
-        never = consensus.maintain_connections() => match never {},
         () = stop.cancelled() => Ok(()),
     };
     consensus.shut_down().await;

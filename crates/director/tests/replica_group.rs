@@ -4,6 +4,7 @@ mod value_list;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -20,8 +21,8 @@ use trackmesh_director::server::{ReplicaServer, ServerConfig};
 use value_list::ValueList;
 
 /// A replica with its own runtime, so that dropping it releases its files and sockets.
-struct Replica {
-    consensus: Consensus<ValueList>,
+struct Replica<S: ReplicatedState = ValueList> {
+    consensus: Consensus<S>,
     messages: mpsc::Receiver<ReplicaMessage>,
     application_runtime: tokio::runtime::Handle,
     _thread: ServerThread,
@@ -96,6 +97,10 @@ impl Group {
     }
 
     fn start_replica(&self, index: usize) -> Replica {
+        self.start_with_state_type(index)
+    }
+
+    fn start_with_state_type<S: ReplicatedState>(&self, index: usize) -> Replica<S> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (server, messages) = {
             let _guard = runtime.enter();
@@ -382,4 +387,62 @@ fn a_failed_creation_of_a_group_can_be_repeated() {
     let group = Group::reserve_addresses();
     group.describe_files().create_files(&UnwritableState::Value).unwrap_err();
     group.describe_files().create_files(&ValueList(vec![1])).unwrap();
+}
+
+#[tokio::test]
+async fn a_sole_voter_on_a_copied_directory_waits_until_its_disk_is_trusted() {
+    let group = Group::reserve_addresses();
+    let address = group.get_address(0).to_string();
+    let files = NewGroup { replicas: vec![address.clone()], ..group.describe_files() };
+    files.create_files(&ValueList(vec![1])).unwrap();
+    group.start_replica(0).read_values().await;
+    let [path, copy] = ["log.redb", "copy"].map(|name| files.data_directory.join(name));
+    std::fs::copy(&path, &copy).unwrap();
+    std::fs::rename(copy, path).unwrap();
+
+    let (replica, client) = (group.start_replica(0), group.create_client());
+    retry_until_ok(async || {
+        assert!(!replica.consensus.get_leadership().is_ready, "the replica did not wait");
+        client.trust_disk(&address).await
+    })
+    .await;
+    assert_eq!(replica.read_values().await, [1]);
+    drop(replica);
+    assert_eq!(group.start_replica(0).read_values().await, [1]);
+}
+
+#[tokio::test]
+async fn a_few_entries_that_are_slow_to_apply_cause_a_snapshot() {
+    static SNAPSHOT_COUNT: AtomicUsize = AtomicUsize::new(0);
+    #[derive(Clone, Default, serde::Deserialize)]
+    struct SlowCounter(u64);
+    impl serde::Serialize for SlowCounter {
+        fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            SNAPSHOT_COUNT.fetch_add(usize::from(self.0 > 0), Ordering::Relaxed);
+            self.0.serialize(serializer)
+        }
+    }
+    impl ReplicatedState for SlowCounter {
+        type Command = ();
+        type Response = ();
+        type Update = ();
+
+        fn apply_command(&mut self, (): ()) -> ((), Vec<()>) {
+            std::thread::sleep(Duration::from_millis(50));
+            self.0 += 1;
+            ((), Vec::new())
+        }
+    }
+    let group = Group::reserve_addresses();
+    let replicas = vec![group.get_address(0).to_string()];
+    NewGroup { replicas, ..group.describe_files() }.create_files(&SlowCounter(0)).unwrap();
+    let replica = group.start_with_state_type::<SlowCounter>(0);
+    while SNAPSHOT_COUNT.load(Ordering::Relaxed) == 0 {
+        retry_until_ok(async || replica.consensus.propose(&()).await).await;
+        let entry_count = replica.consensus.read_local(|counter| counter.0);
+        assert!(entry_count < 100, "replaying the log would take 5 s");
+    }
+    drop(replica);
+    let (server, _) = ReplicaServer::<SlowCounter>::open(&group.create_config(0)).unwrap();
+    assert!(server.consensus.read_local(|counter| counter.0) > 0);
 }

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::replica::Consensus;
-use super::rpc::{LeaderRequest, Reply, Request, decode_reply};
-use super::types::{ConsensusError, EncodedCommand, ReplicaId, ReplicatedState};
+use super::rpc::{LeaderRequest, Reply, Request, compute_transfer_time, decode_reply};
+use super::types::{ConsensusError, EncodedCommand, LogId, ReplicaId, ReplicatedState};
 
 /// The longest that a request waits, which covers several elections.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,9 +19,10 @@ const FORMER_LEADER_TIMEOUT: Duration = Duration::from_millis(50);
 impl<S: ReplicatedState> Consensus<S> {
     /// Commits `command` at most once. On success the local state has applied it.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Response, ConsensusError> {
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let (index, response) = self.send_proposal(command, deadline).await?;
-        self.wait_until_applied(index, deadline)
+        let command = EncodedCommand::new(command);
+        let deadline = compute_commit_deadline(&command);
+        let (log_id, response) = self.send_proposal(command, deadline).await?;
+        self.wait_until_applied(log_id, deadline)
             .await
             .map_err(ConsensusError::from_interruption)?;
         Ok(response)
@@ -32,18 +33,20 @@ impl<S: ReplicatedState> Consensus<S> {
         &self,
         command: &S::Command,
     ) -> Result<S::Response, ConsensusError> {
-        Ok(self.send_proposal(command, Instant::now() + REQUEST_TIMEOUT).await?.1)
+        let command = EncodedCommand::new(command);
+        let deadline = compute_commit_deadline(&command);
+        Ok(self.send_proposal(command, deadline).await?.1)
     }
 
-    /// Returns the log index and the response.
+    /// Returns the log ID and the response.
     async fn send_proposal(
         &self,
-        command: &S::Command,
+        command: EncodedCommand,
         deadline: Instant,
-    ) -> Result<(u64, S::Response), ConsensusError> {
-        let request = LeaderRequest::Propose(EncodedCommand::new(command));
-        let (index, response): (u64, Bytes) = self.execute_on_leader(request, deadline).await?;
-        Ok((index, decode_reply(Ok(response))?))
+    ) -> Result<(LogId, S::Response), ConsensusError> {
+        let request = LeaderRequest::Propose(command);
+        let (log_id, response): (LogId, Bytes) = self.execute_on_leader(request, deadline).await?;
+        Ok((log_id, decode_reply(Ok(response))?))
     }
 
     /// Commits `command` only if this replica is still the leader of `term`.
@@ -52,9 +55,10 @@ impl<S: ReplicatedState> Consensus<S> {
         term: u64,
         command: &S::Command,
     ) -> Result<S::Response, ConsensusError> {
-        let commit = self.commit_command(term, EncodedCommand::new(command));
-        let (_, response) =
-            timeout(REQUEST_TIMEOUT, commit).await.map_err(|_| create_timeout_error())??;
+        let command = EncodedCommand::new(command);
+        let commit =
+            timeout_at(compute_commit_deadline(&command), self.commit_command(term, command));
+        let (_, response) = commit.await.map_err(|_| create_timeout_error())??;
         decode_reply(Ok(response))
     }
 
@@ -64,8 +68,8 @@ impl<S: ReplicatedState> Consensus<S> {
         reader: impl FnOnce(&S) -> T,
     ) -> Result<T, ConsensusError> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let index = self.execute_on_leader(LeaderRequest::GetReadIndex, deadline).await?;
-        self.wait_until_applied(index, deadline).await?;
+        let log_id = self.execute_on_leader(LeaderRequest::GetReadIndex, deadline).await?;
+        self.wait_until_applied(log_id, deadline).await?;
         Ok(self.read_local(reader))
     }
 
@@ -88,13 +92,15 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Repeats `request` until `deadline`, for as long as it has certainly had no effect.
+    /// Repeats `request` within [`REQUEST_TIMEOUT`], for as long as it has certainly had no effect.
+    /// An attempt may run until `deadline`.
     async fn execute_on_leader<T: DeserializeOwned>(
         &self,
         request: LeaderRequest,
         deadline: Instant,
     ) -> Result<T, ConsensusError> {
         let is_read_only = matches!(request, LeaderRequest::GetReadIndex);
+        let retry_deadline = deadline.min(Instant::now() + REQUEST_TIMEOUT);
         loop {
             let mut leadership = self.watch_leadership();
             let attempt = timeout_at(deadline, self.send_to_leader(request.clone())).await;
@@ -104,7 +110,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 reply => return decode_reply(reply),
             };
             // An attempt just before `deadline` would turn a certain failure into an unknown one.
-            if Instant::now() + 2 * RETRY_INTERVAL >= deadline {
+            if Instant::now() + 2 * RETRY_INTERVAL >= retry_deadline {
                 return Err(ConsensusError::Unavailable(cause));
             }
             timeout(RETRY_INTERVAL, leadership.changed()).await.ok();
@@ -137,25 +143,32 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
+    /// Compares whole IDs, because the applied index of a diverged replica proves nothing.
     async fn wait_until_applied(
         &self,
-        index: u64,
+        log_id: LogId,
         deadline: Instant,
     ) -> Result<(), ConsensusError> {
         let mut progress = self.get_raft()?.watch_apply_progress();
-        let applied = progress.wait_until(|applied| applied.is_some_and(|id| id.index >= index));
+        let applied = progress.wait_until(|applied| *applied >= Some(log_id));
         match timeout_at(deadline, applied).await {
             Ok(Ok(_)) => Ok(()),
             _ => Err(ConsensusError::Unavailable(format!(
-                "replica={} did not apply log_index={index} within {REQUEST_TIMEOUT:?}",
+                "replica={} did not apply log_id={log_id} within {REQUEST_TIMEOUT:?}",
                 self.inner.config.address
             ))),
         }
     }
 }
 
+/// A large command may take longer, because each repetition would send all of it again.
+fn compute_commit_deadline(command: &EncodedCommand) -> Instant {
+    let byte_count = if command.is_large() { command.0.len() } else { 0 };
+    Instant::now() + REQUEST_TIMEOUT + compute_transfer_time(byte_count)
+}
+
 fn create_timeout_error() -> ConsensusError {
-    ConsensusError::Indeterminate(format!(
-        "a majority of the replicas did not confirm the request within {REQUEST_TIMEOUT:?}"
-    ))
+    ConsensusError::from_interruption(
+        "a majority of the replicas did not confirm the request in time",
+    )
 }

@@ -12,7 +12,7 @@ use super::raft_network::AppendRejection;
 use super::replica::Consensus;
 use super::rpc::{LeaderRequest, RaftRequest, Reply, Request, encode_reply};
 use super::types::{
-    ConsensusError, EncodedCommand, ReplicaId, ReplicaMessage, ReplicatedState, Snapshot,
+    ConsensusError, EncodedCommand, LogId, ReplicaId, ReplicaMessage, ReplicatedState, Snapshot,
     TypeConfig,
 };
 
@@ -38,13 +38,21 @@ impl<S: ReplicatedState> Consensus<S> {
             Request::InspectStorage => encode_reply(&self.inspect_storage()),
             Request::GetStatus => encode_reply(&self.get_status()),
             Request::TrustDisk => encode_reply(&self.trust_disk()?),
+            Request::AnnounceMembership(membership) => {
+                encode_reply(&self.observe_membership(&membership))
+            }
+            Request::Probe { sender } => self.handle_probe(sender),
+            Request::OpenConnection(_) => encode_reply(&()),
         }
     }
 
     async fn handle_raft_request(&self, request: RaftRequest) -> Reply {
         let raft = self.get_raft()?;
         match request {
-            RaftRequest::AppendEntries(request) => {
+            RaftRequest::AppendEntries(request) | RaftRequest::Heartbeat(request) => {
+                let log_ids = request.entries.iter().map(|entry| entry.log_id);
+                let log_ids = log_ids.chain(request.prev_log_id).chain(request.leader_commit);
+                self.check_leader_log(request.vote, log_ids)?;
                 let result = raft.append_entries(request).await;
                 encode_result(result.map(|appended| appended.map_err(AppendRejection::from)))
             }
@@ -57,6 +65,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_result(raft.vote(request).await)
             }
             RaftRequest::InstallSnapshot { vote, meta, state } => {
+                self.check_leader_log(vote, meta.last_log_id)?;
                 let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(state.into()) }) };
                 encode_result(raft.install_full_snapshot(vote, snapshot).await)
             }
@@ -83,7 +92,7 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             LeaderRequest::GetReadIndex => {
                 let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
-                encode_result(linearizer.map(|linearizer| linearizer.read_log_id().index()))
+                encode_result(linearizer.map(|linearizer| *linearizer.read_log_id().log_id()))
             }
             LeaderRequest::Call { sender, body } => {
                 let (reply_sender, reply) = oneshot::channel();
@@ -113,19 +122,19 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Appends `command` as the leader of `term`; returns its log index and encoded response.
+    /// Appends `command` as the leader of `term`; returns its log ID and encoded response.
     pub(super) async fn commit_command(
         &self,
         term: u64,
         command: EncodedCommand,
-    ) -> Result<(u64, Bytes), ConsensusError> {
+    ) -> Result<(LogId, Bytes), ConsensusError> {
         if command.0.len() > MAX_COMMAND_BYTES {
             let cause = format!("the {command} exceeds the limit of {MAX_COMMAND_BYTES} bytes");
             return Err(ConsensusError::Unavailable(cause));
         }
+        let is_large = command.is_large();
         let _guard =
-            OptionFuture::from(command.is_large().then(|| self.inner.large_command_lock.lock()))
-                .await;
+            OptionFuture::from(is_large.then(|| self.inner.large_command_lock.lock())).await;
         // A committed entry that cannot be decoded would stop every replica.
         let preparation = self.inner.state_machine.prepare_command(command.clone()).await;
         preparation.map_err(ConsensusError::from_rejection)?;
@@ -133,8 +142,17 @@ impl<S: ReplicatedState> Consensus<S> {
         let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
         let write = self.get_raft()?.write(command).with_leader(leader_id).responder(responder);
         write.await.map_err(ConsensusError::from_interruption)?;
-        match completion.await {
-            Ok(Ok(written)) => Ok((written.log_id.index, written.data)),
+        let mut leadership = self.watch_leadership();
+        let completion = tokio::select! {
+            biased;
+            completion = completion => completion,
+            // The timeout of a large command is for its transfer, not for a missing majority.
+            _ = leadership.wait_for(|current| !current.is_leader), if is_large => {
+                return Err(ConsensusError::from_interruption("the leader lost its majority"));
+            }
+        };
+        match completion {
+            Ok(Ok(written)) => Ok((written.log_id, written.data)),
             Ok(Err(ClientWriteError::ForwardToLeader(rejection))) => {
                 Err(ConsensusError::Unavailable(format!(
                     "replica={} cannot write as the leader of term={term}: {:?}",

@@ -6,6 +6,9 @@
 //! 1. from an entry that the others commit without it, or
 //! 2. as the maximum over the storage of all other voters.
 //!
+//! The stored membership may be rolled back too, so the voters also come from the group file and
+//! from what other replicas report.
+//!
 //! It stores the vote. Until its log reaches the log ID, it does not campaign and does not vote
 //! for a candidate below that log ID. `journal/startup-floor.md` has the argument.
 
@@ -14,16 +17,26 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use trackmesh_director_core::StorageSummary;
 
-use super::membership::list_voter_addresses;
+use super::membership::{is_majority, list_voter_addresses};
 use super::replica::Consensus;
-use super::rpc::{LeaderRequest, Request, call_replica};
-use super::types::{ConsensusError, LogId, Membership, ReplicaId, ReplicatedState, Vote};
+use super::rpc::{LeaderRequest, Request, call_replica, run_hedged};
+use super::types::{
+    ConsensusError, LogId, Membership, ReplicaId, ReplicatedState, StoredMembership, Vote,
+};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a sole voter listens for members that its disk does not know. It exceeds the 1 s after
+/// which TCP repeats a connection attempt.
+const SOLE_VOTER_DELAY: Duration = Duration::from_millis(1500);
+/// Stands in `missing_addresses` for the replicas that a sole voter on a copied disk cannot name.
+const UNKNOWN_REPLICAS: &str = "any replica that was added after this data directory was copied";
+const MAX_SKIPPED_TERMS: u64 = 1 << 16;
 
 /// What a replica has stored. It answers with this also before its Raft runs.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +44,11 @@ pub(super) struct StorageReport {
     pub replica_id: ReplicaId,
     vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
-    membership: Membership,
+    membership: StoredMembership,
+    /// The address that the replica advertises.
+    pub address: String,
+    /// The addresses in its group file. Empty once it is ready, as its membership is then current.
+    seed_addresses: Vec<String>,
     is_leader: bool,
 }
 
@@ -44,6 +61,22 @@ impl StorageReport {
 
 /// The reports of one round of polling by address, the local one included.
 pub(super) type StorageReports = BTreeMap<String, StorageReport>;
+
+/// Returns whether a start must wait for the `seed_addresses` of a group file, beyond `membership`.
+///
+/// It need not if the file only lags a replacement: it is no longer than `membership`, most of its
+/// replicas answer, and every voter has its data. For that file to be the newer one, a majority of
+/// the voters would have to be rolled back.
+fn may_list_later_voters(
+    seed_addresses: &[String],
+    membership: &Membership,
+    reports: &StorageReports,
+) -> bool {
+    let has_data = |id| reports.values().any(|report| report.replica_id == id);
+    seed_addresses.len() > membership.voter_ids().count()
+        || !is_majority(seed_addresses, |address| reports.contains_key(address))
+        || !membership.voter_ids().all(has_data)
+}
 
 pub(super) enum PollResult {
     LeaderFound { address: String },
@@ -66,12 +99,19 @@ pub(crate) enum FloorMutation {
 impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn inspect_storage(&self) -> StorageReport {
         let last_applied = self.inner.state_machine.get_meta().last_log_id;
+        let (config, leadership) = (&self.inner.config, self.get_leadership());
         StorageReport {
             replica_id: self.replica_id(),
             last_log_id: self.inner.log_store.get_last_log_id().max(last_applied),
             vote: self.inner.log_store.get_vote(),
-            membership: self.get_membership(),
-            is_leader: self.get_leadership().is_leader,
+            membership: self.get_stored_membership(),
+            address: config.address.clone(),
+            seed_addresses: if leadership.is_ready {
+                Vec::new()
+            } else {
+                config.seed_addresses.clone()
+            },
+            is_leader: leadership.is_leader,
         }
     }
 
@@ -79,11 +119,41 @@ impl<S: ReplicatedState> Consensus<S> {
         &self,
         address: &str,
     ) -> Result<StorageReport, ConsensusError> {
-        call_replica(&*self.inner.transport, address, Request::InspectStorage, POLL_TIMEOUT).await
+        self.call_hedged(address, Request::InspectStorage, POLL_TIMEOUT).await
+    }
+
+    pub(super) async fn call_hedged<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<T, ConsensusError> {
+        let send_request =
+            || call_replica(&*self.inner.transport, address, request.clone(), timeout);
+        run_hedged(timeout / 4, send_request).await
+    }
+
+    pub(super) fn observe_membership(&self, membership: &StoredMembership) {
+        let mut reported = self.inner.reported_membership.lock();
+        if membership.log_id() > reported.log_id() {
+            *reported = membership.clone();
+        }
     }
 
     /// Polls every known replica and every voter that those know, until one is the leader.
     pub(super) async fn poll_replicas(&self) -> PollResult {
+        let reports = self.collect_reports(|report| report.is_leader).await;
+        match reports
+            .iter()
+            .find(|(address, report)| report.is_leader && **address != self.inner.config.address)
+        {
+            Some((address, _)) => PollResult::LeaderFound { address: address.clone() },
+            None => PollResult::NoLeader(reports),
+        }
+    }
+
+    /// Stops early at a report for which `is_sufficient` holds.
+    async fn collect_reports(&self, is_sufficient: fn(&StorageReport) -> bool) -> StorageReports {
         let fetch_report = |address: String| async { (self.fetch_report(&address).await, address) };
         let own_address = &self.inner.config.address;
         let mut polled_addresses = self.list_peer_addresses();
@@ -92,17 +162,19 @@ impl<S: ReplicatedState> Consensus<S> {
         let mut reports = StorageReports::from([(own_address.clone(), self.inspect_storage())]);
         while let Some((result, address)) = pending.next().await {
             let Ok(report) = result else { continue };
-            if report.is_leader {
-                return PollResult::LeaderFound { address };
+            self.observe_membership(&report.membership);
+            let report = reports.entry(address).or_insert(report);
+            if is_sufficient(report) {
+                break;
             }
-            for voter_address in list_voter_addresses(&report.membership) {
+            let voter_addresses = list_voter_addresses(report.membership.membership());
+            for voter_address in voter_addresses.into_iter().chain(report.seed_addresses.clone()) {
                 if voter_address != *own_address && polled_addresses.insert(voter_address.clone()) {
                     pending.push(fetch_report(voter_address));
                 }
             }
-            reports.insert(address, report);
         }
-        PollResult::NoLeader(reports)
+        reports
     }
 
     /// Waits until the floor is known. Raft must not run yet, or this replica would take part in
@@ -112,9 +184,20 @@ impl<S: ReplicatedState> Consensus<S> {
         if self.inner.config.floor_mutation == Some(FloorMutation::SkipFloor) {
             return Floor { vote: None, log_id: None };
         }
+        let started_at = Instant::now();
         loop {
             let floor = match self.poll_replicas().await {
-                PollResult::LeaderFound { address } => self.request_floor(&address).await,
+                PollResult::LeaderFound { address } => match self.request_floor(&address).await {
+                    // A leader cannot commit without this replica beside a stalled disk.
+                    None => self.compute_floor(&self.collect_reports(|_| false).await),
+                    floor => floor,
+                },
+                PollResult::NoLeader(_)
+                    if self.list_peer_addresses().is_empty()
+                        && started_at.elapsed() < SOLE_VOTER_DELAY =>
+                {
+                    None
+                }
                 PollResult::NoLeader(reports) => self.compute_floor(&reports),
             };
             match floor {
@@ -124,7 +207,10 @@ impl<S: ReplicatedState> Consensus<S> {
                 {
                     return Floor { log_id: None, ..floor };
                 }
-                Some(floor) => return floor,
+                Some(floor) => {
+                    self.inner.floor.lock().missing_addresses.clear();
+                    return floor;
+                }
                 None => tokio::time::sleep(POLL_INTERVAL).await,
             }
         }
@@ -132,24 +218,48 @@ impl<S: ReplicatedState> Consensus<S> {
 
     async fn request_floor(&self, leader_address: &str) -> Option<Floor> {
         let request = Request::Leader(LeaderRequest::CommitFloor);
-        let log_id: LogId =
-            call_replica(&*self.inner.transport, leader_address, request, POLL_TIMEOUT)
-                .await
-                .ok()?;
+        let log_id: LogId = self.call_hedged(leader_address, request, POLL_TIMEOUT).await.ok()?;
         let vote = Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id);
         Some(Floor { vote: Some(vote), log_id: Some(log_id) })
     }
 
-    /// Returns `None` unless `reports` covers every voter of the latest reported membership.
+    /// Returns `None` unless `reports` covers every replica that may be a voter.
     fn compute_floor(&self, reports: &StorageReports) -> Option<Floor> {
+        let own_address = &self.inner.config.address;
         let latest = reports.values().max_by_key(|report| report.last_log_id)?;
-        let mut voter_addresses = list_voter_addresses(&latest.membership);
-        if voter_addresses.is_empty() {
-            voter_addresses.extend(self.inner.config.seed_addresses.iter().cloned());
+        let mut addresses = list_voter_addresses(latest.membership.membership());
+        let reported = self.inner.reported_membership.lock().clone();
+        if *reported.log_id() > latest.last_log_id {
+            addresses.extend(list_voter_addresses(reported.membership()));
         }
+        for (address, report) in reports {
+            if (address == own_address || report.get_summary().is_voter)
+                && may_list_later_voters(
+                    &report.seed_addresses,
+                    latest.membership.membership(),
+                    reports,
+                )
+            {
+                addresses.extend(report.seed_addresses.iter().cloned());
+            }
+        }
+        let is_alone = addresses.iter().eq([own_address]);
+        if is_alone && self.inner.log_store.is_copy() {
+            addresses.insert(UNKNOWN_REPLICAS.to_owned());
+        }
+        let is_confirmed =
+            !is_alone && addresses.iter().all(|address| reports.contains_key(address));
         let summaries =
             reports.iter().map(|(address, report)| (address.clone(), report.get_summary()));
-        self.inner.floor.lock().compute_floor(voter_addresses, &summaries.collect())
+        let mut floor = self.inner.floor.lock().compute_floor(addresses, &summaries.collect())?;
+        if !is_confirmed {
+            // If this disk was rolled back after all, leading a term for the second time would give
+            // different entries the same log ID, and nobody could detect the divergence.
+            let term = floor.vote.map_or(0, |vote| vote.leader_id.term);
+            let skipped_terms = self.inner.config.new_replica_id.0 % MAX_SKIPPED_TERMS;
+            floor.vote = Some(Vote::new(term + 1 + skipped_terms, self.replica_id()));
+        }
+        Some(floor)
     }
 
     /// Waits until the local log has reached the floor, then removes the floor.

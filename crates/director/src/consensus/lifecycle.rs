@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::raft_network::RaftClientFactory;
 use super::replica::Consensus;
-use super::rpc::Request;
+use super::rpc::{Request, TrafficClass, run_hedged};
 use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
@@ -26,13 +26,21 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Shorter than the timeout of a client's read, so that a lost message delays a restart less.
 const READINESS_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The log is held in memory, so it is also compacted when its commands approach both this size
-/// and half the snapshot's, which keeps the cost of snapshots proportional to the writes.
-const LOG_COMPACTION_BYTES: usize = 32 << 20;
+/// Several announcements fit into the time that a sole voter listens before it starts.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Runs the replica until its storage fails.
+    /// Runs the replica until its storage fails or it finds that it has diverged.
     pub(crate) async fn run(&self) -> anyhow::Result<Infallible> {
+        tokio::select! {
+            biased;
+            cause = self.inner.divergence.wait() => Err(self.record_divergence(cause).await),
+            never = self.maintain_connections() => Ok(never),
+            result = self.run_raft() => result,
+        }
+    }
+
+    async fn run_raft(&self) -> anyhow::Result<Infallible> {
         let raft = tokio::select! {
             biased;
             raft = self.start_raft() => raft?,
@@ -41,14 +49,20 @@ impl<S: ReplicatedState> Consensus<S> {
         tokio::select! {
             biased;
             result = self.publish_leadership(raft) => result,
-            never = self.maintain_voter_role(raft) => Ok(never),
-            never = self.run_maintenance(raft) => Ok(never),
+            result = self.maintain_voter_role(raft) => result,
+            never = self.run_maintenance() => Ok(never),
+            never = self.run_compaction(raft) => Ok(never),
+            never = self.monitor_leaders() => Ok(never),
+            never = self.monitor_followers() => Ok(never),
         }
     }
 
     async fn start_raft(&self) -> anyhow::Result<&Raft<S>> {
-        let floor = self.acquire_floor().await;
         let mut log_store = self.inner.log_store.clone();
+        if !log_store.is_copy() {
+            log_store.mark_as_original().await?;
+        }
+        let floor = self.acquire_floor().await;
         if let Some(vote) = floor.vote.filter(|vote| Some(*vote) > log_store.get_vote()) {
             log_store.save_vote(&vote).await?;
         }
@@ -69,11 +83,14 @@ impl<S: ReplicatedState> Consensus<S> {
             election_timeout_min: ELECTION_TIMEOUT_MS.start,
             election_timeout_max: ELECTION_TIMEOUT_MS.end,
             backoff: Some("25ms ..200ms".to_owned()),
-            install_snapshot_timeout: 600_000,
+            // `RaftClient` limits each transfer by its size.
+            install_snapshot_timeout: 86_400_000,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_interval_entries),
             max_in_snapshot_log_to_keep: snapshot_interval_entries / 5,
             broadcast_submitted_on_append: Some(true),
             enable_pre_vote: Some(true),
+            // Otherwise a leader without a majority renews the leases that prevent an election.
+            quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
             // The start-up floor requires these three settings.
             enable_elect: false,
             enable_leader_restore: Some(false),
@@ -93,14 +110,15 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Catches up and becomes a voter, and joins again whenever the leader stops replicating here.
-    async fn maintain_voter_role(&self, raft: &Raft<S>) -> Infallible {
+    async fn maintain_voter_role(&self, raft: &Raft<S>) -> anyhow::Result<Infallible> {
         let enable_elections = async {
             self.wait_until_floor_reached().await;
             raft.runtime_config().elect(true);
+            self.inner.log_store.mark_as_original().await
         };
-        tokio::join!(enable_elections, self.join_group());
+        tokio::join!(enable_elections, self.join_group()).0?;
         let read_state = || timeout(READINESS_READ_TIMEOUT, self.read_linearizable(|_| ()));
-        while !matches!(read_state().await, Ok(Ok(()))) {
+        while !matches!(run_hedged(READINESS_READ_TIMEOUT / 4, read_state).await, Ok(Ok(()))) {
             sleep(LEADERSHIP_REFRESH_INTERVAL).await;
         }
         tracing::info!(replica_id = %self.replica_id(), "the replica is ready");
@@ -114,12 +132,9 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    async fn run_maintenance(&self, raft: &Raft<S>) -> Infallible {
+    async fn run_maintenance(&self) -> Infallible {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            if self.inner.log_store.count_command_bytes() > self.compute_compaction_bytes() {
-                self.compact_log(raft).await.ok();
-            }
             if self.get_leadership().is_leader
                 && let Err(error) = self.finish_joint_configuration().await
             {
@@ -128,31 +143,22 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Keeps a connection open to each other member, so that the vote requests of an election do
-    /// not wait behind the handshakes of the hosts that the failed leader served.
-    pub(crate) async fn maintain_connections(&self) -> Infallible {
+    /// Announces the membership to each other member. Keeps the connections to it open, so that an
+    /// election does not wait behind the handshakes of the hosts that the failed leader served.
+    async fn maintain_connections(&self) -> Infallible {
         loop {
-            sleep(MAINTENANCE_INTERVAL).await;
-            for (_, node) in
-                self.get_membership().nodes().filter(|(id, _)| **id != self.replica_id())
-            {
-                self.inner.transport.send_notification(&node.addr, Request::GetStatus);
+            let membership = self.get_stored_membership();
+            for (_, node) in membership.nodes().filter(|(id, _)| **id != self.replica_id()) {
+                for request in [
+                    Request::AnnounceMembership(membership.clone()),
+                    Request::OpenConnection(TrafficClass::Consensus),
+                    Request::OpenConnection(TrafficClass::Replication),
+                ] {
+                    self.inner.transport.send_notification(&node.addr, request);
+                }
             }
+            sleep(ANNOUNCEMENT_INTERVAL).await;
         }
-    }
-
-    /// Differs among the replicas, so that a majority does not write its snapshots at once.
-    fn compute_compaction_bytes(&self) -> usize {
-        let max_bytes = LOG_COMPACTION_BYTES.max(self.inner.state_machine.get_snapshot_bytes() / 2);
-        max_bytes / 1024 * (768 + (self.replica_id().0 % 256) as usize)
-    }
-
-    async fn compact_log(&self, raft: &Raft<S>) -> anyhow::Result<()> {
-        let last_applied = self.inner.state_machine.get_meta().last_log_id;
-        raft.trigger().snapshot().await?;
-        let is_built = |metrics: &Metrics| metrics.snapshot >= last_applied;
-        raft.wait(Some(10 * MAINTENANCE_INTERVAL)).metrics(is_built, "snapshot").await?;
-        Ok(raft.trigger().purge_log(last_applied.map_or(0, |log_id| log_id.index)).await?)
     }
 
     async fn publish_leadership(&self, raft: &Raft<S>) -> anyhow::Result<Infallible> {
@@ -163,7 +169,11 @@ impl<S: ReplicatedState> Consensus<S> {
             metrics.running_state.clone()?;
             anyhow::ensure!(!matches!(change, Ok(Err(_))), "the Raft task has stopped");
             let previous = self.get_leadership();
-            let current = derive_leadership(&metrics, previous.is_ready);
+            if self.check_sole_leadership(&metrics).is_err() {
+                continue;
+            }
+            let mut current = derive_leadership(&metrics, previous.is_ready);
+            current.leader.take_if(|leader| Some(*leader) == *self.inner.unusable_leader.lock());
             drop(metrics);
             if current.leader != previous.leader {
                 let leader = current.leader.and_then(|leader| self.find_address(leader));
@@ -188,12 +198,16 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Stops Raft. [`Self::run`] must no longer be polled.
-    pub(crate) async fn shut_down(&self) {
+    pub(super) fn clear_leadership(&self) {
         self.inner.leadership.send_modify(|leadership| {
             *leadership = Leadership { term: leadership.term, ..Leadership::default() };
         });
-        if let Ok(raft) = self.get_raft() {
+    }
+
+    /// Stops Raft. [`Self::run`] must no longer be polled.
+    pub(crate) async fn shut_down(&self) {
+        self.clear_leadership();
+        if let Some(raft) = self.inner.raft.get() {
             raft.shutdown().await.ok();
         }
     }

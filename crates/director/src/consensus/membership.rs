@@ -12,9 +12,9 @@ use openraft::{BasicNode, ChangeMembers, StoredMembership};
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 
-use super::floor::{POLL_INTERVAL, PollResult};
+use super::floor::{POLL_INTERVAL, PollResult, StorageReport};
 use super::replica::Consensus;
-use super::rpc::{LeaderRequest, Request, call_replica};
+use super::rpc::{LeaderRequest, Request};
 use super::types::{
     ConsensusError, Leadership, LogId, Membership, Metrics, ReplicaId, ReplicatedState,
     SnapshotMeta, TypeConfig,
@@ -26,6 +26,19 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) fn list_voter_addresses(membership: &Membership) -> BTreeSet<String> {
     let nodes = membership.voter_ids().filter_map(|id| membership.get_node(&id));
     nodes.map(|node| node.addr.clone()).collect()
+}
+
+/// Returns whether `predicate` holds for more than half of `replicas`.
+pub(super) fn is_majority<T>(
+    replicas: impl IntoIterator<Item = T>,
+    predicate: impl Fn(T) -> bool,
+) -> bool {
+    replicas.into_iter().map(|replica| if predicate(replica) { 1 } else { -1 }).sum::<i32>() > 0
+}
+
+fn has_replicated(metrics: &Metrics, replica_id: ReplicaId, log_id: Option<LogId>) -> bool {
+    let matched = metrics.replication.as_ref().and_then(|all| all.get(&replica_id));
+    matched.is_some_and(|matched| *matched >= log_id)
 }
 
 fn find_replica_ids(membership: &Membership, address: &str) -> BTreeSet<ReplicaId> {
@@ -92,8 +105,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let mut last_error = None;
         while !matches!(self.get_leadership(), Leadership { is_leader: true, is_ready: true, .. }) {
             if let PollResult::LeaderFound { address } = self.poll_replicas().await {
-                let transport = &*self.inner.transport;
-                match call_replica(transport, &address, request.clone(), STEP_TIMEOUT).await {
+                match self.call_hedged(&address, request.clone(), STEP_TIMEOUT).await {
                     Ok(()) => return,
                     Err(error) if last_error.as_ref() == Some(&error) => {}
                     Err(error) => {
@@ -121,6 +133,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 "replica={address} is not a voter of the group; see `trackmesh director add-replica`"
             )));
         }
+        if !replaced_ids.contains(&replica_id)
+            && self.fetch_report(address).await?.replica_id != replica_id
+        {
+            return Err(ConsensusError::Unavailable(format!(
+                "another replica answers at address={address}; check --advertise"
+            )));
+        }
         self.promote_replica(replica_id, address, replaced_ids).await
     }
 
@@ -130,7 +149,13 @@ impl<S: ReplicatedState> Consensus<S> {
         address: &str,
         replaced_address: Option<&str>,
     ) -> Result<(), ConsensusError> {
-        let replica_id = self.fetch_report(address).await?.replica_id;
+        let StorageReport { replica_id, address: advertised_address, .. } =
+            self.fetch_report(address).await?;
+        if advertised_address != address {
+            return Err(ConsensusError::Unavailable(format!(
+                "replica={address} advertises address={advertised_address}; add it under that address"
+            )));
+        }
         let (_guard, membership) = self.lock_membership().await?;
         let mut replaced_ids = find_replica_ids(&membership, address);
         if let Some(replaced_address) = replaced_address {
@@ -143,25 +168,12 @@ impl<S: ReplicatedState> Consensus<S> {
         self.promote_replica(replica_id, address, replaced_ids).await
     }
 
-    /// Refuses a removal after which the running voters would not be a majority.
     pub(super) async fn remove_replica(&self, address: &str) -> Result<(), ConsensusError> {
         let (_guard, membership) = self.lock_membership().await?;
         check_member_address(&membership, address)?;
         let removed_ids = find_replica_ids(&membership, address);
         let voters = &get_final_voters(&membership) - &removed_ids;
-        let running_count = match self.poll_replicas().await {
-            PollResult::NoLeader(reports) => {
-                reports.values().filter(|report| voters.contains(&report.replica_id)).count()
-            }
-            PollResult::LeaderFound { .. } => 0,
-        };
-        if 2 * running_count <= voters.len() {
-            return Err(ConsensusError::Unavailable(format!(
-                "removing replica={address} would leave {running_count} running of {} voters, \
-                 which is not a majority",
-                voters.len()
-            )));
-        }
+        self.check_majority(&voters).await?;
         self.replace_voters(voters, removed_ids).await
     }
 
@@ -206,7 +218,34 @@ impl<S: ReplicatedState> Consensus<S> {
         if voters.insert(replica_id) {
             self.wait_until_replicated(replica_id, address).await?;
         }
+        self.check_majority(&voters).await?;
         self.replace_voters(voters, replaced_ids).await
+    }
+
+    /// Refuses a change to `voters` unless a majority of them stores a new entry. A change that has
+    /// begun cannot be undone, and without that majority the group would commit nothing again.
+    async fn check_majority(&self, voters: &BTreeSet<ReplicaId>) -> Result<(), ConsensusError> {
+        if *voters == get_final_voters(&self.get_membership()) {
+            return Ok(());
+        }
+        let raft = self.get_raft()?;
+        let Ok(Ok(written)) = timeout(STEP_TIMEOUT, raft.write_blank()).await else {
+            return Err(ConsensusError::from_rejection("the running voters are not a majority"));
+        };
+        let is_running =
+            |metrics: &Metrics, id: &ReplicaId| has_replicated(metrics, *id, Some(written.log_id));
+        let has_majority = |metrics: &Metrics| is_majority(voters, |id| is_running(metrics, id));
+        raft.wait(Some(STEP_TIMEOUT)).metrics(has_majority, "majority").await.map(drop).map_err(
+            |_| {
+                let count_running =
+                    |metrics: &Metrics| voters.iter().filter(|id| is_running(metrics, id)).count();
+                ConsensusError::Unavailable(format!(
+                    "the change would leave {} running of {} voters, which is not a majority",
+                    self.read_metrics(count_running).unwrap_or(0),
+                    voters.len()
+                ))
+            },
+        )
     }
 
     async fn wait_until_replicated(
@@ -215,10 +254,7 @@ impl<S: ReplicatedState> Consensus<S> {
         address: &str,
     ) -> Result<(), ConsensusError> {
         let last_applied = self.inner.state_machine.get_meta().last_log_id;
-        let is_replicated = |metrics: &Metrics| {
-            let matched = metrics.replication.as_ref().and_then(|all| all.get(&replica_id));
-            matched.is_some_and(|matched| *matched >= last_applied)
-        };
+        let is_replicated = |metrics: &Metrics| has_replicated(metrics, replica_id, last_applied);
         let wait = self.get_raft()?.wait(Some(STEP_TIMEOUT));
         wait.metrics(is_replicated, "learner catch-up").await.map(drop).map_err(|_| {
             ConsensusError::Indeterminate(format!("replica={address} is still catching up"))

@@ -5,12 +5,15 @@
 
 mod byte_stream;
 mod client;
+mod compaction;
 pub(crate) mod connection;
 mod dispatch;
+mod divergence;
 mod floor;
 mod lifecycle;
 mod membership;
 mod raft_network;
+mod reachability;
 mod replica;
 pub(crate) mod rpc;
 #[cfg(test)]

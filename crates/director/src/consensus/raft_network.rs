@@ -1,6 +1,7 @@
 //! openraft's network interface on top of [`Transport`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,15 +22,18 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::byte_stream::ByteStream;
-use super::rpc::{RaftRequest, Request, Transport, call_replica, wait_for_reply};
+use super::rpc::{
+    RaftRequest, Request, Transport, call_replica, compute_transfer_time, wait_for_reply,
+};
+use super::storage::get_command_length;
 use super::types::{LogId, ReplicaId, Snapshot, SnapshotData, TypeConfig, Vote};
 
 /// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 /// Per follower. A new entry is sent without waiting for the reply to the previous one.
 const MAX_APPENDS_IN_FLIGHT: usize = 4;
-/// The slowest snapshot transfer that does not time out.
-const MIN_SNAPSHOT_BYTES_PER_SECOND: usize = 500_000;
+/// Consecutive failed probes of its target after which a transfer ends before its timeout.
+const MAX_FAILED_PROBES: usize = 2;
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
@@ -67,6 +71,34 @@ impl RaftClient {
         result.map(|IgnoredAny| ()).map_err(|error| Unreachable::new(&error))
     }
 
+    /// Returns once the target stops answering, which tells a failed link from a slow one.
+    async fn wait_until_unreachable(&self) -> Unreachable<TypeConfig> {
+        let mut failure_count = 0;
+        loop {
+            tokio::time::sleep(RPC_TIMEOUT / 2).await;
+            match self.probe_target().await {
+                Ok(()) => failure_count = 0,
+                Err(error) if failure_count + 1 == MAX_FAILED_PROBES => return error,
+                Err(_) => failure_count += 1,
+            }
+        }
+    }
+
+    /// `queued_bytes` are those of `request` and of the appends ahead of it on its connection.
+    async fn send_append(
+        &self,
+        request: RaftRequest,
+        queued_bytes: usize,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        let timeout = RPC_TIMEOUT + compute_transfer_time(queued_bytes);
+        let result: Result<_, AppendRejection> = tokio::select! {
+            biased;
+            result = self.call_target(request, timeout) => result?,
+            error = self.wait_until_unreachable() => return Err(error.into()),
+        };
+        Ok(result.map_err(AppendError::from))
+    }
+
     /// A chunk that cannot be read is a failure of this replica's storage, not of the target.
     async fn transfer_snapshot(
         &self,
@@ -89,8 +121,13 @@ impl RaftClient {
             result = wait_for_reply(reply, &self.address, timeout) => {
                 Ok(result.map_err(|error| Unreachable::new(&error))?)
             }
+            error = self.wait_until_unreachable() => Err(error.into()),
         }
     }
+}
+
+fn count_command_bytes(request: &AppendEntriesRequest<TypeConfig>) -> usize {
+    request.entries.iter().map(get_command_length).sum()
 }
 
 fn convert_read_error(error: std::io::Error) -> StorageError<TypeConfig> {
@@ -105,22 +142,35 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        let result: Result<_, AppendRejection> =
-            self.call_target(RaftRequest::AppendEntries(request), RPC_TIMEOUT).await?;
-        Ok(result.map_err(AppendError::from))
+        let byte_count = count_command_bytes(&request);
+        self.send_append(RaftRequest::AppendEntries(request), byte_count).await
     }
 
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
-        option: RPCOption,
+        _option: RPCOption,
     ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<TypeConfig>>>>>
     where
         S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
     {
+        let (bytes_in_flight, mut has_sent_entries) = (Arc::new(AtomicUsize::new(0)), false);
         let calls = requests.map(move |request| {
-            let (mut client, option) = (self.clone(), option.clone());
-            async move { client.append_entries(request, option).await }
+            let (client, bytes_in_flight) = (self.clone(), bytes_in_flight.clone());
+            let byte_count = count_command_bytes(&request);
+            let queued_bytes =
+                bytes_in_flight.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+            // Each heartbeat is a stream of its own. Within a stream, nothing may overtake entries.
+            has_sent_entries |= !request.entries.is_empty();
+            let request = match has_sent_entries {
+                true => RaftRequest::AppendEntries(request),
+                false => RaftRequest::Heartbeat(request),
+            };
+            async move {
+                let result = client.send_append(request, queued_bytes).await;
+                bytes_in_flight.fetch_sub(byte_count, Ordering::Relaxed);
+                result
+            }
         });
         Box::pin(async move { Ok(calls.buffered(MAX_APPENDS_IN_FLIGHT).boxed()) })
     }
@@ -160,8 +210,7 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
             // Otherwise each retry for a replica that is down would read the whole snapshot.
             self.probe_target().await?;
             let state = snapshot.await.map_err(convert_read_error)?;
-            let transfer_time =
-                Duration::from_secs((state.length / MIN_SNAPSHOT_BYTES_PER_SECOND) as u64);
+            let transfer_time = compute_transfer_time(state.length);
             let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
             let request = RaftRequest::InstallSnapshot { vote, meta, state: Bytes::new() };
             self.transfer_snapshot(request, state, timeout).await

@@ -1,18 +1,19 @@
 //! The state of one replica and its local accessors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 
 use super::floor::FloorState;
+use super::membership::list_voter_addresses;
 use super::rpc::Transport;
 use super::storage::{Disk, LogStore, StateMachine};
 use super::types::{
     Applied, ConsensusError, Leadership, Membership, Metrics, Raft, ReplicaId, ReplicaMessage,
-    ReplicatedState,
+    ReplicatedState, StoredMembership,
 };
 
 /// Holds one message from each host when all hosts reconnect at once.
@@ -22,9 +23,9 @@ pub(crate) struct ReplicaConfig {
     pub group_id: String,
     /// Where the other replicas reach this one.
     pub address: String,
-    /// The addresses in the group file: the first membership, and later only a contact list.
+    /// The addresses in the group file: the first membership, and later whom a start waits for.
     pub seed_addresses: Vec<String>,
-    /// The ID that this replica takes if its disk is empty.
+    /// The ID that this replica takes if its disk is empty. It is random for each start.
     pub new_replica_id: ReplicaId,
     /// Log entries between two snapshots.
     pub snapshot_interval_entries: u64,
@@ -60,6 +61,14 @@ pub(super) struct Replica<S: ReplicatedState> {
     /// Set once the start-up floor is known.
     pub raft: OnceLock<Raft<S>>,
     pub floor: Mutex<FloorState>,
+    /// The latest membership, committed or not, that another replica has reported to this process.
+    pub reported_membership: Mutex<StoredMembership>,
+    /// Why this replica must stop.
+    pub divergence: SetOnce<String>,
+    /// A leader whose heartbeats arrive, but that this replica cannot reach or follow.
+    pub unusable_leader: Mutex<Option<ReplicaId>>,
+    /// On the leader, the probe intervals since each connected follower's last probe.
+    pub silent_intervals: Mutex<BTreeMap<ReplicaId, u32>>,
     pub leadership: watch::Sender<Leadership>,
     pub message_queue: mpsc::Sender<ReplicaMessage>,
     /// Held by the leader during a membership change, which takes several log entries.
@@ -85,6 +94,10 @@ impl<S: ReplicatedState> Consensus<S> {
             transport,
             raft: OnceLock::new(),
             floor: Mutex::default(),
+            reported_membership: Mutex::default(),
+            divergence: SetOnce::new(),
+            unusable_leader: Mutex::default(),
+            silent_intervals: Mutex::default(),
             leadership: watch::Sender::default(),
             message_queue,
             membership_lock: tokio::sync::Mutex::default(),
@@ -116,6 +129,9 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     pub(super) fn get_raft(&self) -> Result<&Raft<S>, ConsensusError> {
+        if let Some(cause) = self.inner.divergence.get() {
+            return Err(ConsensusError::from_rejection(cause));
+        }
         self.inner.raft.get().ok_or_else(|| ConsensusError::Unavailable(self.describe_startup()))
     }
 
@@ -125,9 +141,13 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Returns the last membership in storage, committed or not.
     pub(super) fn get_membership(&self) -> Membership {
+        self.get_stored_membership().membership().clone()
+    }
+
+    pub(super) fn get_stored_membership(&self) -> StoredMembership {
         let meta = self.inner.state_machine.get_meta();
         let unapplied = self.inner.log_store.find_last_membership(meta.last_log_id);
-        unapplied.unwrap_or_else(|| meta.last_membership.membership().clone())
+        unapplied.unwrap_or(meta.last_membership)
     }
 
     pub(super) fn find_address(&self, replica_id: ReplicaId) -> Option<String> {
@@ -140,6 +160,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn list_peer_addresses(&self) -> BTreeSet<String> {
         let mut addresses: BTreeSet<_> = self.inner.config.seed_addresses.iter().cloned().collect();
         addresses.extend(self.get_membership().nodes().map(|(_, node)| node.addr.clone()));
+        addresses.extend(list_voter_addresses(self.inner.reported_membership.lock().membership()));
         addresses.remove(&self.inner.config.address);
         addresses
     }

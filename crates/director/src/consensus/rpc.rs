@@ -3,14 +3,26 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::{decode, encode_stored};
 
 use super::byte_stream::ByteStream;
-use super::types::{ConsensusError, EncodedCommand, ReplicaId, SnapshotMeta, TypeConfig, Vote};
+use super::types::{
+    ConsensusError, EncodedCommand, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig, Vote,
+};
+
+/// The slowest link between replicas on which a transfer does not time out.
+const MIN_BYTES_PER_SECOND: usize = 64_000;
+
+/// Returns the whole seconds that a timeout must allow for sending `byte_count` bytes.
+pub(crate) fn compute_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_secs((byte_count / MIN_BYTES_PER_SECOND) as u64)
+}
 
 /// The encoded result of a [`Request`].
 pub(crate) type Reply = Result<Bytes, ConsensusError>;
@@ -32,11 +44,21 @@ pub(crate) enum Request {
     InspectStorage,
     GetStatus,
     TrustDisk,
+    /// From each replica to its members, one of which may be rolled back to before they joined.
+    AnnounceMembership(StoredMembership),
+    /// From a follower to its leader.
+    Probe {
+        sender: ReplicaId,
+    },
+    /// Has no effect on the receiver.
+    OpenConnection(TrafficClass),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RaftRequest {
     AppendEntries(AppendEntriesRequest<TypeConfig>),
+    /// An append without entries that may overtake those with entries.
+    Heartbeat(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
     /// `state` must be the last field of the frame; see [`Transport::send_snapshot`].
@@ -61,11 +83,12 @@ pub(crate) enum LeaderRequest {
     ExportState,
 }
 
-/// Each class has its own connection, so that a heartbeat never waits behind a snapshot or a
-/// burst of client requests.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// Each class has its own connection, so that a heartbeat never waits behind a large entry, a
+/// snapshot or a burst of client requests.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum TrafficClass {
     Consensus,
+    Replication,
     Client,
     Bulk,
 }
@@ -78,6 +101,8 @@ impl Request {
             Self::Leader(LeaderRequest::Propose(command)) if command.is_large() => {
                 TrafficClass::Bulk
             }
+            Self::Raft { request: RaftRequest::AppendEntries(_), .. } => TrafficClass::Replication,
+            Self::OpenConnection(class) => *class,
             Self::Raft { .. } | Self::GetStatus => TrafficClass::Consensus,
             _ => TrafficClass::Client,
         }
@@ -109,6 +134,23 @@ pub(crate) async fn call_replica<T: DeserializeOwned>(
     timeout: Duration,
 ) -> Result<T, ConsensusError> {
     wait_for_reply(transport.send_request(address, request), address, timeout).await
+}
+
+/// Returns the first result of up to four overlapping runs of the idempotent `operation`, started
+/// `interval` apart. A lost message then costs `interval` instead of the operation's timeout.
+pub(crate) async fn run_hedged<F: Future>(
+    interval: Duration,
+    operation: impl Fn() -> F,
+) -> F::Output {
+    let operation = &operation;
+    let run_attempt = |index: u32| async move {
+        if index > 0 {
+            tokio::time::sleep(index * interval).await;
+        }
+        operation().await
+    };
+    let mut attempts: FuturesUnordered<_> = (0..4).map(run_attempt).collect();
+    attempts.next().await.expect("there are four attempts")
 }
 
 /// Decodes the `reply` of the replica at `address`.

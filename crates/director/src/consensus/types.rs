@@ -59,7 +59,7 @@ pub enum Applied<U> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Leadership {
-    /// The leader, if this replica has had contact with it recently.
+    /// The leader, if this replica has recent contact with it in both directions and follows its log.
     pub leader: Option<ReplicaId>,
     pub term: u64,
     /// This replica is the leader and has applied the entries of all earlier terms.
@@ -133,4 +133,5 @@ pub(crate) type Snapshot = alias::SnapshotOf<TypeConfig, SnapshotData>;
 /// Yields the encoded state, which is thus read only when it is transferred.
 pub(crate) type SnapshotData = BoxFuture<'static, std::io::Result<ByteStream>>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;

@@ -62,7 +62,7 @@ async fn serve_connection<S: ReplicatedState>(
             };
             let permit = reply_queue.clone().reserve_owned().await?;
             let consensus = consensus.clone();
-            let is_ordered = request.get_traffic_class() == TrafficClass::Consensus;
+            let is_ordered = request.get_traffic_class() == TrafficClass::Replication;
             let mut handler = Box::pin(async move {
                 permit.send(ReplyFrame {
                     request_id,

@@ -10,15 +10,17 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::SharedRng;
-use super::disk::{DiskImage, SimulatedDisk};
+use super::disk::{DiskImage, SimulatedDisk, corrupt_image};
 use super::history::{SharedHistory, Violation, monitor_replica, run_client};
 use super::network::{Network, Process, SimulatedTransport};
+use super::schedule::repeat_until_accepted;
 use super::value_list::ValueList;
 use crate::consensus::floor::FloorMutation;
+use crate::consensus::rpc::LeaderRequest;
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ReplicaConfig, ReplicaId};
 
-const GROUP_ID: &str = "simulation";
+pub const GROUP_ID: &str = "simulation";
 /// Small, so that most schedules build, send and install snapshots.
 const SNAPSHOT_INTERVAL_ENTRIES: u64 = 40;
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,6 +31,8 @@ pub struct Machine {
     pub disk: SimulatedDisk,
     /// The disk was emptied or rolled back, and the replica has not been ready since.
     has_lost_data: bool,
+    /// The addresses in an outdated group file; `None` if the file lists the current machines.
+    pub seed_addresses: Option<Vec<String>>,
 }
 
 pub struct Cluster {
@@ -68,6 +72,43 @@ impl Cluster {
         disk.capture_image(&self.rng)
     }
 
+    pub fn list_addresses(&self) -> Vec<String> {
+        self.machines.iter().map(|machine| machine.address.clone()).collect()
+    }
+
+    pub fn create_operator_transport(&self) -> SimulatedTransport {
+        SimulatedTransport {
+            network: self.network.clone(),
+            source: "operator".to_owned(),
+            exit: CancellationToken::new(),
+        }
+    }
+
+    /// Adds empty machines as voters until the group has `replica_count`.
+    pub async fn grow_group(&mut self, replica_count: usize) {
+        for index in self.machines.len()..replica_count {
+            let address = format!("replica-{index}");
+            self.machines.push(Machine { address: address.clone(), ..Machine::default() });
+            self.start_replica(index);
+            let request = LeaderRequest::AddReplica { address, replaced_address: None };
+            repeat_until_accepted(self.create_operator_transport(), request).await;
+        }
+    }
+
+    /// Crashes the replica and flips a bit on its disk. If the replica would then refuse to start,
+    /// its operator empties the disk. A flip that it accepts does not count as lost data.
+    pub fn corrupt_disk(&mut self, index: usize) {
+        let mut image = self.machines[index].disk.capture_image(&self.rng);
+        corrupt_image(&mut image, &self.rng);
+        let disk = SimulatedDisk::from_image(image.clone()).try_open_databases(&self.rng);
+        if disk.and_then(|disk| disk.load_stores::<ValueList>(GROUP_ID, ReplicaId(0))).is_ok() {
+            self.crash_replica(index);
+            self.machines[index].disk = SimulatedDisk::from_image(image);
+        } else {
+            self.replace_disk(index, DiskImage::default());
+        }
+    }
+
     pub fn find_replica(&self, index: usize) -> Option<Consensus<ValueList>> {
         Some(self.network.find_running_process(&self.machines[index].address)?.consensus)
     }
@@ -83,8 +124,9 @@ impl Cluster {
         if self.find_replica(index).is_some() {
             return;
         }
-        let seed_addresses = self.machines.iter().map(|machine| machine.address.clone()).collect();
-        let Machine { address, disk, .. } = &mut self.machines[index];
+        let current_addresses = self.list_addresses();
+        let Machine { address, disk, seed_addresses, .. } = &mut self.machines[index];
+        let seed_addresses = seed_addresses.clone().unwrap_or(current_addresses);
         *disk = SimulatedDisk::from_image(disk.capture_image(&self.rng));
         let config = ReplicaConfig {
             new_replica_id: ReplicaId(self.rng.sample_index(1 << 30) as u64),
@@ -98,8 +140,16 @@ impl Cluster {
             source: address.clone(),
             exit: exit.clone(),
         };
-        let (consensus, _) =
-            Consensus::open(config, disk.open_databases(&self.rng), Arc::new(transport)).unwrap();
+        let consensus =
+            match Consensus::open(config, disk.open_databases(&self.rng), Arc::new(transport)) {
+                Ok((consensus, _)) => consensus,
+                Err(error) => {
+                    return self
+                        .history
+                        .lock()
+                        .record_violation(Violation::UnexpectedExit, error.to_string());
+                }
+            };
         tracing::warn!(address, replica_id = %consensus.replica_id(), "starting the replica");
         let process = Process { consensus, exit };
         self.network.state.lock().processes.insert(address.clone(), process.clone());
@@ -153,13 +203,28 @@ impl Cluster {
 
     /// Replaces the blocked links with those for which `is_blocked(source, destination)` holds.
     pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool) {
+        self.network.state.lock().blocked_links = self.select_address_pairs(is_blocked);
+    }
+
+    /// As [`Self::block_links`], but `source` still replies to the requests of `destination`.
+    pub fn block_connections(&self, is_blocked: impl Fn(usize, usize) -> bool) {
+        let blocked = self.select_address_pairs(is_blocked);
+        self.network.state.lock().request_filter = Some(Box::new(move |source, destination, _| {
+            !blocked.contains(&(source.to_owned(), destination.to_owned()))
+        }));
+    }
+
+    fn select_address_pairs(
+        &self,
+        is_selected: impl Fn(usize, usize) -> bool,
+    ) -> BTreeSet<(String, String)> {
         let indexes = 0..self.machines.len();
         let get_address = |index: usize| self.machines[index].address.clone();
-        self.network.state.lock().blocked_links = (indexes.clone())
+        (indexes.clone())
             .flat_map(|source| indexes.clone().map(move |destination| (source, destination)))
-            .filter(|(source, destination)| is_blocked(*source, *destination))
+            .filter(|(source, destination)| is_selected(*source, *destination))
             .map(|(source, destination)| (get_address(source), get_address(destination)))
-            .collect();
+            .collect()
     }
 
     pub fn isolate_replicas(&self, indexes: &[usize]) {

@@ -1,7 +1,8 @@
-//! A disk below redb that loses unsynced writes, fills up, or returns to an earlier image.
+//! A disk below redb that loses unsynced writes, fills up, stalls, or returns to an earlier image.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use redb::Database;
@@ -19,6 +20,8 @@ pub enum DiskFault {
     Full,
     /// Writes succeed but syncs fail, so the power loss that follows interrupts a transaction.
     SyncFailure,
+    /// No job of the disk completes.
+    Stall,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -48,13 +51,16 @@ impl Device for MemoryDevice {
 }
 
 /// Runs each job on the simulation's thread, between two random delays.
-struct DelayingExecutor(SharedRng);
+struct DelayingExecutor(SharedRng, SimulatedDisk);
 
 impl BlockingExecutor for DelayingExecutor {
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        let rng = self.0.clone();
+        let (rng, disk) = (self.0.clone(), self.1.clone());
         Box::pin(async move {
             rng.sleep_up_to(if rng.sample_outlier(0.01) { 300 } else { 3 }).await;
+            while disk.0[0].lock_cache().device.fault == Some(DiskFault::Stall) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
             job();
             rng.sleep_up_to(2).await;
         })
@@ -98,8 +104,27 @@ impl SimulatedDisk {
     }
 
     pub fn open_databases(&self, rng: &SharedRng) -> Disk {
-        let [log_database, snapshot_database] =
-            self.0.clone().map(|file| Database::builder().create_with_backend(file).unwrap());
-        Disk { log_database, snapshot_database, executor: Arc::new(DelayingExecutor(rng.clone())) }
+        self.try_open_databases(rng).unwrap()
+    }
+
+    pub fn try_open_databases(&self, rng: &SharedRng) -> anyhow::Result<Disk> {
+        let [log_database, snapshot_database] = self.0.clone().map(|file| {
+            Database::builder().set_check_integrity_on_open(true).create_with_backend(file)
+        });
+        Ok(Disk {
+            log_database: log_database?,
+            snapshot_database: snapshot_database?,
+            executor: Arc::new(DelayingExecutor(rng.clone(), self.clone())),
+            log_creation_time: None,
+        })
+    }
+}
+
+/// Flips one bit of a random byte that is not zero, as most of a file is.
+pub fn corrupt_image(image: &mut DiskImage, rng: &SharedRng) {
+    let file = &mut image[rng.sample_index(2)];
+    let mut bytes: Vec<_> = file.iter_mut().filter(|byte| **byte != 0).collect();
+    if !bytes.is_empty() {
+        *bytes.swap_remove(rng.sample_index(bytes.len())) ^= 1 << rng.sample_index(8);
     }
 }

@@ -1,8 +1,10 @@
 //! Runs the real replica code, openraft and redb included, on a virtual clock, network and disk.
 
+mod availability_tests;
 mod cluster;
 pub(super) mod disk;
 mod history;
+mod membership_tests;
 mod network;
 mod schedule;
 mod tests;

@@ -1,7 +1,8 @@
 //! A network that delays, reorders and loses messages. A message in flight outlives its sender.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use openraft::type_config::TypeConfigExt;
@@ -12,7 +13,7 @@ use trackmesh_protocol::codec::{decode, encode_stored};
 use super::SharedRng;
 use super::value_list::ValueList;
 use crate::consensus::byte_stream::ByteStream;
-use crate::consensus::rpc::{Reply, Request, Transport};
+use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ConsensusError};
 
@@ -31,7 +32,16 @@ pub struct NetworkState {
     pub blocked_links: BTreeSet<(String, String)>,
     /// Blocked links deliver their messages when they reopen, as TCP does.
     pub buffers_blocked_messages: bool,
+    /// Replies are exempt, as with a firewall that admits connections in one direction.
+    pub request_filter: Option<RequestFilter>,
+    /// The rate of each connection, which carries its requests in order.
+    pub bytes_per_second: Option<f64>,
+    /// Held while the connection from a source to a destination carries a request.
+    connection_locks: HashMap<(String, String, TrafficClass), Arc<tokio::sync::Mutex<()>>>,
 }
+
+/// Returns whether a request from a source to a destination is delivered.
+pub type RequestFilter = Box<dyn FnMut(&str, &str, &Request) -> bool + Send>;
 
 #[derive(Clone)]
 pub struct Network {
@@ -47,6 +57,29 @@ impl Network {
             .get(address)
             .filter(|process| !process.exit.is_cancelled())
             .cloned()
+    }
+
+    async fn transmit_request(
+        &self,
+        source: &str,
+        destination: &str,
+        request: &Request,
+    ) -> Option<()> {
+        let (lock, bytes_per_second) = {
+            let mut state = self.state.lock();
+            let filter = state.request_filter.as_mut();
+            filter.is_none_or(|filter| filter(source, destination, request)).then_some(())?;
+            let connection =
+                (source.to_owned(), destination.to_owned(), request.get_traffic_class());
+            (state.connection_locks.entry(connection).or_default().clone(), state.bytes_per_second)
+        };
+        let Some(rate) = bytes_per_second else {
+            return self.transmit_message(source, destination).await;
+        };
+        let _guard = lock.lock().await;
+        tokio::time::sleep(Duration::from_secs_f64(encode_stored(request).len() as f64 / rate))
+            .await;
+        self.transmit_message(source, destination).await
     }
 
     /// Waits until a message arrives; `None` if it is lost.
@@ -70,7 +103,7 @@ pub struct SimulatedTransport {
 
 impl SimulatedTransport {
     async fn exchange_messages(self, destination: String, request: Request) -> Option<Reply> {
-        self.network.transmit_message(&self.source, &destination).await?;
+        self.network.transmit_request(&self.source, &destination, &request).await?;
         let reply = match self.network.find_running_process(&destination) {
             Some(Process { consensus, exit }) => {
                 let request = decode(&encode_stored(&request)).unwrap();
@@ -113,7 +146,7 @@ impl Transport for SimulatedTransport {
         })
     }
 
-    /// Unordered, unlike the real transport: consensus itself sends no notifications.
+    /// Unordered, unlike the real transport: the notifications of consensus need no order.
     fn send_notification(&self, address: &str, request: Request) {
         drop(self.send_request(address, request));
     }

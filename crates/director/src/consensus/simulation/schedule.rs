@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use openraft::type_config::TypeConfigExt;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
 use super::cluster::{Cluster, RECOVERY_TIMEOUT};
 use super::disk::{DiskFault, DiskImage};
@@ -36,6 +35,12 @@ enum Step {
     /// An operator replaces the replica with an empty one at another address.
     ReplaceMachine,
     RecoverGroup,
+    CorruptDisk,
+    /// A firewall drops the connections to the replica, but not those that it opens.
+    BlockListener,
+    BlockRandomConnections,
+    /// After a power loss, the first machines return first, two of them with their oldest disks.
+    RollBackBeforeGrowth,
 }
 
 const STEPS: &[Step] = &[
@@ -61,6 +66,17 @@ const STEPS: &[Step] = &[
     Step::RecoverGroup,
 ];
 
+/// Added to [`STEPS`] in a group that has grown.
+const GROWTH_STEPS: &[Step] = &[
+    Step::CorruptDisk,
+    Step::CorruptDisk,
+    Step::FailDisk(DiskFault::Stall),
+    Step::BlockListener,
+    Step::BlockRandomConnections,
+    Step::RollBackBeforeGrowth,
+    Step::RollBackBeforeGrowth,
+];
+
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub history: History,
@@ -83,34 +99,46 @@ pub fn run_schedule(
     run_with_virtual_time(seed, async {
         let mut cluster = Cluster::start_group(replica_count, seed).await;
         cluster.floor_mutation = floor_mutation;
+        Schedule::new(cluster).run_steps(STEPS).await
+    })
+}
+
+/// As [`run_schedule`], after the group grew from 3 to 5 replicas while one was down.
+pub fn run_growth_schedule(seed: u64) -> Outcome {
+    run_with_virtual_time(seed, async {
+        let mut schedule = Schedule::new(Cluster::start_group(3, seed).await);
+        schedule.cluster.crash_replica(2);
+        schedule.cluster.grow_group(5).await;
+        schedule.saved_images.resize(5, vec![DiskImage::default()]);
+        schedule.run_steps(&[STEPS, GROWTH_STEPS].concat()).await
+    })
+}
+
+impl Schedule {
+    fn new(cluster: Cluster) -> Self {
         let mut saved_images: Vec<_> = cluster
             .machines
             .iter()
             .map(|machine| vec![machine.disk.capture_image(&cluster.rng)])
             .collect();
         saved_images[0].push(cluster.create_initial_image());
-        let rng = cluster.rng.clone();
-        let mut schedule = Schedule {
-            cluster,
-            saved_images,
-            operator_task: None,
-            max_recovery_time: Duration::ZERO,
-        };
+        Self { cluster, saved_images, operator_task: None, max_recovery_time: Duration::ZERO }
+    }
+
+    async fn run_steps(mut self, steps: &[Step]) -> Outcome {
+        let (rng, replica_count) = (self.cluster.rng.clone(), self.cluster.machines.len());
         for _ in 0..STEP_COUNT {
-            let leader_index =
-                schedule.cluster.find_leader_index().filter(|_| rng.sample_event(0.3));
+            let leader_index = self.cluster.find_leader_index().filter(|_| rng.sample_event(0.3));
             let index = leader_index.unwrap_or_else(|| rng.sample_index(replica_count));
-            schedule.execute_step(STEPS[rng.sample_index(STEPS.len())], index).await;
+            self.execute_step(steps[rng.sample_index(steps.len())], index).await;
             rng.sleep_up_to([30, 300, 1500][rng.sample_index(3)]).await;
         }
-        schedule.recover_group().await;
-        schedule.check_final_state().await;
-        let history = std::mem::take(&mut *schedule.cluster.history.lock());
-        Outcome { history, max_recovery_time: schedule.max_recovery_time }
-    })
-}
+        self.recover_group().await;
+        self.check_final_state().await;
+        let history = std::mem::take(&mut *self.cluster.history.lock());
+        Outcome { history, max_recovery_time: self.max_recovery_time }
+    }
 
-impl Schedule {
     async fn execute_step(&mut self, step: Step, index: usize) {
         tracing::warn!(?step, index);
         let cluster = &mut self.cluster;
@@ -165,6 +193,20 @@ impl Schedule {
             }
             Step::ReplaceMachine => self.replace_machine(index),
             Step::RecoverGroup => self.recover_group().await,
+            Step::CorruptDisk => {
+                cluster.corrupt_disk(index);
+                cluster.start_replica(index);
+            }
+            Step::BlockListener => cluster.block_connections(|_, destination| destination == index),
+            Step::BlockRandomConnections => cluster.block_connections(|_, _| rng.sample_event(0.3)),
+            Step::RollBackBeforeGrowth => {
+                (0..replica_count).for_each(|index| cluster.crash_replica(index));
+                for index in 0..2 {
+                    cluster.replace_disk(index, self.saved_images[index][0].clone());
+                }
+                (0..3).for_each(|index| cluster.start_replica(index));
+                rng.sleep_up_to(4000).await;
+            }
         }
     }
 
@@ -179,17 +221,14 @@ impl Schedule {
             std::mem::replace(&mut cluster.machines[index].address, address.clone());
         self.saved_images[index] = vec![DiskImage::default()];
         cluster.start_replica(index);
-        let transport = SimulatedTransport {
-            network: cluster.network.clone(),
-            source: "operator".to_owned(),
-            exit: CancellationToken::new(),
-        };
+        let transport = cluster.create_operator_transport();
         let request =
             LeaderRequest::AddReplica { address, replaced_address: Some(replaced_address) };
         self.operator_task = Some(TypeConfig::spawn(repeat_until_accepted(transport, request)));
     }
 
     async fn recover_group(&mut self) {
+        self.cluster.block_connections(|_, _| false);
         match self.cluster.recover_group().await {
             Ok(elapsed) => self.max_recovery_time = self.max_recovery_time.max(elapsed),
             Err(statuses) => {
@@ -218,7 +257,7 @@ impl Schedule {
     }
 }
 
-async fn repeat_until_accepted(transport: SimulatedTransport, request: LeaderRequest) {
+pub async fn repeat_until_accepted(transport: SimulatedTransport, request: LeaderRequest) {
     loop {
         let addresses: Vec<_> = transport.network.state.lock().processes.keys().cloned().collect();
         for address in addresses {

@@ -12,7 +12,7 @@ use crate::consensus::floor::FloorMutation;
 use crate::consensus::{ConsensusError, ReplicaRole};
 
 /// Returns the seeds in `TRACKMESH_SEEDS=START..END`, by default `0..12`.
-fn read_seed_range() -> std::ops::Range<u64> {
+pub(super) fn read_seed_range() -> std::ops::Range<u64> {
     let filter =
         tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
     tracing_subscriber::fmt()
@@ -45,8 +45,28 @@ fn check_schedules(replica_count: usize, seeds: impl Iterator<Item = u64>) {
 
 /// Runs `scenario` on a ready group of 3 that has acknowledged writes, and checks the history.
 fn run_scenario(seed: u64, scenario: impl AsyncFnOnce(&mut Cluster)) {
+    run_scenario_with_replicas(3, seed, scenario);
+}
+
+/// Runs `scenario` once for each seed, with no faults but its own.
+pub(super) fn check_scenario(replica_count: usize, scenario: impl AsyncFn(&mut Cluster)) {
+    for seed in read_seed_range() {
+        run_scenario_with_replicas(replica_count, seed, async |cluster| {
+            println!("seed={seed}");
+            cluster.rng.disable_outliers();
+            sleep(Duration::from_secs(3)).await;
+            scenario(cluster).await;
+        });
+    }
+}
+
+fn run_scenario_with_replicas(
+    replica_count: usize,
+    seed: u64,
+    scenario: impl AsyncFnOnce(&mut Cluster),
+) {
     run_with_virtual_time(seed, async {
-        let mut cluster = Cluster::start_group(3, seed).await;
+        let mut cluster = Cluster::start_group(replica_count, seed).await;
         while cluster.history.lock().acknowledged.len() < 10
             || cluster.find_leader_index().is_none()
         {
@@ -57,7 +77,10 @@ fn run_scenario(seed: u64, scenario: impl AsyncFnOnce(&mut Cluster)) {
     });
 }
 
-async fn write_through(cluster: &Cluster, index: usize) -> Result<usize, ConsensusError> {
+pub(super) async fn write_through(
+    cluster: &Cluster,
+    index: usize,
+) -> Result<usize, ConsensusError> {
     write_value(&cluster.find_replica(index).unwrap(), &cluster.history).await
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use futures_util::future::BoxFuture;
@@ -53,6 +54,8 @@ pub(crate) struct Disk {
     pub log_database: Database,
     pub snapshot_database: Database,
     pub executor: Arc<dyn BlockingExecutor>,
+    /// Differs in a copy of the log file; `None` if the file system does not record it.
+    pub log_creation_time: Option<SystemTime>,
 }
 
 impl Disk {
@@ -108,6 +111,9 @@ impl Disk {
             log_database: open_database(LOG_FILE_NAME)?,
             snapshot_database: open_database(SNAPSHOT_FILE_NAME)?,
             executor: Arc::new(ThreadPoolExecutor),
+            log_creation_time: (data_directory.join(LOG_FILE_NAME).metadata())
+                .and_then(|metadata| metadata.created())
+                .ok(),
         };
         sync_directory(data_directory)?;
         Ok(disk)

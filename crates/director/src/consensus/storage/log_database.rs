@@ -1,6 +1,7 @@
 //! The on-disk form of the Raft log. Every function here blocks.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -16,6 +17,8 @@ const GROUP_ID_KEY: &str = "group_id";
 const REPLICA_ID_KEY: &str = "replica_id";
 const VOTE_KEY: &str = "vote";
 const LAST_PURGED_KEY: &str = "last_purged";
+const CREATION_TIME_KEY: &str = "file_creation_time";
+const DIVERGENCE_KEY: &str = "divergence";
 
 /// Purged entries that one transaction deletes, beyond one for each entry that it appends.
 /// Deleting thousands at once would delay the commits queued behind the purge.
@@ -26,6 +29,10 @@ pub(super) struct LogContents {
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    /// The creation time of the file in which this log was last known to be current.
+    pub creation_time: Option<SystemTime>,
+    /// Why no replica may run on this data again.
+    pub divergence: Option<String>,
 }
 
 pub(super) enum LogWrite {
@@ -33,6 +40,8 @@ pub(super) enum LogWrite {
     Append(Vec<Entry>),
     TruncateFrom(u64),
     PurgeThrough(LogId),
+    SaveCreationTime(SystemTime),
+    SaveDivergence(String),
 }
 
 /// Returns whether [`load_log`] has assigned `database` to a group.
@@ -59,6 +68,8 @@ pub(super) fn load_log(
         vote: read_record(&records, VOTE_KEY)?,
         last_purged: read_record(&records, LAST_PURGED_KEY)?,
         entries: BTreeMap::new(),
+        creation_time: read_record(&records, CREATION_TIME_KEY)?,
+        divergence: read_record(&records, DIVERGENCE_KEY)?,
     };
     let first_index = contents.last_purged.map_or(0, |log_id| log_id.index + 1);
     for row in transaction.open_table(ENTRIES)?.range(first_index..)? {
@@ -87,6 +98,10 @@ pub(super) fn commit_writes(database: &Database, writes: &[LogWrite]) -> anyhow:
                     max_deleted_count += 1;
                 }
             }
+            LogWrite::SaveCreationTime(time) => {
+                write_record(&mut records, CREATION_TIME_KEY, time)?
+            }
+            LogWrite::SaveDivergence(cause) => write_record(&mut records, DIVERGENCE_KEY, cause)?,
             LogWrite::TruncateFrom(index) => entries.retain_in(*index.., |_, _| false)?,
             LogWrite::PurgeThrough(log_id) => write_record(&mut records, LAST_PURGED_KEY, log_id)?,
         }

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -14,7 +15,7 @@ use tokio::sync::mpsc;
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::log_database::{LogContents, LogWrite, commit_writes, load_log};
-use crate::consensus::types::{Entry, LogId, Membership, ReplicaId, TypeConfig, Vote};
+use crate::consensus::types::{Entry, LogId, ReplicaId, StoredMembership, TypeConfig, Vote};
 
 const WRITE_QUEUE_CAPACITY: usize = 1024;
 /// A replication request takes no further entry once it holds this many command bytes.
@@ -25,6 +26,7 @@ type QueuedWrite = (LogWrite, IOFlushed<TypeConfig>);
 #[derive(Clone)]
 pub(crate) struct LogStore {
     pub replica_id: ReplicaId,
+    creation_time: Option<SystemTime>,
     contents: Arc<Mutex<LogContents>>,
     write_queue: mpsc::Sender<QueuedWrite>,
 }
@@ -34,13 +36,41 @@ impl LogStore {
     pub fn open(
         database: Database,
         executor: Arc<dyn BlockingExecutor>,
+        creation_time: Option<SystemTime>,
         group_id: &str,
         new_replica_id: ReplicaId,
     ) -> anyhow::Result<Self> {
         let (replica_id, contents) = load_log(&database, group_id, new_replica_id)?;
+        if let Some(cause) = contents.divergence {
+            anyhow::bail!(cause);
+        }
         let (write_queue, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
         tokio::spawn(run_writer(Arc::new(database), executor, receiver));
-        Ok(Self { replica_id, contents: Arc::new(Mutex::new(contents)), write_queue })
+        Ok(Self {
+            replica_id,
+            creation_time,
+            contents: Arc::new(Mutex::new(contents)),
+            write_queue,
+        })
+    }
+
+    /// Returns whether the log was written in another file, of which this one is a copy.
+    pub fn is_copy(&self) -> bool {
+        self.contents.lock().creation_time.is_some_and(|time| Some(time) != self.creation_time)
+    }
+
+    /// Records that this file is current, so that only later copies of it are [`Self::is_copy`].
+    pub async fn mark_as_original(&self) -> io::Result<()> {
+        let Some(time) = self.creation_time else { return Ok(()) };
+        if self.contents.lock().creation_time.replace(time) == Some(time) {
+            return Ok(());
+        }
+        self.write_and_sync(LogWrite::SaveCreationTime(time)).await
+    }
+
+    /// Makes every later [`Self::open`] fail with `cause`.
+    pub async fn mark_as_diverged(&self, cause: String) -> io::Result<()> {
+        self.write_and_sync(LogWrite::SaveDivergence(cause)).await
     }
 
     pub fn get_vote(&self) -> Option<Vote> {
@@ -54,13 +84,15 @@ impl LogStore {
     }
 
     /// Returns the last membership whose log ID is greater than `lower_bound`.
-    pub fn find_last_membership(&self, lower_bound: Option<LogId>) -> Option<Membership> {
+    pub fn find_last_membership(&self, lower_bound: Option<LogId>) -> Option<StoredMembership> {
         let contents = self.contents.lock();
         let entries = contents.entries.values().rev();
         entries.take_while(|entry| Some(entry.log_id) > lower_bound).find_map(|entry| match &entry
             .payload
         {
-            EntryPayload::Membership(membership) => Some(membership.clone()),
+            EntryPayload::Membership(membership) => {
+                Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
+            }
             _ => None,
         })
     }
@@ -85,7 +117,7 @@ impl LogStore {
     }
 }
 
-fn get_command_length(entry: &Entry) -> usize {
+pub(crate) fn get_command_length(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(command) => command.0.len(),
         _ => 0,

@@ -14,7 +14,7 @@ mod tests;
 #[cfg(test)]
 pub(crate) use disk::BlockingExecutor;
 pub(crate) use disk::Disk;
-pub(crate) use log_store::LogStore;
+pub(crate) use log_store::{LogStore, get_command_length};
 pub(crate) use state_machine::StateMachine;
 
 use anyhow::ensure;
@@ -78,7 +78,13 @@ impl Disk {
     ) -> anyhow::Result<(LogStore, StateMachine<S>)> {
         let state_machine = StateMachine::open(self.snapshot_database, self.executor.clone())?;
         check_log_exists(&self.log_database, &state_machine.get_meta())?;
-        let log_store = LogStore::open(self.log_database, self.executor, group_id, new_replica_id)?;
+        let log_store = LogStore::open(
+            self.log_database,
+            self.executor,
+            self.log_creation_time,
+            group_id,
+            new_replica_id,
+        )?;
         Ok((log_store, state_machine))
     }
 }

@@ -37,12 +37,22 @@ struct AppliedState<S> {
     state: S,
 }
 
+/// Measured times that decide when a snapshot is worth writing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SnapshotTimes {
+    /// Applying the entries after the last snapshot, which a restart repeats.
+    pub replay_time: Duration,
+    /// Writing the last snapshot.
+    pub write_time: Duration,
+}
+
 #[derive(Clone)]
 pub(crate) struct StateMachine<S: ReplicatedState> {
     applied: Arc<RwLock<AppliedState<S>>>,
     updates: broadcast::Sender<Applied<S::Update>>,
     prepared_command: Arc<Mutex<Option<PreparedCommand<S>>>>,
     snapshot_store: Arc<SnapshotStore>,
+    snapshot_times: Arc<Mutex<SnapshotTimes>>,
     executor: Arc<dyn BlockingExecutor>,
 }
 
@@ -61,6 +71,7 @@ impl<S: ReplicatedState> StateMachine<S> {
             updates: broadcast::Sender::new(UPDATE_FEED_CAPACITY),
             prepared_command: Arc::default(),
             snapshot_store: Arc::new(snapshot_store),
+            snapshot_times: Arc::default(),
             executor,
         })
     }
@@ -79,6 +90,10 @@ impl<S: ReplicatedState> StateMachine<S> {
         self.snapshot_store.saved_bytes.load(Ordering::Relaxed)
     }
 
+    pub fn get_snapshot_times(&self) -> SnapshotTimes {
+        *self.snapshot_times.lock()
+    }
+
     pub fn subscribe_updates(&self) -> broadcast::Receiver<Applied<S::Update>> {
         self.updates.subscribe()
     }
@@ -87,6 +102,7 @@ impl<S: ReplicatedState> StateMachine<S> {
     /// holds every update of the state that a reader sees. The entry is applied to a copy, because
     /// readers would otherwise wait for one entry at each read.
     pub fn apply_entry(&self, entry: Entry) -> io::Result<Bytes> {
+        let started_at = Instant::now();
         let current = self.applied.upgradable_read();
         let mut applied = current.clone();
         let (mut encoded_response, mut updates) = (Bytes::new(), Vec::new());
@@ -104,12 +120,14 @@ impl<S: ReplicatedState> StateMachine<S> {
             }
         }
         applied.meta.last_log_id = Some(entry.log_id);
-        // Dropped before `applied`, so the previous state is freed outside the lock.
         let mut current = RwLockUpgradableReadGuard::upgrade(current);
         std::mem::swap(&mut *current, &mut applied);
         for update in updates {
             self.updates.send(Applied::Update(update)).ok();
         }
+        // In this order, the previous state is freed outside the lock.
+        drop((current, applied));
+        self.snapshot_times.lock().replay_time += started_at.elapsed();
         Ok(encoded_response)
     }
 
@@ -161,7 +179,10 @@ impl<S: ReplicatedState> RaftSnapshotBuilder<TypeConfig> for StateMachine<S> {
         let (applied, store) = (self.applied.read().clone(), self.snapshot_store.clone());
         let AppliedState { meta, state } = applied.clone();
         let save = move || store.save_snapshot(&meta, |writer| write_stored(writer, &state));
+        let started_at = Instant::now();
+        self.snapshot_times.lock().replay_time = Duration::ZERO;
         run_blocking(&*self.executor, save).await?;
+        self.snapshot_times.lock().write_time = started_at.elapsed();
         let snapshot = self.encode_state(applied.state).map_ok(ByteStream::from).boxed();
         Ok(Snapshot { meta: applied.meta, snapshot })
     }

@@ -169,7 +169,9 @@ fn open_without_cache(directory: &Path) -> (LogStore, StateMachine<ValueList>) {
     let [log_database, snapshot_database] = ["log.redb", "snapshot.redb"].map(|name| {
         redb::Database::builder().set_cache_size(0).create(directory.join(name)).unwrap()
     });
-    Disk { log_database, snapshot_database, executor }.load_stores("group", ReplicaId(1)).unwrap()
+    Disk { log_database, snapshot_database, executor, log_creation_time: None }
+        .load_stores("group", ReplicaId(1))
+        .unwrap()
 }
 
 #[tokio::test]
@@ -204,7 +206,8 @@ async fn a_corrupt_entry_is_refused_after_its_page_was_rewritten() {
 #[tokio::test]
 async fn a_flipped_bit_after_a_crash_never_drops_the_last_commit() {
     let [directory, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let (mut log, _) = open_without_cache(directory.path());
+    let disk = Disk::open_directory(directory.path()).unwrap();
+    let (mut log, _) = disk.load_stores::<ValueList>("group", ReplicaId(1)).unwrap();
     for (index, value) in (0..).zip((0..29).chain([MARKED_VALUE])) {
         log.blocking_append([create_command_entry(index, value)]).await.unwrap();
     }

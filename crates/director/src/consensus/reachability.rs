@@ -1,0 +1,118 @@
+//! Tests the connections from the followers to the leader, which carry requests and host reports.
+//!
+//! Raft's heartbeats test only the connections that the leader opens, and no follower's disk.
+//! Durations are counted in probe intervals, so that a pause of this process counts as one.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use openraft::Instant;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::membership::is_majority;
+use super::replica::Consensus;
+use super::rpc::{Reply, Request, call_replica, encode_reply};
+use super::types::{LogId, Metrics, ReplicaId, ReplicatedState};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Intervals without a probe or its reply after which a connection counts as failed.
+const MAX_SILENT_INTERVALS: u32 = 9;
+/// Intervals that a follower may take to apply what the leader has applied.
+const MAX_LAG_INTERVALS: u32 = 25;
+/// A follower is connected if it has acknowledged a heartbeat that is at most this old.
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(1);
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Replies with the last applied log ID.
+    pub(super) fn handle_probe(&self, sender: ReplicaId) -> Reply {
+        self.inner.silent_intervals.lock().remove(&sender);
+        encode_reply(&self.inner.state_machine.get_meta().last_log_id)
+    }
+
+    /// Reports no leader while this replica cannot reach it or follow it, so that hosts move on.
+    pub(super) async fn monitor_leaders(&self) -> Infallible {
+        loop {
+            match self.find_remote_leader() {
+                Some(leader) => self.monitor_leader(leader).await,
+                None => sleep(PROBE_INTERVAL).await,
+            }
+            *self.inner.unusable_leader.lock() = None;
+        }
+    }
+
+    fn find_remote_leader(&self) -> Option<ReplicaId> {
+        self.read_metrics(|metrics| metrics.current_leader.filter(|id| *id != metrics.id))?
+    }
+
+    async fn monitor_leader(&self, leader: ReplicaId) {
+        let send_probe = async || {
+            let (address, request) =
+                (self.find_address(leader)?, Request::Probe { sender: self.replica_id() });
+            call_replica(&*self.inner.transport, &address, request, PROBE_TIMEOUT).await.ok()
+        };
+        let mut timer = interval(PROBE_INTERVAL);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut probes = FuturesUnordered::new();
+        let (mut leader_applied, mut target): (Option<LogId>, Option<LogId>) = (None, None);
+        let (mut silent_intervals, mut lag_intervals) = (0, 0);
+        while self.find_remote_leader() == Some(leader) {
+            tokio::select! {
+                biased;
+                Some(reply) = probes.next() => if let Some(applied) = reply {
+                    (leader_applied, silent_intervals) = (applied, 0);
+                },
+                _ = timer.tick() => {
+                    probes.push(send_probe());
+                    silent_intervals += 1;
+                    lag_intervals += 1;
+                }
+            }
+            if self.inner.state_machine.get_meta().last_log_id >= target {
+                (target, lag_intervals) = (leader_applied, 0);
+            }
+            let is_unusable = silent_intervals > MAX_SILENT_INTERVALS
+                || (lag_intervals > MAX_LAG_INTERVALS && self.get_leadership().is_ready);
+            *self.inner.unusable_leader.lock() = is_unusable.then_some(leader);
+        }
+    }
+
+    /// Hands leadership over if no majority can connect to this replica, and the others can elect.
+    pub(super) async fn monitor_followers(&self) -> Infallible {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if self.read_metrics(|metrics| self.count_silent_interval(metrics)) == Some(true) {
+                tracing::warn!("the other replicas cannot connect to this leader");
+                self.transfer_leadership().await;
+                self.inner.silent_intervals.lock().clear();
+            }
+        }
+    }
+
+    /// Returns whether this replica should hand its leadership over.
+    fn count_silent_interval(&self, metrics: &Metrics) -> bool {
+        let connected: BTreeSet<_> = (metrics.heartbeat.iter().flatten())
+            .filter(|(_, time)| {
+                time.as_ref().is_some_and(|time| time.elapsed() < MAX_HEARTBEAT_AGE)
+            })
+            .filter_map(|(id, _)| (*id != metrics.id).then_some(*id))
+            .collect();
+        let mut intervals = self.inner.silent_intervals.lock();
+        *intervals = connected
+            .iter()
+            .map(|id| (*id, intervals.get(id).map_or(1, |count| count + 1)))
+            .collect();
+        let is_probing = |id: &ReplicaId| {
+            *id == metrics.id
+                || intervals.get(id).is_some_and(|count| *count <= MAX_SILENT_INTERVALS)
+        };
+        let configurations = metrics.membership_config.membership().get_joint_config();
+        !connected.is_empty()
+            && configurations.iter().all(|voters| {
+                !is_majority(voters, is_probing) && is_majority(voters, |id| connected.contains(id))
+            })
+    }
+}

@@ -1,0 +1,130 @@
+//! A connected majority makes progress while a fault lasts.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::cluster::Cluster;
+use super::disk::DiskFault;
+use super::tests::{check_scenario, write_through};
+use crate::consensus::rpc::{LeaderRequest, Request};
+use crate::consensus::types::EncodedCommand;
+
+/// Returns the index of the leader, followed by those of the others.
+pub(super) fn list_from_leader<const N: usize>(cluster: &Cluster) -> [usize; N] {
+    let leader_index = cluster.find_leader_index().unwrap();
+    std::array::from_fn(|offset| (leader_index + offset) % N)
+}
+
+pub(super) async fn assert_write_succeeds(cluster: &Cluster, index: usize, timeout_seconds: u64) {
+    let write = async {
+        while write_through(cluster, index).await.is_err() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let result = timeout(Duration::from_secs(timeout_seconds), write).await;
+    assert!(result.is_ok(), "index={index} saved nothing within {timeout_seconds} s");
+}
+
+#[test]
+fn a_leader_that_accepts_no_connections_is_replaced() {
+    check_scenario(3, async |cluster| {
+        let [leader, follower, _] = list_from_leader(cluster);
+        cluster.block_connections(|_, destination| destination == leader);
+        assert_write_succeeds(cluster, follower, 3).await;
+    });
+}
+
+#[test]
+fn a_leader_that_reaches_only_a_minority_does_not_prevent_an_election() {
+    check_scenario(5, async |cluster| {
+        let [leader, stopped, connected, ..] = list_from_leader::<5>(cluster);
+        cluster.crash_replica(stopped);
+        cluster.block_links(|source, destination| {
+            [source, destination].contains(&leader) && ![source, destination].contains(&connected)
+        });
+        assert_write_succeeds(cluster, connected, 3).await;
+    });
+}
+
+#[test]
+fn a_follower_has_no_leader_while_it_cannot_connect_to_it() {
+    check_scenario(3, async |cluster| {
+        let [leader, follower, _] = list_from_leader(cluster);
+        let replica = cluster.find_replica(follower).unwrap();
+        let expected = replica.get_leadership();
+        cluster
+            .block_connections(|source, destination| (source, destination) == (follower, leader));
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(replica.get_leadership().leader, None);
+        cluster.block_connections(|_, _| false);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(replica.get_leadership(), expected);
+    });
+}
+
+#[test]
+fn a_follower_with_a_stalled_disk_has_no_leader() {
+    check_scenario(3, async |cluster| {
+        let [leader, stalled, _] = list_from_leader(cluster);
+        cluster.machines[stalled].disk.inject_fault(DiskFault::Stall);
+        // The follower still applies the entries that the leader sends without an acknowledgement.
+        futures_util::future::join_all((0..1500).map(|_| write_through(cluster, leader))).await;
+        sleep(Duration::from_secs(8)).await;
+        assert_eq!(cluster.find_replica(stalled).unwrap().get_leadership().leader, None);
+    });
+}
+
+#[test]
+fn a_replica_restarts_beside_a_stalled_disk() {
+    for (stalled_offset, restarted_offset) in [(1, 2), (0, 1), (1, 0)] {
+        check_scenario(3, async |cluster| {
+            let indexes = list_from_leader::<3>(cluster);
+            let restarted = indexes[restarted_offset];
+            cluster.machines[indexes[stalled_offset]].disk.inject_fault(DiskFault::Stall);
+            assert_write_succeeds(cluster, restarted, 3).await;
+            cluster.crash_replica(restarted);
+            cluster.start_replica(restarted);
+            assert_write_succeeds(cluster, restarted, 10).await;
+        });
+    }
+}
+
+#[test]
+fn a_large_entry_crosses_slow_links_without_an_election() {
+    check_scenario(3, async |cluster| {
+        let [leader, follower, _] = list_from_leader(cluster);
+        cluster.network.state.lock().bytes_per_second = Some(125_000.0);
+        let replica = cluster.find_replica(leader).unwrap();
+        let term = replica.get_leadership().term;
+        // The first byte is the value 0, and decoding ignores the others.
+        let commit = replica.commit_command(term, EncodedCommand(vec![0; 1_000_000].into()));
+        timeout(Duration::from_secs(10), commit).await.unwrap().unwrap();
+        assert_write_succeeds(cluster, follower, 3).await;
+        assert_eq!(replica.get_leadership().term, term);
+    });
+}
+
+#[test]
+fn lost_requests_delay_the_recovery_from_a_power_loss_by_less_than_their_timeouts() {
+    check_scenario(3, async |cluster| {
+        let mut counts = HashMap::new();
+        cluster.network.state.lock().request_filter =
+            Some(Box::new(move |source, destination, request| {
+                let step = match request {
+                    Request::InspectStorage => "poll",
+                    Request::Leader(LeaderRequest::Join { .. }) => "join",
+                    Request::Leader(LeaderRequest::GetReadIndex) => "read",
+                    _ => return true,
+                };
+                let count = counts.entry(format!("{source} {destination} {step}")).or_insert(0);
+                *count += 1;
+                *count > 2
+            }));
+        cluster.stop_clients.cancel();
+        (0..3).for_each(|index| cluster.crash_replica(index));
+        let elapsed = cluster.recover_group().await.unwrap();
+        assert!(elapsed < Duration::from_secs(5), "elapsed={elapsed:?}");
+    });
+}

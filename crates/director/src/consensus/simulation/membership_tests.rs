@@ -1,0 +1,206 @@
+//! Membership changes, and disks from before them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::availability_tests::{assert_write_succeeds, list_from_leader};
+use super::cluster::{Cluster, GROUP_ID};
+use super::disk::{DiskFault, DiskImage, SimulatedDisk};
+use super::history::Violation;
+use super::schedule::{repeat_until_accepted, run_growth_schedule};
+use super::tests::{check_scenario, read_seed_range, write_through};
+use super::value_list::ValueList;
+use crate::consensus::rpc::LeaderRequest;
+use crate::consensus::{ConsensusError, ReplicaId};
+
+/// Returns the disk of the machine, whose group file stays as it is now.
+fn capture_machine(cluster: &mut Cluster, index: usize) -> DiskImage {
+    cluster.machines[index].seed_addresses = Some(cluster.list_addresses());
+    cluster.machines[index].disk.capture_image(&cluster.rng)
+}
+
+/// Forgets the history, in which a replica has served a state that the group then discarded.
+fn assert_stopped_as_diverged(cluster: &Cluster, index: usize) {
+    let violations = std::mem::take(&mut *cluster.history.lock()).violations;
+    assert!(cluster.find_replica(index).is_none(), "index={index} still runs");
+    assert!(violations[&Violation::UnexpectedExit].contains("diverged"), "{violations:?}");
+}
+
+#[test]
+fn random_faults_lose_no_write_after_the_group_grew() {
+    for seed in read_seed_range() {
+        assert_eq!(run_growth_schedule(seed).history.violations, BTreeMap::new(), "seed={seed}");
+    }
+}
+
+#[test]
+fn a_disk_from_before_the_growth_waits_for_the_replicas_in_the_group_file() {
+    check_scenario(1, async |cluster| {
+        let image = cluster.machines[0].disk.capture_image(&cluster.rng);
+        cluster.grow_group(3).await;
+        assert_write_succeeds(cluster, 1, 3).await;
+        cluster.isolate_replicas(&[0]);
+        assert!(cluster.replace_disk(0, image));
+        cluster.start_replica(0);
+        sleep(Duration::from_secs(30)).await;
+        assert!(write_through(cluster, 0).await.is_err());
+        cluster.recover_group().await.unwrap();
+    });
+}
+
+#[test]
+fn a_machine_from_before_the_growth_learns_of_the_replicas_that_run() {
+    check_scenario(1, async |cluster| {
+        let image = capture_machine(cluster, 0);
+        cluster.grow_group(3).await;
+        cluster.crash_replica(0);
+        assert_write_succeeds(cluster, 1, 5).await;
+        assert!(cluster.replace_disk(0, image));
+        // The first connection attempt of the others ran while the machine was down.
+        cluster.isolate_replicas(&[0]);
+        cluster.start_replica(0);
+        sleep(Duration::from_secs(1)).await;
+        cluster.recover_group().await.unwrap();
+        assert_write_succeeds(cluster, 0, 3).await;
+    });
+}
+
+#[test]
+fn one_current_group_file_keeps_three_outdated_replicas_of_five_waiting() {
+    check_scenario(3, async |cluster| {
+        let images = [0, 1].map(|index| capture_machine(cluster, index));
+        cluster.crash_replica(2);
+        cluster.grow_group(5).await;
+        assert_write_succeeds(cluster, 0, 3).await;
+        (0..5).for_each(|index| cluster.crash_replica(index));
+        for (index, image) in images.into_iter().enumerate() {
+            assert!(cluster.replace_disk(index, image));
+        }
+        (0..3).for_each(|index| cluster.start_replica(index));
+        sleep(Duration::from_secs(10)).await;
+        cluster.recover_group().await.unwrap();
+    });
+}
+
+#[test]
+fn group_files_that_list_a_replaced_machine_do_not_block_a_restart() {
+    check_scenario(3, async |cluster| {
+        (0..3).for_each(|index| drop(capture_machine(cluster, index)));
+        assert!(cluster.replace_disk(2, DiskImage::default()));
+        let address = "replacement".to_owned();
+        let replaced_address =
+            Some(std::mem::replace(&mut cluster.machines[2].address, address.clone()));
+        cluster.start_replica(2);
+        let request = LeaderRequest::AddReplica { address, replaced_address };
+        repeat_until_accepted(cluster.create_operator_transport(), request).await;
+        (0..3).for_each(|index| cluster.crash_replica(index));
+        (0..3).for_each(|index| cluster.start_replica(index));
+        assert_write_succeeds(cluster, 2, 5).await;
+    });
+}
+
+/// Returns a machine to a block-level image from before the growth, and cuts it off for 10 s.
+async fn isolate_former_sole_voter(cluster: &mut Cluster) {
+    let image = capture_machine(cluster, 0);
+    // The rolled-back replica would lead in the same term as after this restart.
+    cluster.crash_replica(0);
+    cluster.recover_group().await.unwrap();
+    cluster.grow_group(3).await;
+    assert_write_succeeds(cluster, 1, 3).await;
+    cluster.isolate_replicas(&[0]);
+    assert!(cluster.replace_disk(0, image));
+    cluster.start_replica(0);
+    sleep(Duration::from_secs(10)).await;
+}
+
+#[test]
+#[should_panic(expected = "LostWrite")]
+fn known_issue_an_isolated_image_of_a_group_of_one_serves_alone() {
+    check_scenario(1, isolate_former_sole_voter);
+}
+
+#[test]
+fn a_former_sole_voter_that_led_alone_stops_when_the_others_reach_it() {
+    for restarts_others in [false, true] {
+        check_scenario(1, async |cluster| {
+            isolate_former_sole_voter(cluster).await;
+            let expected = cluster.find_replica(1).unwrap().read_local(Clone::clone);
+            for index in [1, 2].into_iter().filter(|_| restarts_others) {
+                cluster.crash_replica(index);
+                cluster.start_replica(index);
+            }
+            cluster.isolate_replicas(&[]);
+            sleep(Duration::from_secs(1)).await;
+            assert_stopped_as_diverged(cluster, 0);
+            assert!(cluster.replace_disk(0, DiskImage::default()));
+            cluster.recover_group().await.unwrap();
+            let actual = cluster.find_replica(0).unwrap().read_local(Clone::clone);
+            assert!(actual.0.starts_with(&expected.0));
+        });
+    }
+}
+
+#[test]
+fn a_replica_stops_when_a_wrongly_trusted_disk_replaces_its_applied_entries() {
+    check_scenario(3, async |cluster| {
+        let [leader, rolled_back, outdated] = list_from_leader(cluster);
+        let image = cluster.machines[rolled_back].disk.capture_image(&cluster.rng);
+        cluster.isolate_replicas(&[outdated]);
+        cluster.stop_clients.cancel();
+        for _ in 0..10 {
+            assert_write_succeeds(cluster, leader, 3).await;
+        }
+        cluster.isolate_replicas(&[leader]);
+        assert!(cluster.replace_disk(rolled_back, image));
+        cluster.start_replica(rolled_back);
+        sleep(Duration::from_secs(2)).await;
+        cluster.find_replica(rolled_back).unwrap().trust_disk().unwrap();
+        assert_write_succeeds(cluster, outdated, 10).await;
+        cluster.isolate_replicas(&[]);
+        sleep(Duration::from_secs(3)).await;
+        assert_stopped_as_diverged(cluster, leader);
+        let disk =
+            SimulatedDisk::from_image(cluster.machines[leader].disk.capture_image(&cluster.rng));
+        let stores =
+            disk.open_databases(&cluster.rng).load_stores::<ValueList>(GROUP_ID, ReplicaId(0));
+        assert!(stores.err().unwrap().to_string().contains("diverged"));
+    });
+}
+
+#[test]
+fn no_membership_change_leaves_the_voters_without_a_working_majority() {
+    for is_stalled in [false, true] {
+        check_scenario(3, async |cluster| {
+            let [leader, follower, failed] = list_from_leader(cluster);
+            match is_stalled {
+                true => cluster.machines[failed].disk.inject_fault(DiskFault::Stall),
+                false => cluster.crash_replica(failed),
+            }
+            let (replica, addresses) =
+                (cluster.find_replica(leader).unwrap(), cluster.list_addresses());
+            for result in [
+                replica.add_replica(&addresses[leader], Some(&addresses[follower])).await,
+                replica.remove_replica(&addresses[follower]).await,
+            ] {
+                assert!(
+                    matches!(&result, Err(ConsensusError::Unavailable(cause)) if cause.contains("not a majority")),
+                    "result={result:?}"
+                );
+            }
+            assert_write_succeeds(cluster, follower, 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_advertises_the_address_of_another_is_not_admitted() {
+    check_scenario(3, async |cluster| {
+        let [leader, follower, _] = list_from_leader(cluster);
+        let (replica, address) =
+            (cluster.find_replica(leader).unwrap(), &cluster.machines[follower].address);
+        replica.admit_returning_replica(ReplicaId(1), address).await.unwrap_err();
+        assert_eq!(replica.get_status().members.len(), 3);
+    });
+}
