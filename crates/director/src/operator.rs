@@ -16,10 +16,14 @@ use crate::consensus::rpc::{LeaderRequest, Request, call_replica};
 use crate::consensus::{ConsensusError, ReplicaRole, ReplicaStatus, ReplicatedState};
 use crate::group::GroupFile;
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Includes a slow name lookup. A replica that is down fails sooner, in the handshake.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
+/// For a transfer of the whole state, which ends sooner if either side stops answering.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
+const TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type ReplicaStatuses = BTreeMap<String, Result<ReplicaStatus, ConsensusError>>;
 
@@ -40,8 +44,7 @@ impl OperatorClient {
         let mut addresses = self.seed_addresses.clone();
         while !addresses.is_empty() {
             let queries = addresses.into_iter().map(|address| async {
-                let status =
-                    call_replica(&self.pool, &address, Request::GetStatus, STATUS_TIMEOUT).await;
+                let status = self.fetch_status(&address).await;
                 (address, status)
             });
             statuses.extend(join_all(queries).await);
@@ -54,12 +57,24 @@ impl OperatorClient {
     }
 
     /// Makes the replica that runs at `address` a voter, instead of the one at `replaced_address`.
+    /// Returns whether `replaced_address` was still a member.
     pub async fn add_replica(
         &self,
         address: String,
         replaced_address: Option<String>,
-    ) -> anyhow::Result<()> {
-        self.call_leader(LeaderRequest::AddReplica { address, replaced_address }).await
+    ) -> anyhow::Result<bool> {
+        let request = LeaderRequest::AddReplica { address, replaced_address };
+        let deadline = Instant::now() + TRANSFER_TIMEOUT;
+        loop {
+            let result = self.call_leader(request.clone()).await;
+            match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+                Some(ConsensusError::Indeterminate(cause)) if Instant::now() < deadline => {
+                    tracing::warn!("{cause}; repeating the request");
+                    tokio::time::sleep(TRANSFER_POLL_INTERVAL).await;
+                }
+                _ => return result,
+            }
+        }
     }
 
     pub async fn remove_replica(&self, address: String) -> anyhow::Result<()> {
@@ -79,7 +94,22 @@ impl OperatorClient {
 
     async fn call_leader<T: DeserializeOwned>(&self, request: LeaderRequest) -> anyhow::Result<T> {
         let address = self.find_leader_address().await?;
-        Ok(call_replica(&self.pool, &address, Request::Leader(request), COMMAND_TIMEOUT).await?)
+        let monitor_leader = async {
+            loop {
+                tokio::time::sleep(TRANSFER_POLL_INTERVAL).await;
+                if let Err(error) = self.fetch_status(&address).await {
+                    return ConsensusError::from_interruption(error);
+                }
+            }
+        };
+        tokio::select! {
+            reply = call_replica(&self.pool, &address, Request::Leader(request), TRANSFER_TIMEOUT) => Ok(reply?),
+            error = monitor_leader => Err(error.into()),
+        }
+    }
+
+    async fn fetch_status(&self, address: &str) -> Result<ReplicaStatus, ConsensusError> {
+        call_replica(&self.pool, address, Request::GetStatus, STATUS_TIMEOUT).await
     }
 
     async fn find_leader_address(&self) -> anyhow::Result<String> {

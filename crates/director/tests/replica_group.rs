@@ -4,12 +4,13 @@ mod value_list;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tokio::net::TcpSocket;
-use tokio::sync::{mpsc, oneshot};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, mpsc, oneshot};
 use trackmesh_director::backup::{
     Backup, read_backup_file, read_data_directory, write_backup_file,
 };
@@ -97,14 +98,14 @@ impl Group {
     }
 
     fn start_replica(&self, index: usize) -> Replica {
-        self.start_with_state_type(index)
+        Self::start_with_config(&self.create_config(index))
     }
 
-    fn start_with_state_type<S: ReplicatedState>(&self, index: usize) -> Replica<S> {
+    fn start_with_config<S: ReplicatedState>(config: &ServerConfig) -> Replica<S> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (server, messages) = {
             let _guard = runtime.enter();
-            ReplicaServer::open(&self.create_config(index)).unwrap()
+            ReplicaServer::open(config).unwrap()
         };
         let consensus = server.consensus.clone();
         let (shutdown, signal) = oneshot::channel();
@@ -436,7 +437,7 @@ async fn a_few_entries_that_are_slow_to_apply_cause_a_snapshot() {
     let group = Group::reserve_addresses();
     let replicas = vec![group.get_address(0).to_string()];
     NewGroup { replicas, ..group.describe_files() }.create_files(&SlowCounter(0)).unwrap();
-    let replica = group.start_with_state_type::<SlowCounter>(0);
+    let replica = Group::start_with_config::<SlowCounter>(&group.create_config(0));
     while SNAPSHOT_COUNT.load(Ordering::Relaxed) == 0 {
         retry_until_ok(async || replica.consensus.propose(&()).await).await;
         let entry_count = replica.consensus.read_local(|counter| counter.0);
@@ -445,4 +446,45 @@ async fn a_few_entries_that_are_slow_to_apply_cause_a_snapshot() {
     drop(replica);
     let (server, _) = ReplicaServer::<SlowCounter>::open(&group.create_config(0)).unwrap();
     assert!(server.consensus.read_local(|counter| counter.0) > 0);
+}
+
+/// Each notification of `stall` stops the open connections for good, as TCP's backoff does for long.
+async fn run_proxy(listener: TcpListener, target: SocketAddr, stall: Arc<Notify>) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let Ok(mut server) = TcpStream::connect(target).await else { continue };
+        let stall = stall.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut client, &mut server) => {}
+                () = stall.notified() => std::future::pending().await,
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_connection_that_carries_only_messages_is_replaced() {
+    let (group, stall) = (Group::reserve_addresses(), Arc::new(Notify::new()));
+    let addresses = [0, 1, 3].map(|index| group.get_address(index).to_string());
+    let files = NewGroup { replicas: addresses.to_vec(), ..group.describe_files() };
+    files.create_files(&ValueList::default()).unwrap();
+    let listener = TcpListener::bind(group.get_address(3)).await.unwrap();
+    tokio::spawn(run_proxy(listener, group.get_address(2), stall.clone()));
+    let config =
+        ServerConfig { advertised_address: Some(addresses[2].clone()), ..group.create_config(2) };
+    let senders = [0, 1].map(|index| group.start_replica(index));
+    let mut receiver: Replica = Group::start_with_config(&config);
+    receiver.read_values().await;
+    for round in 0..2 {
+        let deliver_message = async {
+            while !receiver.messages.try_recv().is_ok_and(|message| message.body == [round]) {
+                if receiver.messages.is_empty() {
+                    senders[0].consensus.send_message(receiver.consensus.replica_id(), vec![round]);
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), deliver_message).await.unwrap();
+        stall.notify_waiters();
+    }
 }

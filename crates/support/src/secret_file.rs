@@ -20,11 +20,20 @@ pub fn read_secret_file(path: &Path) -> anyhow::Result<Secret> {
 }
 
 /// Atomically creates or replaces `path` with mode 0600, and creates its parent directories.
+/// Replaces the target of a symbolic link, not the link.
 pub fn write_secret_file(
     path: &Path,
     contents: &(impl AsRef<[u8]> + ?Sized),
 ) -> anyhow::Result<()> {
-    write_durably(path, contents.as_ref(), |file| file.persist(path))
+    let target = match path.symlink_metadata() {
+        Ok(_) => {
+            (path.canonicalize().ok().filter(|target| target.is_file())).with_context(|| {
+                format!("cannot write {path:?}: it must be a regular file or a link to one")
+            })?
+        }
+        Err(_) => path.to_owned(),
+    };
+    write_durably(&target, contents.as_ref(), |file| file.persist(&target))
         .with_context(|| format!("cannot write {path:?}"))
 }
 
@@ -58,4 +67,27 @@ fn write_durably(
     #[cfg(unix)]
     std::fs::File::open(directory)?.sync_all()?;
     Ok(())
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::write_secret_file;
+
+    #[test]
+    fn a_symbolic_link_is_followed_and_a_special_file_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link, socket] =
+            ["target", "link", "socket"].map(|name| directory.path().join(name));
+        std::fs::write(&target, "old").unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        write_secret_file(&link, "new").unwrap();
+        assert_eq!(std::fs::read_to_string(&target).unwrap(), "new");
+
+        std::fs::remove_file(target).unwrap();
+        std::os::unix::net::UnixListener::bind(&socket).unwrap();
+        for path in [link, socket] {
+            let error = write_secret_file(&path, "new").unwrap_err();
+            assert!(error.to_string().contains("regular file"), "{error}");
+        }
+    }
 }

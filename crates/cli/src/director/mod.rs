@@ -231,7 +231,11 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
             return members::print_members(&group.create_client()?.fetch_statuses().await, json);
         }
         DirectorCommand::AddReplica { target: TargetArguments { group, address }, replace } => {
-            group.create_client()?.add_replica(address.clone(), replace).await?;
+            let client = group.create_client()?;
+            let has_replaced = client.add_replica(address.clone(), replace.clone()).await?;
+            if let Some(replace) = replace.filter(|_| !has_replaced) {
+                println!("{replace} is not a member: it was removed before, or it is mistyped.");
+            }
             println!("{address} is a voter. Update `replicas` in each copy of the group file.");
         }
         DirectorCommand::RemoveReplica(TargetArguments { group, address }) => {

@@ -1,11 +1,13 @@
 //! Executes the requests that a replica receives.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use openraft::ReadPolicy;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::type_config::alias::LeaderIdOf;
+use openraft::{LinearizerOption, ReadPolicy};
 use tokio::sync::oneshot;
 
 use super::raft_network::AppendRejection;
@@ -17,6 +19,12 @@ use super::types::{
 };
 
 const MAX_COMMAND_BYTES: usize = 16 << 20;
+/// A read takes up to two round trips, which can exceed openraft's default, the leader's lease.
+const READ_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn create_read_option() -> LinearizerOption {
+    LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_CONFIRMATION_TIMEOUT)
+}
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Executes a request from a peer that has proved that it holds the group key.
@@ -91,7 +99,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_reply(&self.commit_command(leadership.term, command).await?)
             }
             LeaderRequest::GetReadIndex => {
-                let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
+                let linearizer = raft.get_read_linearizer(create_read_option()).await;
                 encode_result(linearizer.map(|linearizer| *linearizer.read_log_id().log_id()))
             }
             LeaderRequest::Call { sender, body } => {
@@ -114,7 +122,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_reply(&self.remove_replica(&address).await?)
             }
             LeaderRequest::ExportState => {
-                let barrier = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+                let barrier = raft.ensure_linearizable(create_read_option()).await;
                 barrier.map_err(ConsensusError::from_rejection)?;
                 let state = self.read_local(S::clone);
                 encode_result(self.inner.state_machine.encode_state(state).await)

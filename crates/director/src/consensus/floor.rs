@@ -297,6 +297,15 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Lets this start of the replica take its floor without the voters that are missing now.
     pub(super) fn trust_disk(&self) -> Result<(), ConsensusError> {
+        if self.get_stored_membership().log_id().is_none()
+            && self.inner.reported_membership.lock().log_id().is_none()
+        {
+            return Err(ConsensusError::Unavailable(format!(
+                "replica={} knows no membership; a new or restored group forms only once all \
+                 replicas in its group file run",
+                self.inner.config.address
+            )));
+        }
         let mut state = self.inner.floor.lock();
         if state.missing_addresses.is_empty() {
             return Err(ConsensusError::Unavailable(format!(

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::raft_network::RaftClientFactory;
 use super::replica::Consensus;
-use super::rpc::{Request, TrafficClass, run_hedged};
+use super::rpc::run_hedged;
 use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
@@ -23,11 +23,8 @@ const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 const LEADERSHIP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// Shorter than the timeout of a client's read, so that a lost message delays a restart less.
-const READINESS_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const READINESS_READ_INTERVAL: Duration = Duration::from_millis(250);
 const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// Several announcements fit into the time that a sole voter listens before it starts.
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Runs the replica until its storage fails or it finds that it has diverged.
@@ -54,6 +51,7 @@ impl<S: ReplicatedState> Consensus<S> {
             never = self.run_compaction(raft) => Ok(never),
             never = self.monitor_leaders() => Ok(never),
             never = self.monitor_followers() => Ok(never),
+            never = self.monitor_majority() => Ok(never),
         }
     }
 
@@ -69,7 +67,10 @@ impl<S: ReplicatedState> Consensus<S> {
         self.inner.floor.lock().log_id = floor.log_id;
         self.bootstrap_group().await?;
         let config = Arc::new(self.create_raft_config().validate()?);
-        let network = RaftClientFactory(self.inner.transport.clone());
+        let network = RaftClientFactory {
+            transport: self.inner.transport.clone(),
+            is_suspended: self.inner.is_replication_suspended.clone(),
+        };
         let state_machine = self.inner.state_machine.clone();
         let raft = Raft::new(self.replica_id(), config, network, log_store, state_machine).await?;
         Ok(self.inner.raft.get_or_init(|| raft))
@@ -89,8 +90,6 @@ impl<S: ReplicatedState> Consensus<S> {
             max_in_snapshot_log_to_keep: snapshot_interval_entries / 5,
             broadcast_submitted_on_append: Some(true),
             enable_pre_vote: Some(true),
-            // Otherwise a leader without a majority renews the leases that prevent an election.
-            quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
             // The start-up floor requires these three settings.
             enable_elect: false,
             enable_leader_restore: Some(false),
@@ -117,8 +116,8 @@ impl<S: ReplicatedState> Consensus<S> {
             self.inner.log_store.mark_as_original().await
         };
         tokio::join!(enable_elections, self.join_group()).0?;
-        let read_state = || timeout(READINESS_READ_TIMEOUT, self.read_linearizable(|_| ()));
-        while !matches!(run_hedged(READINESS_READ_TIMEOUT / 4, read_state).await, Ok(Ok(()))) {
+        let read_state = || self.read_linearizable(|_| ());
+        while run_hedged(READINESS_READ_INTERVAL, read_state).await.is_err() {
             sleep(LEADERSHIP_REFRESH_INTERVAL).await;
         }
         tracing::info!(replica_id = %self.replica_id(), "the replica is ready");
@@ -140,24 +139,6 @@ impl<S: ReplicatedState> Consensus<S> {
             {
                 tracing::warn!(%error, "cannot finish the membership change yet");
             }
-        }
-    }
-
-    /// Announces the membership to each other member. Keeps the connections to it open, so that an
-    /// election does not wait behind the handshakes of the hosts that the failed leader served.
-    async fn maintain_connections(&self) -> Infallible {
-        loop {
-            let membership = self.get_stored_membership();
-            for (_, node) in membership.nodes().filter(|(id, _)| **id != self.replica_id()) {
-                for request in [
-                    Request::AnnounceMembership(membership.clone()),
-                    Request::OpenConnection(TrafficClass::Consensus),
-                    Request::OpenConnection(TrafficClass::Replication),
-                ] {
-                    self.inner.transport.send_notification(&node.addr, request);
-                }
-            }
-            sleep(ANNOUNCEMENT_INTERVAL).await;
         }
     }
 

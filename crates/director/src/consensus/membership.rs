@@ -22,6 +22,8 @@ use super::types::{
 
 /// Limit for one step of a membership change. The requester repeats a change that timed out.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Includes the name lookup and the handshake with a new replica.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) fn list_voter_addresses(membership: &Membership) -> BTreeSet<String> {
     let nodes = membership.voter_ids().filter_map(|id| membership.get_node(&id));
@@ -144,13 +146,15 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Makes the replica that runs at `address` a voter, instead of the one at `replaced_address`.
+    /// Returns whether `replaced_address` was still a member.
     pub(super) async fn add_replica(
         &self,
         address: &str,
         replaced_address: Option<&str>,
-    ) -> Result<(), ConsensusError> {
+    ) -> Result<bool, ConsensusError> {
+        let report = self.call_hedged(address, Request::InspectStorage, FIRST_CONTACT_TIMEOUT);
         let StorageReport { replica_id, address: advertised_address, .. } =
-            self.fetch_report(address).await?;
+            report.await.map_err(ConsensusError::from_rejection)?;
         if advertised_address != address {
             return Err(ConsensusError::Unavailable(format!(
                 "replica={address} advertises address={advertised_address}; add it under that address"
@@ -165,7 +169,9 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             replaced_ids.extend(find_replica_ids(&membership, replaced_address));
         }
-        self.promote_replica(replica_id, address, replaced_ids).await
+        self.promote_replica(replica_id, address, replaced_ids).await?;
+        Ok(replaced_address
+            .is_some_and(|address| check_member_address(&membership, address).is_ok()))
     }
 
     pub(super) async fn remove_replica(&self, address: &str) -> Result<(), ConsensusError> {

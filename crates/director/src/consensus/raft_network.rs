@@ -1,7 +1,7 @@
 //! openraft's network interface on top of [`Transport`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,19 +37,28 @@ const MAX_FAILED_PROBES: usize = 2;
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
-pub(super) struct RaftClientFactory(pub Arc<dyn Transport>);
+pub(super) struct RaftClientFactory {
+    pub transport: Arc<dyn Transport>,
+    pub is_suspended: Arc<AtomicBool>,
+}
 
 impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
     type Network = RaftClient;
 
     async fn new_client(&mut self, target: ReplicaId, node: &BasicNode) -> RaftClient {
-        RaftClient { transport: self.0.clone(), target, address: node.addr.clone() }
+        RaftClient {
+            transport: self.transport.clone(),
+            is_suspended: self.is_suspended.clone(),
+            target,
+            address: node.addr.clone(),
+        }
     }
 }
 
 #[derive(Clone)]
 pub(super) struct RaftClient {
     transport: Arc<dyn Transport>,
+    is_suspended: Arc<AtomicBool>,
     target: ReplicaId,
     address: String,
 }
@@ -63,6 +72,13 @@ impl RaftClient {
         let request = Request::Raft { target: self.target, request };
         let result = call_replica(&*self.transport, &self.address, request, timeout).await;
         result.map_err(|error| Unreachable::new(&error))
+    }
+
+    fn check_not_suspended(&self) -> Result<(), Unreachable<TypeConfig>> {
+        if self.is_suspended.load(Ordering::Relaxed) {
+            return Err(Unreachable::new(&std::io::Error::other("this leader has no majority")));
+        }
+        Ok(())
     }
 
     async fn probe_target(&self) -> Result<(), Unreachable<TypeConfig>> {
@@ -90,6 +106,7 @@ impl RaftClient {
         request: RaftRequest,
         queued_bytes: usize,
     ) -> RpcResult<AppendResult<TypeConfig>> {
+        self.check_not_suspended()?;
         let timeout = RPC_TIMEOUT + compute_transfer_time(queued_bytes);
         let result: Result<_, AppendRejection> = tokio::select! {
             biased;
@@ -207,6 +224,7 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         option: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
         let transfer = async {
+            self.check_not_suspended()?;
             // Otherwise each retry for a replica that is down would read the whole snapshot.
             self.probe_target().await?;
             let state = snapshot.await.map_err(convert_read_error)?;

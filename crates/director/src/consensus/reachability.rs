@@ -1,20 +1,22 @@
-//! Tests the connections from the followers to the leader, which carry requests and host reports.
+//! Keeps a connected majority working behind partial and one-sided network failures.
 //!
-//! Raft's heartbeats test only the connections that the leader opens, and no follower's disk.
+//! Raft's heartbeats test neither a follower's disk nor the connections that it opens to the
+//! leader, which carry requests and host reports.
 //! Durations are counted in probe intervals, so that a pause of this process counts as one.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use openraft::Instant;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::membership::is_majority;
 use super::replica::Consensus;
-use super::rpc::{Reply, Request, call_replica, encode_reply};
+use super::rpc::{Reply, Request, TrafficClass, call_replica, encode_reply};
 use super::types::{LogId, Metrics, ReplicaId, ReplicatedState};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,8 +27,42 @@ const MAX_SILENT_INTERVALS: u32 = 9;
 const MAX_LAG_INTERVALS: u32 = 25;
 /// A follower is connected if it has acknowledged a heartbeat that is at most this old.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(1);
+/// Intervals for which a leader without a majority keeps sending, and then sends nothing.
+const SENDING_INTERVALS: u32 = 5;
+const SUSPENDED_INTERVALS: u32 = 6;
 
 impl<S: ReplicatedState> Consensus<S> {
+    /// Announces the membership to each other member, and keeps the connections to it working, so
+    /// that an election does not wait behind the handshakes of the failed leader's hosts. These are
+    /// calls, because a connection is replaced only when a call on it times out.
+    pub(super) async fn maintain_connections(&self) -> Infallible {
+        let transport = &self.inner.transport;
+        let mut calls = FuturesUnordered::new();
+        loop {
+            let membership = self.get_stored_membership();
+            let is_replicating =
+                self.read_metrics(|metrics| metrics.replication.is_some()) == Some(true);
+            let mut requests = vec![
+                Request::AnnounceMembership(membership.clone()),
+                Request::OpenConnection(TrafficClass::Consensus),
+            ];
+            // A call would time out behind a large entry.
+            if !is_replicating {
+                requests.push(Request::OpenConnection(TrafficClass::Replication));
+            }
+            for (_, node) in membership.nodes().filter(|(id, _)| **id != self.replica_id()) {
+                for request in &requests {
+                    calls.push(timeout(
+                        PROBE_TIMEOUT,
+                        transport.send_request(&node.addr, request.clone()),
+                    ));
+                }
+            }
+            sleep(PROBE_INTERVAL).await;
+            while let Some(Some(_)) = calls.next().now_or_never() {}
+        }
+    }
+
     /// Replies with the last applied log ID.
     pub(super) fn handle_probe(&self, sender: ReplicaId) -> Reply {
         self.inner.silent_intervals.lock().remove(&sender);
@@ -77,6 +113,30 @@ impl<S: ReplicatedState> Consensus<S> {
             let is_unusable = silent_intervals > MAX_SILENT_INTERVALS
                 || (lag_intervals > MAX_LAG_INTERVALS && self.get_leadership().is_ready);
             *self.inner.unusable_leader.lock() = is_unusable.then_some(leader);
+        }
+    }
+
+    /// Suspends a leader without a majority from time to time, because its heartbeats would keep
+    /// a follower from voting for another. openraft's `quorum_loss_probe_interval` does so as soon
+    /// as the lease expires, which also happens to a healthy leader with distant followers.
+    pub(super) async fn monitor_majority(&self) -> Infallible {
+        let (mut previous_time, mut interval_count) = (None, 0);
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let get_acknowledgement_time = |metrics: &Metrics| {
+                let has_followers = metrics.replication.is_some()
+                    && metrics.membership_config.voter_ids().ne([metrics.id]);
+                has_followers
+                    .then(|| (metrics.current_term, metrics.last_quorum_acked.as_deref().copied()))
+            };
+            let time = self.read_metrics(get_acknowledgement_time).flatten();
+            let is_stalled = time.is_some() && time == previous_time;
+            (previous_time, interval_count) =
+                (time, if is_stalled { interval_count + 1 } else { 0 });
+            interval_count %= SENDING_INTERVALS + SUSPENDED_INTERVALS;
+            self.inner
+                .is_replication_suspended
+                .store(interval_count >= SENDING_INTERVALS, Ordering::Relaxed);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The state of one replica and its local accessors.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
@@ -69,6 +70,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub unusable_leader: Mutex<Option<ReplicaId>>,
     /// On the leader, the probe intervals since each connected follower's last probe.
     pub silent_intervals: Mutex<BTreeMap<ReplicaId, u32>>,
+    /// Set while a leader without a majority sends no appends and snapshots.
+    pub is_replication_suspended: Arc<AtomicBool>,
     pub leadership: watch::Sender<Leadership>,
     pub message_queue: mpsc::Sender<ReplicaMessage>,
     /// Held by the leader during a membership change, which takes several log entries.
@@ -98,6 +101,7 @@ impl<S: ReplicatedState> Consensus<S> {
             divergence: SetOnce::new(),
             unusable_leader: Mutex::default(),
             silent_intervals: Mutex::default(),
+            is_replication_suspended: Arc::default(),
             leadership: watch::Sender::default(),
             message_queue,
             membership_lock: tokio::sync::Mutex::default(),

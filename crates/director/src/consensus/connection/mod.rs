@@ -6,6 +6,7 @@
 mod handshake;
 mod inbound;
 mod outbound;
+mod resolver;
 
 use std::pin::pin;
 

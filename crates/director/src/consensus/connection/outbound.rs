@@ -1,6 +1,7 @@
 //! Opens connections to other replicas on demand and matches replies to requests.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use trackmesh_support::tls::{KeyPin, create_http_client_builder};
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
+use super::resolver::CachingResolver;
 use super::{
     QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, encode_frame,
     read_frame, split_stream, write_frames,
@@ -36,6 +38,7 @@ struct QueuedRequest {
 #[derive(Clone)]
 struct Connector {
     http_client: reqwest::Client,
+    resolver: Arc<CachingResolver>,
     key: GroupKey,
 }
 
@@ -49,9 +52,11 @@ pub(crate) struct ConnectionPool {
 impl ConnectionPool {
     /// The connections run on the current runtime, whichever thread sends a request.
     pub fn new(key: GroupKey, pin: KeyPin) -> anyhow::Result<Self> {
-        let http_client = create_http_client_builder(Some(pin)).build()?;
+        let resolver = Arc::new(CachingResolver::default());
+        let http_client =
+            create_http_client_builder(Some(pin)).dns_resolver(resolver.clone()).build()?;
         Ok(Self {
-            connector: Connector { http_client, key },
+            connector: Connector { http_client, resolver, key },
             runtime: Handle::current(),
             queues: Mutex::default(),
         })
@@ -130,6 +135,7 @@ impl Connector {
     async fn serve_queue(self, address: String, mut queue: mpsc::Receiver<QueuedRequest>) {
         let mut last_failure = None;
         while let Some(first) = queue.recv().await {
+            self.resolver.refresh_address(&address).await;
             let connection =
                 tokio::time::timeout(HANDSHAKE_TIMEOUT, self.open_connection(&address));
             match connection.await.context("the handshake timed out").flatten() {
@@ -183,6 +189,10 @@ async fn exchange_frames(
         }
     };
     let requests = stream::iter([first]).chain(stream::poll_fn(|context| queue.poll_recv(context)));
+    // A request whose caller timed out while the connection was being opened is obsolete.
+    let requests = requests.filter(|queued| {
+        std::future::ready(!queued.reply_sender.as_ref().is_some_and(oneshot::Sender::is_closed))
+    });
     let read_replies = async {
         loop {
             let ReplyFrame { request_id, reply } = read_frame(&mut reader).await?;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::Cluster;
 use super::disk::DiskFault;
@@ -96,6 +96,7 @@ fn a_large_entry_crosses_slow_links_without_an_election() {
     check_scenario(3, async |cluster| {
         let [leader, follower, _] = list_from_leader(cluster);
         cluster.network.state.lock().bytes_per_second = Some(125_000.0);
+        sleep(Duration::from_secs(1)).await;
         let replica = cluster.find_replica(leader).unwrap();
         let term = replica.get_leadership().term;
         // The first byte is the value 0, and decoding ignores the others.
@@ -126,5 +127,25 @@ fn lost_requests_delay_the_recovery_from_a_power_loss_by_less_than_their_timeout
         (0..3).for_each(|index| cluster.crash_replica(index));
         let elapsed = cluster.recover_group().await.unwrap();
         assert!(elapsed < Duration::from_secs(5), "elapsed={elapsed:?}");
+    });
+}
+
+#[test]
+fn reads_and_restarts_succeed_with_a_round_trip_of_300_ms() {
+    check_scenario(3, async |cluster| {
+        cluster.network.state.lock().latency = Some(Duration::from_millis(145));
+        sleep(Duration::from_secs(3)).await;
+        for index in (0..3).cycle().take(30) {
+            let replica = cluster.find_replica(index).unwrap();
+            let started_at = Instant::now();
+            assert_eq!(replica.read_linearizable(|_| ()).await, Ok(()), "index={index}");
+            // The leader waits for the heartbeat in flight, and then for its own.
+            let is_slow = started_at.elapsed() > Duration::from_millis(700);
+            assert!(!(is_slow && replica.get_leadership().is_leader), "index={index}");
+        }
+        let [_, follower, _] = list_from_leader(cluster);
+        cluster.crash_replica(follower);
+        let elapsed = cluster.recover_group().await.unwrap();
+        assert!(elapsed < Duration::from_secs(10), "elapsed={elapsed:?}");
     });
 }

@@ -111,6 +111,8 @@ async fn isolate_former_sole_voter(cluster: &mut Cluster) {
     assert_write_succeeds(cluster, 1, 3).await;
     cluster.isolate_replicas(&[0]);
     assert!(cluster.replace_disk(0, image));
+    // An announcement that is still in flight would reveal the rollback.
+    sleep(Duration::from_secs(1)).await;
     cluster.start_replica(0);
     sleep(Duration::from_secs(10)).await;
 }
@@ -181,7 +183,7 @@ fn no_membership_change_leaves_the_voters_without_a_working_majority() {
             let (replica, addresses) =
                 (cluster.find_replica(leader).unwrap(), cluster.list_addresses());
             for result in [
-                replica.add_replica(&addresses[leader], Some(&addresses[follower])).await,
+                replica.add_replica(&addresses[leader], Some(&addresses[follower])).await.map(drop),
                 replica.remove_replica(&addresses[follower]).await,
             ] {
                 assert!(
@@ -202,5 +204,18 @@ fn a_replica_that_advertises_the_address_of_another_is_not_admitted() {
             (cluster.find_replica(leader).unwrap(), &cluster.machines[follower].address);
         replica.admit_returning_replica(ReplicaId(1), address).await.unwrap_err();
         assert_eq!(replica.get_status().members.len(), 3);
+    });
+}
+
+#[test]
+fn a_group_that_has_not_formed_refuses_to_trust_a_disk() {
+    check_scenario(3, async |cluster| {
+        (0..3).for_each(|index| cluster.crash_replica(index));
+        sleep(Duration::from_secs(1)).await;
+        assert!(cluster.replace_disk(0, cluster.create_initial_image()));
+        cluster.start_replica(0);
+        sleep(Duration::from_secs(1)).await;
+        let error = cluster.find_replica(0).unwrap().trust_disk().unwrap_err();
+        assert!(error.to_string().contains("forms only once all"), "{error}");
     });
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -36,6 +36,8 @@ pub struct NetworkState {
     pub request_filter: Option<RequestFilter>,
     /// The rate of each connection, which carries its requests in order.
     pub bytes_per_second: Option<f64>,
+    /// Added to the delay of every message.
+    pub latency: Option<Duration>,
     /// Held while the connection from a source to a destination carries a request.
     connection_locks: HashMap<(String, String, TrafficClass), Arc<tokio::sync::Mutex<()>>>,
 }
@@ -89,6 +91,8 @@ impl Network {
             self.state.lock().buffers_blocked_messages.then_some(())?;
             self.rng.sleep_up_to(200).await;
         }
+        let latency = self.state.lock().latency;
+        OptionFuture::from(latency.map(tokio::time::sleep)).await;
         self.rng.sleep_up_to(if self.rng.sample_outlier(0.005) { 1500 } else { 10 }).await;
         (!self.rng.sample_outlier(0.002)).then_some(())
     }

@@ -262,7 +262,7 @@ pub async fn repeat_until_accepted(transport: SimulatedTransport, request: Leade
         let addresses: Vec<_> = transport.network.state.lock().processes.keys().cloned().collect();
         for address in addresses {
             let request = Request::Leader(request.clone());
-            if call_replica::<()>(&transport, &address, request, Duration::from_secs(2))
+            if call_replica::<bool>(&transport, &address, request, Duration::from_secs(2))
                 .await
                 .is_ok()
             {

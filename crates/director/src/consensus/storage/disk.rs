@@ -103,7 +103,17 @@ impl Disk {
             // By default, redb verifies its checksums only after a crash.
             let mut builder = Database::builder();
             builder.set_check_integrity_on_open(true).set_cache_size(CACHE_BYTES);
-            platform.open_database(&builder, &path).with_context(|| {
+            let open_file = || {
+                // redb cannot open a file whose creation was interrupted.
+                if !path.exists() {
+                    let temporary_path = path.with_extension("incomplete");
+                    std::fs::remove_file(&temporary_path).ok();
+                    drop(platform.open_database(&builder, &temporary_path)?);
+                    std::fs::rename(temporary_path, &path)?;
+                }
+                platform.open_database(&builder, &path)
+            };
+            open_file().with_context(|| {
                 format!("cannot open {file_name} in data_directory={data_directory:?}")
             })
         };

@@ -112,5 +112,9 @@ pub(super) fn commit_writes(database: &Database, writes: &[LogWrite]) -> anyhow:
         entries.retain_in(..=last_deleted_index, |_, _| false)?;
     }
     drop((records, entries));
+    // The start-up floor restores a lost vote, so an election saves the second sync.
+    if let [LogWrite::SaveVote(_)] = writes {
+        return Ok(transaction.commit()?);
+    }
     commit_irreversibly(database, transaction)
 }

@@ -225,3 +225,22 @@ async fn a_flipped_bit_after_a_crash_never_drops_the_last_commit() {
         }
     }
 }
+
+#[test]
+fn an_interrupted_first_start_can_be_repeated() {
+    /// Fails as redb does on a full disk: after it has sized the file, and before its header.
+    struct FullDisk;
+    impl crate::platform::Platform for FullDisk {
+        fn read_unix_time_us(&self) -> i64 {
+            0
+        }
+
+        fn open_database(&self, _: &redb::Builder, path: &Path) -> anyhow::Result<redb::Database> {
+            std::fs::write(path, [0; 4096])?;
+            anyhow::bail!("the disk is full")
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    assert!(Disk::open_on_platform(directory.path(), &FullDisk).is_err());
+    Disk::open_directory(directory.path()).unwrap();
+}
