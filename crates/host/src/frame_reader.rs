@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use tokio::sync::broadcast::{self, error::RecvError};
 use trackmesh_host_core::{DeliveredFrame, ReadableFrame, ReaderCursor};
+use trackmesh_protocol::name::fold_name;
 
 use crate::driver::Call;
 use crate::handle::{HostError, HostHandle};
@@ -24,7 +25,7 @@ pub struct FrameReader {
     host: HostHandle,
     origin: FrameOrigin,
     frames: broadcast::Receiver<Arc<DeliveredFrame>>,
-    track_filter: BTreeSet<String>,
+    track_filter: TrackFilter,
     cursor: ReaderCursor,
 }
 
@@ -51,7 +52,7 @@ impl FrameReader {
             host: host.clone(),
             origin,
             frames,
-            track_filter,
+            track_filter: TrackFilter::new(&track_filter),
             cursor: ReaderCursor::default(),
         })
     }
@@ -60,7 +61,7 @@ impl FrameReader {
     pub async fn read_frame(&mut self) -> Option<DeliveredFrame> {
         loop {
             let dropped_count = match self.frames.recv().await {
-                Ok(frame) if !self.matches_filter(&frame.metadata.track) => continue,
+                Ok(frame) if !self.track_filter.contains(&frame.metadata.track) => continue,
                 Ok(frame) => match self
                     .cursor
                     .accept_frame(self.host.clock.now(), Arc::unwrap_or_clone(frame))
@@ -83,20 +84,37 @@ impl FrameReader {
     /// Asks the publisher of `track`, named `HOST/TRACK`, for a keyframe.
     pub fn request_keyframe(&self, track: Arc<str>) {
         let origin = self.origin;
-        let call: Call = Box::new(move |state, now| match (origin, track.split_once('/')) {
-            (FrameOrigin::Published, Some((_, name))) => {
-                if !state.core.request_stage_keyframe(name) {
-                    state.publishers.request_keyframe(name.to_owned(), None)
+        let call: Call = Box::new(move |state, now| {
+            let Some(manifest) = &state.manifest else { return };
+            let track = manifest.spell_track(&track);
+            match (origin, track.split_once('/')) {
+                (FrameOrigin::Published, Some((_, name))) => {
+                    if !state.core.request_stage_keyframe(name) {
+                        state.publishers.request_keyframe(name.to_owned(), None)
+                    }
                 }
+                _ => state.core.request_keyframe(now, &track),
             }
-            _ => state.core.request_keyframe(now, &track),
         });
         if self.host.calls.try_send(call).is_err() {
             tracing::debug!("keyframe request dropped, because the call queue is full");
         }
     }
+}
 
-    fn matches_filter(&self, track: &str) -> bool {
-        self.track_filter.is_empty() || self.track_filter.contains(track)
+/// Selects tracks by any equivalent spelling of `HOST/TRACK`, or all tracks if it has no name.
+pub(crate) struct TrackFilter(BTreeSet<Vec<String>>);
+
+impl TrackFilter {
+    pub fn new(tracks: &BTreeSet<String>) -> Self {
+        Self(tracks.iter().map(|track| fold_track_name(track)).collect())
     }
+
+    pub fn contains(&self, track: &str) -> bool {
+        self.0.is_empty() || self.0.contains(&fold_track_name(track))
+    }
+}
+
+fn fold_track_name(track: &str) -> Vec<String> {
+    track.split('/').map(fold_name).collect()
 }

@@ -11,18 +11,55 @@ use trackmesh_host_core::{FrameAnnotations, PublishError, PublishReceipt};
 use trackmesh_media::ingest::TrackTarget;
 use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::name::{find_spelling, fold_name};
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::backlog::SocketBacklog;
+use crate::driver::HostState;
 use crate::handle::{HostError, HostHandle};
 
 /// Exceeds the frame interval of a screen capture that shows a still picture.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct StreamName {
     track: String,
     rendition: Option<String>,
+}
+
+impl StreamName {
+    /// Returns the form that all equivalent spellings share.
+    fn fold_names(&self) -> Self {
+        Self { track: fold_name(&self.track), rendition: self.rendition.as_deref().map(fold_name) }
+    }
+}
+
+/// Translates a source's spelling of its stream to that of the manifest.
+struct StreamSpelling {
+    requested: StreamName,
+    stored: StreamName,
+    manifest_version: Option<u64>,
+}
+
+impl StreamSpelling {
+    fn resolve_names(&mut self, state: &HostState, now: MonotonicTime) -> &StreamName {
+        if let Some(manifest) = &state.manifest
+            && self.manifest_version != Some(manifest.version)
+            && let Some(host) =
+                state.core.get_status(now).name.and_then(|it| manifest.find_host(&it))
+        {
+            let tracks = manifest.tracks.values().filter(|track| track.publisher == host);
+            let name =
+                find_spelling(&self.requested.track, tracks.clone().map(|it| it.local_name()));
+            let renditions =
+                tracks.filter(|it| it.local_name() == name).flat_map(|it| &it.renditions);
+            let rendition = (self.requested.rendition.as_ref())
+                .map(|name| find_spelling(name, renditions.map(|it| &*it.name)).to_owned());
+            self.stored = StreamName { track: name.to_owned(), rendition };
+            self.manifest_version = Some(manifest.version);
+        }
+        &self.stored
+    }
 }
 
 struct Registration {
@@ -36,6 +73,7 @@ struct Registration {
 /// Holds the current [`Publisher`] of each stream.
 #[derive(Default)]
 pub struct PublisherRegistry {
+    /// By folded name.
     registrations: HashMap<Arc<StreamName>, Registration>,
 }
 
@@ -77,7 +115,7 @@ impl PublisherRegistry {
         now: MonotonicTime,
         target: TrackTarget,
     ) -> Option<&Registration> {
-        let stream = StreamName { track: target.track, rendition: target.rendition };
+        let stream = StreamName { track: target.track, rendition: target.rendition }.fold_names();
         (self.registrations.get(&stream))
             .filter(|registration| !registration.keyframe_requests.is_closed())
             .filter(|registration| now - registration.last_frame_at < RESERVATION_TIMEOUT)
@@ -96,7 +134,9 @@ impl PublisherRegistry {
     }
 
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
-        if let Some(registration) = self.registrations.get(&StreamName { track, rendition }) {
+        if let Some(registration) =
+            self.registrations.get(&StreamName { track, rendition }.fold_names())
+        {
             registration.keyframe_requests.send_replace(());
         }
     }
@@ -105,6 +145,7 @@ impl PublisherRegistry {
 pub struct Publisher {
     host: HostHandle,
     stream: Arc<StreamName>,
+    spelling: Arc<Mutex<StreamSpelling>>,
     keyframe_requests: watch::Receiver<()>,
     /// Those of the next frame.
     annotations: Mutex<FrameAnnotations>,
@@ -121,13 +162,17 @@ impl Publisher {
         track: String,
         rendition: Option<String>,
     ) -> Result<Self, HostError> {
-        let stream = Arc::new(StreamName { track, rendition });
+        let requested = StreamName { track, rendition };
+        let stream = Arc::new(requested.fold_names());
+        let spelling =
+            StreamSpelling { stored: requested.clone(), requested, manifest_version: None };
         let key = stream.clone();
         let keyframe_requests =
             host.call(|state, now| state.publishers.register_publisher(now, key)).await?;
         Ok(Self {
             host: host.clone(),
             stream,
+            spelling: Arc::new(Mutex::new(spelling)),
             keyframe_requests,
             annotations: Mutex::new(FrameAnnotations {
                 starts_connection: true,
@@ -188,12 +233,13 @@ impl Publisher {
             return Err(self.get_close_reason());
         }
         let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
-        let backlog = self.backlog.clone();
+        let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());
         let result = self.host.call(move |state, now| {
             state.publishers.record_frame(now, &stream);
             annotations.max_wait =
                 backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
-            let StreamName { track, rendition } = &*stream;
+            let mut spelling = spelling.lock();
+            let StreamName { track, rendition } = spelling.resolve_names(state, now);
             state.core.set_local_readers(state.published_frames.has_receivers());
             state.core.publish_annotated_frame(
                 now,
@@ -232,7 +278,7 @@ impl Publisher {
         if self.host.calls.is_closed() {
             HostError::Stopped
         } else {
-            HostError::PublisherReplaced { track: self.stream.track.clone() }
+            HostError::PublisherReplaced { track: self.spelling.lock().stored.track.clone() }
         }
     }
 }

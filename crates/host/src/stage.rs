@@ -22,8 +22,6 @@ use crate::driver::Call;
 
 /// A process that takes longer for one job is killed.
 const JOB_TIMEOUT: Duration = Duration::from_secs(2);
-/// A process without a job for this long is ended. It exceeds the frame interval of any encoder.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct StageSupervisor {
     executable: Option<PathBuf>,
@@ -73,15 +71,8 @@ async fn serve_jobs(
 ) {
     let mut process = None;
     let mut throttle = WarningThrottle::default();
-    loop {
-        let job = match timeout(IDLE_TIMEOUT, jobs.recv()).await {
-            Ok(Some(job)) => job,
-            Ok(None) => return,
-            Err(_elapsed) => {
-                process = None;
-                continue;
-            }
-        };
+    // An idle process stays, because a still picture can be the reference of a much later frame.
+    while let Some(job) = jobs.recv().await {
         let result = run_job(executable.as_deref(), &mut process, &job)
             .await
             .unwrap_or_else(|error| Err(format!("{error:#}")));
@@ -106,6 +97,7 @@ async fn run_job(
     process: &mut Option<Child>,
     job: &StageJob,
 ) -> anyhow::Result<StageResult> {
+    process.take_if(|child| !matches!(child.try_wait(), Ok(None)));
     let mut child = match process.take() {
         Some(child) => child,
         None => {
@@ -147,4 +139,75 @@ async fn exchange_messages(child: &mut Child, job: &StageJob) -> anyhow::Result<
     let mut reply = vec![0; length];
     output.read_exact(&mut reply).await?;
     Ok(decode(&reply)?)
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use trackmesh_protocol::ids::TrackId;
+
+    use super::*;
+
+    const INPUT: StreamId = StreamId { track: TrackId(0), rendition: 0 };
+
+    /// Creates a stage that logs its start, answers 200 jobs, and then runs `command`.
+    async fn create_stage(directory: &Path, command: &str) -> PathBuf {
+        let reply = encode_wire(&StageResult::Ok(Vec::new()));
+        let replies = [&(reply.len() as u32).to_be_bytes(), &reply[..]].concat().repeat(200);
+        std::fs::write(directory.join("replies"), replies).unwrap();
+        let script = format!("#!/bin/sh\ncd {directory:?}\necho >>starts\ncat replies\n{command}");
+        std::fs::write(directory.join("script"), script).unwrap();
+        // A file that this process has written may still be open in a concurrent fork.
+        let mut install = Command::new("install");
+        install.args(["script", "stage"]).current_dir(directory);
+        assert!(install.status().await.unwrap().success());
+        directory.join("stage")
+    }
+
+    fn build_job(is_idr: bool) -> Box<StageJob> {
+        Box::new(StageJob { is_idr, ..StageJob::default() })
+    }
+
+    #[tokio::test]
+    async fn a_process_keeps_its_reference_pictures_through_an_idle_hour() {
+        let directory = tempfile::tempdir().unwrap();
+        let executable = create_stage(directory.path(), "exec cat >/dev/null").await;
+        let (calls, mut results) = mpsc::channel(1);
+        let mut supervisor = StageSupervisor::new(Some(executable), calls);
+        for _ in 0..2 {
+            supervisor.submit_job(INPUT, build_job(true));
+            assert!(results.recv().await.is_some());
+            tokio::time::pause();
+            tokio::time::sleep(Duration::from_secs(3600)).await;
+            tokio::time::resume();
+        }
+        assert_eq!(std::fs::read(directory.path().join("starts")).unwrap(), b"\n");
+    }
+
+    #[tokio::test]
+    async fn an_idr_picture_replaces_a_process_that_ended_between_jobs() {
+        let directory = tempfile::tempdir().unwrap();
+        let executable = create_stage(directory.path(), "exec cat >/dev/null").await;
+        let mut child = start_process(&executable).unwrap();
+        let input = child.stdin.take();
+        child.kill().await.unwrap();
+        child.stdin = input;
+        run_job(Some(&executable), &mut Some(child), &build_job(true)).await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn only_an_idr_picture_follows_a_dropped_job() {
+        let (calls, mut results) = mpsc::channel(1);
+        let mut supervisor = StageSupervisor::new(None, calls);
+        (0..=MAX_STAGE_JOBS).for_each(|_| supervisor.submit_job(INPUT, build_job(false)));
+        for _ in 0..MAX_STAGE_JOBS {
+            assert!(results.recv().await.is_some());
+        }
+        for (is_idr, expected_length) in [(false, 0), (true, 1), (false, 2)] {
+            supervisor.submit_job(INPUT, build_job(is_idr));
+            assert_eq!(
+                MAX_STAGE_JOBS - supervisor.workers[&INPUT].jobs.capacity(),
+                expected_length
+            );
+        }
+    }
 }

@@ -70,6 +70,11 @@ impl Decoder {
                 && sps.frame_mbs_flags == FrameMbsFlags::Frames,
             "the H.264 stream with profile_idc={profile_idc} is not progressive 8-bit 4:2:0"
         );
+        // OpenH264 ignores this flag, and would return wrong pixels.
+        ensure!(
+            !sps.chroma_info.qpprime_y_zero_transform_bypass_flag,
+            "the H.264 stream with profile_idc={profile_idc} is lossless, which is not supported"
+        );
         let vui = sps.vui_parameters.take();
         let restrictions = vui.as_ref().and_then(|vui| vui.bitstream_restrictions.as_ref());
         self.declared_reorder_depth =

@@ -224,3 +224,10 @@ fn a_flush_releases_the_pictures_that_wait_for_b_frames() {
         assert_eq!(transcoder.process_job(flush).unwrap()[0].timestamp, timestamp);
     }
 }
+
+#[test]
+fn a_lossless_stream_is_refused_instead_of_garbled() {
+    let job = build_jobs("-qp 0", &[OUTPUT]).remove(0);
+    let error = Transcoder::default().process_job(job).unwrap_err().to_string();
+    assert!(error.contains("lossless"), "error={error}");
+}

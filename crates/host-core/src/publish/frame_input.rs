@@ -24,6 +24,10 @@ use crate::links::FRAME_LIFETIME;
 const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 /// How far B-frames may put a frame's presentation ahead of its submission.
 const MAX_REORDER_TIME: Duration = Duration::from_secs(2);
+/// Exceeds the lead that ingest gives its timestamps. A greater one is an encoder's error.
+const MAX_INHERITED_LEAD: Duration = Duration::from_secs(3);
+/// Keeps timestamps distinct on the 90 kHz clock of MPEG-TS.
+const MIN_TIMESTAMP_STEP_US: u64 = 100;
 
 impl PublishedTrack {
     /// Publishes `submitted`, a frame of the encoder that feeds the stream `input`.
@@ -33,7 +37,10 @@ impl PublishedTrack {
         input: usize,
         submitted: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
-        let timestamp = submitted.metadata.timestamp_us.unwrap_or(submitted.session_time);
+        let timestamp = submitted
+            .metadata
+            .timestamp_us
+            .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
         let now = context.links.now;
         let (sequence, kind) = self.record_input(now, input, submitted, timestamp);
         let captured_at = validate_frame(submitted, timestamp, &self.edits)
@@ -70,6 +77,19 @@ impl PublishedTrack {
         context.links.events.counters.published_frames += 1;
         let incarnation = context.incarnation;
         Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
+    }
+
+    /// Returns `session_time`, unless the stream's previous encoder was slightly ahead of it.
+    fn choose_default_timestamp(
+        &self,
+        input: usize,
+        session_time: SessionTimestamp,
+    ) -> SessionTimestamp {
+        let newest = self.streams[input].gate.newest_timestamp.filter(|newest| {
+            *newest > session_time
+                && Duration::from_micros(newest.0 - session_time.0) <= MAX_INHERITED_LEAD
+        });
+        newest.map_or(session_time, |newest| SessionTimestamp(newest.0 + MIN_TIMESTAMP_STEP_US))
     }
 
     /// Numbers and classifies a frame, also one that is then refused, so that readers see the gap.
@@ -265,6 +285,8 @@ impl PublishedTrack {
                 stream.queue.push_frame(now, sequence, queued);
             }
         }
+        lacks_stage |= self.list_outputs(now, input).len() > 1
+            && self.streams[input].stage.is_restart_due(now);
         let awaits_idr = job.is_none() && lacks_stage || !is_unedited && frame.edits.is_empty();
         if awaits_idr {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));

@@ -77,11 +77,14 @@ pub(super) struct SourceGate {
     codec: Option<VideoCodec>,
     /// The same for the previous connection, until the current one sends a keyframe.
     previous_codec: Option<VideoCodec>,
+    /// Whether the connection has flagged a keyframe. Until then, each signature counts as one.
+    flags_keyframes: bool,
 }
 
 impl SourceGate {
     /// Prepares for a connection whose format may be another.
     pub fn start_connection(&mut self) {
+        self.flags_keyframes = false;
         self.previous_codec = self.codec.take().or(self.previous_codec);
         if self.format == StreamFormat::Opaque {
             self.format = StreamFormat::Unknown;
@@ -99,6 +102,7 @@ impl SourceGate {
     ) -> PayloadKind {
         let detected_codec = VideoCodec::detect(payload);
         self.codec = detected_codec.or(source_codec).or(self.codec);
+        self.flags_keyframes |= keyframe;
         self.previous_codec.take_if(|_| keyframe);
         let codec = self.codec.or(self.previous_codec);
         let is_h264 = match (codec, self.format) {
@@ -114,7 +118,9 @@ impl SourceGate {
                 self.format = StreamFormat::Opaque;
             }
             return if codec.is_some() || has_long_start_code(payload) {
-                PayloadKind::Undecodable { keyframe: keyframe || detected_codec.is_some() }
+                PayloadKind::Undecodable {
+                    keyframe: keyframe || detected_codec.is_some() && !self.flags_keyframes,
+                }
             } else {
                 PayloadKind::Opaque
             };

@@ -13,6 +13,8 @@ const MAX_ENCODING_BACKLOG: Duration = Duration::from_millis(200);
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time from a start that failed to the next one.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// The wait for a requested restart doubles with each failure, up to this many times.
+const MAX_RESTART_DOUBLINGS: u32 = 6;
 /// A second overload within this time halves the outputs' size. This long without one doubles it.
 const OVERLOAD_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SIZE_DIVISOR: u32 = 4;
@@ -47,6 +49,8 @@ pub(super) struct StageSession {
     failure: Option<String>,
     /// Whether the latest IDR picture failed, so that waiting for the next one may not help.
     is_broken: bool,
+    /// The IDR pictures that have failed in a row.
+    failed_start_count: u32,
     /// The timestamp of the latest flush, until the next job.
     flushed_through: Option<SessionTimestamp>,
     started_at: Option<MonotonicTime>,
@@ -120,6 +124,12 @@ impl StageSession {
         }
     }
 
+    /// Returns whether a failed stage should get a keyframe, which some encoders send only on request.
+    pub fn is_restart_due(&self, now: MonotonicTime) -> bool {
+        let interval = RESTART_INTERVAL * (1 << self.failed_start_count.min(MAX_RESTART_DOUBLINGS));
+        self.is_broken && self.started_at.is_some_and(|started_at| now - started_at >= interval)
+    }
+
     /// Returns whether the planner may rely on the stage's renditions.
     pub fn is_available(&self, now: MonotonicTime) -> bool {
         !self.is_broken && self.unavailable_until < Some(now)
@@ -146,6 +156,8 @@ impl StageSession {
         };
         if self.jobs.drain(..=index).next_back().is_some_and(|job| job.is_idr) {
             (self.is_broken, self.failure) = (error.is_some(), None);
+            self.failed_start_count =
+                if self.is_broken { self.failed_start_count.saturating_add(1) } else { 0 };
         }
         if let Some(error) = error {
             self.failure.get_or_insert_with(|| error.clone());

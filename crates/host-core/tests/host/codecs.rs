@@ -16,7 +16,8 @@ use crate::subscriptions::change_manifest;
 const REGION: Region = Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 };
 const CLEAR: EditOperation = EditOperation::Clear { edit_id: EditId(1) };
 /// The first bytes of a keyframe and of a dependent frame.
-const VIDEO_FORMATS: [(&str, &[u8], &[u8]); 10] = [
+const VIDEO_FORMATS: [(&str, &[u8], &[u8]); 11] = [
+    ("MP4", b"\0\0\0\x10moof\x01", b"\0\0\0\x10moof\x02"),
     ("H.265", b"\0\0\0\x01\x40\x01\x0c\0\0\0\x01\x42\x01\x01", b"\0\0\0\x01\x02\x01\xd0"),
     (
         "H.265 with delimiters",

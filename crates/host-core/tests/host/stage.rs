@@ -447,3 +447,34 @@ fn no_frame_of_an_edited_group_passes_after_a_loss_or_a_change_of_encoder() {
         assert!(pictures.starts_with("Sss___Sss"), "pictures={pictures}");
     }
 }
+
+#[test]
+fn a_stage_that_failed_at_a_keyframe_asks_the_encoder_for_another() {
+    let mut show = Show::start(false);
+    show.is_format_supported = false;
+    show.publish_until(1);
+    let low = StreamId { track: show.network.get_track_id(), rendition: 1 };
+    let removed = vec![low, StreamId { rendition: 0, ..low }];
+    show.network.send_update(0, SessionUpdate::RoutesChanged { routes: Vec::new(), removed });
+    for _ in 0..60 {
+        show.network.publish_frame(None, false, &[0, 0, 1, 0x41]).unwrap();
+        show.network.advance_time(INTERVAL_MS);
+    }
+    let events = &show.network.hosts[0].events;
+    assert!(events.iter().any(|event| matches!(event, HostEvent::KeyframeRequested { .. })));
+}
+
+#[test]
+fn default_timestamps_follow_those_of_an_encoder_that_was_ahead() {
+    let mut network = Network::new(1);
+    let timestamp = SessionTimestamp(network.get_timestamp().0 + 220_000);
+    let metadata = PublishMetadata { keyframe: true, timestamp_us: Some(timestamp) };
+    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[1]).unwrap();
+    let mut timestamps = vec![timestamp];
+    for index in 0..10 {
+        network.advance_time(INTERVAL_MS);
+        timestamps.push(network.publish_frame(None, index == 0, &[1]).unwrap().timestamp);
+    }
+    assert!(timestamps.is_sorted_by(|earlier, later| earlier < later), "{timestamps:?}");
+    assert_eq!(timestamps.last(), Some(&network.get_timestamp()));
+}

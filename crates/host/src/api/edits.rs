@@ -11,6 +11,7 @@ use trackmesh_protocol::frame::TrackEdits;
 
 use super::access::QueryPairs;
 use super::frames::{limit_incoming_messages, parse_track_filter};
+use crate::frame_reader::TrackFilter;
 use crate::handle::{EditsInForce, HostHandle};
 
 /// WebSocket: receives the edits in force on a published or subscribed track whenever they change,
@@ -29,7 +30,7 @@ pub async fn watch_edits(
     QueryPairs(parameters): QueryPairs,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
-    let track_filter = parse_track_filter(parameters)?;
+    let track_filter = TrackFilter::new(&parse_track_filter(parameters)?);
     Ok(limit_incoming_messages(upgrade).on_upgrade(async move |socket| {
         if let Err(error) = send_updates(socket, &host, &track_filter).await {
             tracing::debug!(%error, "edit reader disconnected");
@@ -40,7 +41,7 @@ pub async fn watch_edits(
 async fn send_updates(
     mut socket: WebSocket,
     host: &HostHandle,
-    track_filter: &BTreeSet<String>,
+    track_filter: &TrackFilter,
 ) -> anyhow::Result<()> {
     let mut receiver = host.watch_edits();
     receiver.mark_changed();
@@ -54,7 +55,7 @@ async fn send_updates(
             },
         }
         let mut current = receiver.borrow_and_update().clone();
-        current.retain(|track, _| track_filter.is_empty() || track_filter.contains(&**track));
+        current.retain(|track, _| track_filter.contains(track));
         let tracks = BTreeSet::from_iter(sent.keys().chain(current.keys()).cloned());
         for track in tracks {
             if sent.get(&track) != current.get(&track) {

@@ -158,7 +158,8 @@ async fn receive_frames(
 
 /// Consecutive frames that fail for one cause get one reply.
 fn has_same_cause(previous: &Problem, problem: &Problem) -> bool {
-    previous == problem || (previous.code == problem.code && problem.code == INVALID_TIMESTAMP_CODE)
+    let has_varying_detail = [INVALID_TIMESTAMP_CODE, "frame_too_large"].contains(&&*problem.code);
+    previous == problem || previous.code == problem.code && has_varying_detail
 }
 
 async fn publish_message(publisher: &mut Publisher, message: &Bytes) -> Result<(), Problem> {

@@ -321,3 +321,14 @@ async fn mpegts_output_continues_after_the_last_frame() {
         assert!(run_with_timeout(output.chunk()).await.unwrap().is_some());
     }
 }
+
+#[tokio::test]
+async fn publishers_and_readers_may_use_an_equivalent_spelling() {
+    let session = TestSession::start(|_| {}).await;
+    // The `c` and the `m` are full-width letters.
+    let mut reader = session.bob.open_socket("/v1/frames?track=alice/%EF%BD%83amera").await;
+    let socket = session.alice.open_socket("/v1/publish/ca%EF%BD%8Dera?feedback=true").await;
+    let mut replies = start_encoder(socket, false);
+    assert_eq!(&*read_frame(&mut reader).await.track, "alice/camera");
+    assert!(matches!(read_reply(&mut replies).await, PublisherMessage::KeyframeRequest));
+}
