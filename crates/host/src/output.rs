@@ -8,6 +8,7 @@ use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::name::find_spelling;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::frame_reader::{FrameOrigin, FrameReader};
@@ -35,7 +36,7 @@ impl SourceOutput {
         selection: &[String],
     ) -> Result<Self, Problem> {
         let (host_id, manifest) = host.get_membership().await?;
-        let source_id = manifest.find_host(source).ok_or_else(|| {
+        let source_id = manifest.find_host(&manifest.spell_host(source)).ok_or_else(|| {
             Problem::new(404, "unknown_host", format!("host={source:?} is not in the manifest"))
         })?;
         let is_local = source_id == host_id;
@@ -43,7 +44,10 @@ impl SourceOutput {
         let tracks: Vec<&Track> = if selection.is_empty() {
             published.filter(|track| is_received_by(track, host_id)).collect()
         } else {
-            select_tracks(published.collect(), selection)?
+            let names = published.clone().map(Track::local_name);
+            let spellings =
+                selection.iter().map(|name| find_spelling(name, names.clone()).to_owned());
+            select_tracks(published.collect(), &Vec::from_iter(spellings))?
         };
         if tracks.is_empty() {
             let detail = format!("this host receives no track of host={source:?}");

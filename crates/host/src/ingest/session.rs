@@ -287,6 +287,7 @@ impl IngestSession {
             return Ok(Ok(()));
         }
         if self.detect_backlog(&frame) {
+            self.record_loss(stream_index);
             self.pipeline.discard_frame(&frame);
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
             return Ok(Ok(()));
@@ -338,7 +339,10 @@ impl IngestSession {
         stream_index: usize,
         error: HostError,
     ) -> Result<(), HostError> {
-        self.record_loss(stream_index);
+        // `Publisher` accounts for a refused frame, which the media stage may still have decoded.
+        if !matches!(error, HostError::Publish(_)) {
+            self.record_loss(stream_index);
+        }
         self.record.update_stream(stream_index, |stream| {
             stream.withheld_frames += 1;
             stream.record_warning(&error);
