@@ -52,10 +52,10 @@ fn build_templates(sender: u32) -> Vec<HostMessage> {
             query_revision: 1,
             verdict: Verdict::Pending,
         }]),
-        HostReport::FencesApplied(FenceConfirmation { revision: 1, delivered_through: None }),
+        HostReport::FencesApplied(FenceConfirmation { revision: 1, delivered_through: None, ..Default::default() }),
         HostReport::EditsDecided(vec![(EditId(1), verdict)]),
         HostReport::AddressesChanged(vec![([127, 0, 0, 1], 1000).into()]),
-        HostReport::Left,
+        HostReport::Left(Default::default()),
     ];
     let intent = HelloIntent::Resume(Checkpoint {
         incarnation: Incarnation(1),

@@ -162,6 +162,16 @@ impl DirectorClient {
         self.get_json(&["sessions", session, "edits", &id.to_string()]).await
     }
 
+    /// States that no replaced or removed process of `host` runs.
+    pub async fn confirm_stopped(&self, session: &str, host: &str) -> Result<()> {
+        let (path, body) = (
+            ["sessions", session, "stop-confirmations"],
+            StopConfirmation { host: host.to_owned() },
+        );
+        self.send_request(Method::POST, &path, |request| request.json(&body), async |_| Ok(()))
+            .await
+    }
+
     pub async fn get_plan(&self, session: &str) -> Result<PlanView> {
         self.get_json(&["sessions", session, "plan"]).await
     }

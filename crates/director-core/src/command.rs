@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::change::ChangeError;
 use trackmesh_protocol::control::{
-    Checkpoint, FenceConfirmation, InstanceId, Rejection, RetainedState,
+    Checkpoint, FenceConfirmation, FinalTimestamps, InstanceId, Rejection, RetainedState,
 };
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
@@ -67,6 +67,11 @@ pub enum Action {
     },
     /// Also disconnects the host from its peers.
     RevokeInvitation {
+        session: String,
+        host: String,
+    },
+    /// The crew states that no replaced or removed process of `host` runs.
+    ConfirmStopped {
         session: String,
         host: String,
     },
@@ -139,6 +144,9 @@ pub enum Action {
         session: SessionId,
         edit: EditId,
         verdict: Verdict,
+        /// The hosts whose incarnation has delivered no frame that contradicts `verdict`, and will not.
+        #[serde(default)]
+        witnesses: Vec<(HostId, Incarnation)>,
     },
 }
 
@@ -207,6 +215,8 @@ pub enum MemberChange {
     FencesApplied(FenceConfirmation),
     /// A replaced process with this incarnation has reached a replica, which rejects it.
     PredecessorFenced(Incarnation),
+    /// The process exits. Unlike the other changes, it also applies to an incarnation that has ended.
+    Left(FinalTimestamps),
     /// Ends the incarnation under which the host publishes, if that is `ended`, and starts the next.
     RenewPublisher {
         ended: Incarnation,
@@ -220,6 +230,7 @@ impl std::fmt::Debug for MemberChange {
             Self::Status(status) => write!(formatter, "Status({status:?})"),
             Self::Addresses(_) => formatter.write_str("Addresses(redacted)"),
             Self::FencesApplied(confirmation) => confirmation.fmt(formatter),
+            Self::Left(timestamps) => timestamps.fmt(formatter),
             Self::PredecessorFenced(ended) => write!(formatter, "PredecessorFenced({ended})"),
             Self::RenewPublisher { ended } => write!(formatter, "RenewPublisher({ended})"),
         }

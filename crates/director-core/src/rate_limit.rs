@@ -109,7 +109,8 @@ impl RateLimiter {
             }
             Action::Join { session, .. }
             | Action::CreateInvitation { session, .. }
-            | Action::RevokeInvitation { session, .. } => session,
+            | Action::RevokeInvitation { session, .. }
+            | Action::ConfirmStopped { session, .. } => session,
             Action::ApplyOnce { action, .. } => return self.admit_action(now, state, action),
             _ => return Ok(()),
         };
@@ -119,7 +120,9 @@ impl RateLimiter {
             Action::Join { credentials, .. } => {
                 return limits.admit_join(convert_timestamp(now), credentials.invitation_hash);
             }
-            Action::CreateInvitation { .. } | Action::RevokeInvitation { .. } => {
+            Action::CreateInvitation { .. }
+            | Action::RevokeInvitation { .. }
+            | Action::ConfirmStopped { .. } => {
                 return limits.admit_invitation(now, session);
             }
             Action::ChangeManifest { operations, .. } => {

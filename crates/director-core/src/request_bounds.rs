@@ -22,7 +22,8 @@ impl Action {
             }
             Self::RevokeToken { name } => validate_spelling_length("name", name),
             Self::CreateInvitation { session, host, .. }
-            | Self::RevokeInvitation { session, host } => {
+            | Self::RevokeInvitation { session, host }
+            | Self::ConfirmStopped { session, host } => {
                 validate_spelling_length("session", session)?;
                 validate_spelling_length("host", host)
             }

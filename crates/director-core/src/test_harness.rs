@@ -19,13 +19,21 @@ pub const SECOND_US: u64 = 1_000_000;
 pub struct Replica {
     pub state: DirectorState,
     pub timestamp: SessionTimestamp,
+    pub rules_version: RulesVersion,
 }
 
 impl Replica {
     /// Invites the hosts for one hour. All others subscribe to `h0/video`.
     pub fn new(host_count: u32) -> Self {
-        let mut replica =
-            Self { state: DirectorState::default(), timestamp: SessionTimestamp(SECOND_US) };
+        Self::with_rules(host_count, RulesVersion::CURRENT)
+    }
+
+    pub fn with_rules(host_count: u32, rules_version: RulesVersion) -> Self {
+        let mut replica = Self {
+            state: DirectorState::default(),
+            timestamp: SessionTimestamp(SECOND_US),
+            rules_version,
+        };
         replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
         for index in 0..host_count {
             let host = format!("h{index}");
@@ -50,7 +58,12 @@ impl Replica {
     }
 
     pub fn apply_action(&mut self, action: Action) -> CommandResult {
-        self.state.apply_command(&Command::new(self.timestamp, action)).0
+        self.state
+            .apply_command(&Command {
+                rules_version: self.rules_version,
+                ..Command::new(self.timestamp, action)
+            })
+            .0
     }
 
     pub fn change_manifest(&mut self, operations: Value) {

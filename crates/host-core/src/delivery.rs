@@ -375,10 +375,16 @@ impl Delivery {
         !self.ended_incarnations.is_empty()
     }
 
-    /// Returns the greatest timestamp received from any incarnation that has since ended.
-    pub fn find_newest_fenced_timestamp(&self) -> Option<SessionTimestamp> {
+    /// Lists, by publisher, the greatest timestamp received from an incarnation that has since ended.
+    pub fn list_fenced_timestamps(&self) -> impl Iterator<Item = (HostId, SessionTimestamp)> {
         let fences = self.ended_incarnations.iter();
-        fences.filter_map(|(host, ended)| self.find_newest_timestamp(*host, *ended)).max()
+        fences.filter_map(|(host, ended)| Some((*host, self.find_newest_timestamp(*host, *ended)?)))
+    }
+
+    /// Returns the greatest timestamp received from any publisher.
+    pub fn find_newest_received_timestamp(&self) -> Option<SessionTimestamp> {
+        let witnesses = self.tracks.values().map(|track| &track.witness);
+        witnesses.filter_map(|witness| witness.find_newest_timestamp(Incarnation(u32::MAX))).max()
     }
 
     pub fn infer_verdict(&self, edit: &Edit) -> Verdict {

@@ -185,6 +185,12 @@ pub enum ProxyMessage {
     Request { hop_count: u8, envelope: Envelope },
     /// On its way to `envelope.host`.
     Chunk { hop_count: u8, envelope: Envelope },
+    /// Answers a `Solicitation`: the sender keeps a renewal with `revision` for the receiver.
+    RenewalOffer { revision: u64 },
+    /// Asks for that renewal.
+    RenewalRequest,
+    /// Answers a `RenewalRequest`.
+    Renewal(Envelope),
 }
 
 /// Asks for the missing fragments from `first_frame` on and, unless the cause is `Hole`, for a

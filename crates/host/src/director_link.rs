@@ -19,7 +19,7 @@ use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use trackmesh_host_core::ReconnectPolicy;
 use trackmesh_protocol::codec::{decode, encode_wire};
-use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage};
+use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage, Rejection};
 use trackmesh_support::tls::create_client_config;
 use trackmesh_support::{DirectorUrls, WarningThrottle, connect_tcp_stream};
 use url::{Position, Url};
@@ -284,12 +284,14 @@ async fn close_connection(mut connection: ControlConnection) -> anyhow::Result<(
     timeout(CLOSE_TIMEOUT, closing_handshake).await.context("the replica does not respond")?
 }
 
-/// Passes `message` to the driver, then fails if it ends the connection.
+/// Passes `message` to the driver, then fails if it ends the connection. After a rejection on which
+/// the host may exit, the driver ends it, so that the host can still report that.
 async fn forward_message(
     message: DirectorMessage,
     events: &mpsc::Sender<TaskEvent>,
 ) -> anyhow::Result<()> {
     let rejection = match &message {
+        DirectorMessage::Rejected(Rejection::Removed | Rejection::Fenced(_)) => None,
         DirectorMessage::Rejected(rejection) => Some(rejection.clone()),
         _ => None,
     };

@@ -42,6 +42,12 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Returns the hosts of any session that have one of `names`.
+    pub fn find_hosts(&self, names: &[String]) -> Box<[HostIndex]> {
+        let hosts = (0..).zip(&self.hosts);
+        hosts.filter(|(_, host)| names.contains(&host.name)).map(|(index, _)| index).collect()
+    }
+
     /// Iterates over each session's set-up, and then the timed changes.
     pub fn list_changes(&self) -> impl Iterator<Item = &ManifestChange> {
         let changes = self.timeline.iter().filter_map(|timed_action| match &timed_action.action {

@@ -125,11 +125,31 @@ pub struct ClockReading {
 }
 
 /// States that a host delivers no more frames of the incarnations that had ended by `revision`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FenceConfirmation {
     pub revision: u64,
-    /// The greatest timestamp that it received from any of them.
+    /// The greatest timestamp that it received from any of them, except for `recent_publishers`.
     pub delivered_through: Option<SessionTimestamp>,
+    /// The same for each publisher whose timestamp is recent, or still ahead of the clock.
+    #[serde(default)]
+    pub recent_publishers: BTreeMap<HostId, SessionTimestamp>,
+    /// The first incarnation of the host's process, and the greatest timestamp that the process
+    /// sent under those that have ended.
+    #[serde(default)]
+    pub sent_through: Option<(Incarnation, Option<SessionTimestamp>)>,
+}
+
+impl FenceConfirmation {
+    pub fn find_delivered_timestamp(&self, publisher: HostId) -> Option<SessionTimestamp> {
+        self.recent_publishers.get(&publisher).copied().or(self.delivered_through)
+    }
+}
+
+/// The greatest timestamps of the frames that a process has sent and received until its exit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalTimestamps {
+    pub sent_through: Option<SessionTimestamp>,
+    pub received_through: Option<SessionTimestamp>,
 }
 
 /// A message for the leader.
@@ -147,8 +167,8 @@ pub enum HostReport {
     EditsObserved(Vec<EditObservation>),
     /// The host's UDP addresses, repeated until its `Peer` entry lists them.
     AddressesChanged(Vec<SocketAddr>),
-    /// The host has handed over its children and exits.
-    Left,
+    /// The process exits, after it has handed over its children or has been rejected.
+    Left(FinalTimestamps),
     /// Repeated with each periodic measurement once any incarnation has ended.
     FencesApplied(FenceConfirmation),
 }
@@ -207,6 +227,11 @@ pub enum DirectorMessage {
     EditQueries(Vec<EditQuery>),
     /// A chunk for another host, for which this one is a proxy.
     Proxied(Envelope),
+    /// To a host that has joined again, once each host that is up has fenced its earlier
+    /// incarnations: the greatest timestamp that they are known to have sent. Repeated if it grows.
+    EarlierTimestamp(SessionTimestamp),
+    /// A sealed [`crate::proxy::Renewal`] for another host, which may return while no director runs.
+    Renewal(Envelope),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -277,6 +302,7 @@ pub enum SessionUpdate {
     RoutesChanged { routes: Vec<Arc<Route>>, removed: Vec<StreamId> },
     /// An edit became pending or received its verdict. Sent to the publisher.
     EditChanged(Edit),
-    /// Consecutive `EditChanged` updates in one message, which has the revision of the last.
-    EditsChanged(Vec<Edit>),
+    /// Consecutive `EditChanged` updates in one message, which has the revision of the last. Each
+    /// keeps its own, because another connection may have delivered the first ones.
+    EditsChanged(Vec<(u64, Edit)>),
 }

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode_wire};
 use crate::control::HostMessage;
-use crate::ids::{HostId, Incarnation};
+use crate::edit::Edit;
+use crate::ids::{HostId, Incarnation, TrackId};
 use crate::keys::SecretHash;
 use crate::time::SessionTimestamp;
 
@@ -19,11 +20,12 @@ pub const MAX_CHUNK_BYTES: usize = 1024;
 /// The replica sends at most this many chunks beyond those that the host has acknowledged.
 pub const WINDOW_CHUNKS: u64 = 8;
 
-/// A sealed [`ProxyRequest`] from `host`, or a sealed [`ProxyChunk`] for it.
+/// A sealed [`ProxyRequest`] from `host`, or a sealed [`ProxyChunk`] or [`Renewal`] for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Envelope {
     pub host: HostId,
-    /// Counts the requests of the host's incarnation, or the chunks of one connection.
+    /// Counts the requests of the host's incarnation, or the chunks of one connection. For a
+    /// renewal, it is the revision.
     pub sequence: u64,
     #[serde(with = "serde_bytes")]
     pub ciphertext: Vec<u8>,
@@ -57,10 +59,24 @@ pub struct ProxyChunk {
     pub bytes: Vec<u8>,
 }
 
+/// What a host needs to publish under its next incarnation, if the directors have ended the current
+/// one while it was cut off.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub ended_incarnation: Incarnation,
+    pub tracks: Vec<TrackId>,
+    /// As in [`crate::control::HostSnapshot`].
+    pub edits: Vec<Edit>,
+}
+
+/// With its envelope, a sealed renewal of this size fits one message between peers.
+pub const MAX_RENEWAL_BYTES: usize = 63 << 10;
+
 /// The keys that one incarnation of a host shares with the directors.
 pub struct ProxyKeys {
     pub requests: EnvelopeKey,
     pub chunks: EnvelopeKey,
+    pub renewals: EnvelopeKey,
 }
 
 impl ProxyKeys {
@@ -75,6 +91,7 @@ impl ProxyKeys {
         Self {
             requests: derive_key("trackmesh proxy requests 1"),
             chunks: derive_key("trackmesh proxy chunks 1"),
+            renewals: derive_key("trackmesh renewals 1"),
         }
     }
 }

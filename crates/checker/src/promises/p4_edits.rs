@@ -100,9 +100,8 @@ fn check_replies(run: &Run, result: &EditResult, findings: &mut Findings) {
     }
 }
 
-/// Returns whether the verdict is `indeterminate`, and the delivering process was removed by then, or
-/// had failed and cannot have learned of it at `delivery`. That verdict binds only the other processes.
-/// A failed host that delivers after the verdict must be among those that it names.
+/// Returns whether the verdict is `indeterminate` and names the delivering host, and its process was
+/// superseded or removed by then, or had failed and cannot have learned of the verdict at `delivery`.
 fn is_exposed(
     analysis: &Analysis,
     delivery: &Delivery,
@@ -112,13 +111,12 @@ fn is_exposed(
     let (propagation, host) = (&analysis.propagation, delivery.frame.host);
     let mut replies = result.replies.iter();
     let reply = replies.find(|reply| matches!(reply.verdict, EditVerdict::Indeterminate { .. }));
-    let is_named = result.exposed_hosts.is_none_or(|hosts| hosts.contains(&host));
-    reply.is_some_and(|reply| {
+    let is_named = result.exposed_hosts.is_some_and(|hosts| hosts.contains(&host));
+    reply.filter(|_| is_named).is_some_and(|reply| {
         is_superseded
             || analysis.run.removal_times.get(&host).is_some_and(|time_us| *time_us < reply.time_us)
             || propagation.find_absences(host).any(|absence| {
                 absence.start_us < reply.time_us
-                    && (is_named || delivery.time_us < reply.time_us)
                     && delivery.time_us < propagation.compute_deadline_us(host, absence.end_us)
             })
     })

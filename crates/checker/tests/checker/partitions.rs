@@ -21,6 +21,10 @@ fn add_partition(run: &mut Fixture, isolated: &[HostIndex], period_ms: Range<i64
 fn build_leaking_run(verdict: EditVerdict, end_ms: i64) -> Fixture {
     let mut run = Fixture::new();
     run.add_edit(BLANK_ID, (5500, 6000), EditEffect::RemovePayload, verdict);
+    run.add_event(
+        5600,
+        Event::ExposedHostsListed { command: BLANK_ID as u32, hosts: [LEAF].into() },
+    );
     for (host, start_ms) in [(RELAY, 6000), (LEAF, end_ms)] {
         run.alter_deliveries(Subscription { host, track: VIDEO }, start_ms..END_MS, |_, frame| {
             (frame.incarnation, frame.edit_ids, frame.payload) =
@@ -75,7 +79,7 @@ fn an_indeterminate_edit_binds_a_host_that_has_returned_or_hears_a_neighbor() {
 
 #[test]
 fn an_accepted_edit_binds_a_superseded_process() {
-    let [indeterminate, accepted] = [build_indeterminate(), build_accepted()].map(|verdict| {
+    let [mut indeterminate, accepted] = [build_indeterminate(), build_accepted()].map(|verdict| {
         let mut run = build_leaking_run(verdict, 6000);
         run.add_fault(FaultScope::Replacement(LEAF), 4000..8000);
         for Record { time_us, event } in Fixture::new().recording.records {
@@ -87,6 +91,9 @@ fn an_accepted_edit_binds_a_superseded_process() {
     });
     indeterminate.assert_passes();
     accepted.assert_violates(Rule::P4, r#"host="leaf""#);
+    let unnamed = Event::ExposedHostsListed { command: BLANK_ID as u32, hosts: [].into() };
+    indeterminate.add_event(6000, unnamed);
+    indeterminate.assert_violates(Rule::P4, r#"host="leaf""#);
 }
 
 #[test]

@@ -124,6 +124,9 @@ fn an_indeterminate_verdict_binds_the_earlier_frames_of_survivors_only() {
     run.add_fault(FaultScope::Host(RELAY), 4500..5000);
     run.assert_violates(Rule::P4, r#"host="leaf""#);
     run.add_fault(FaultScope::Host(LEAF), 4500..5000);
+    run.add_event(6100, Event::ExposedHostsListed { command: 1, hosts: [RELAY].into() });
+    run.assert_violates(Rule::P4, r#"host="leaf""#);
+    run.add_event(6200, Event::ExposedHostsListed { command: 1, hosts: [RELAY, LEAF].into() });
     run.assert_passes();
 }
 

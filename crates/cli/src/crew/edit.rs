@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
-use trackmesh_protocol::api::{EditList, EditRequest, EditView, VerdictKind};
+use trackmesh_protocol::api::{EditList, EditRequest, EditView, StopConfirmation, VerdictKind};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::layout::Region;
@@ -50,6 +50,9 @@ enum EditCommand {
         #[command(flatten)]
         target: TargetArguments,
     },
+    /// State that the replaced or removed processes of a host no longer run, so that edits are
+    /// accepted again
+    ConfirmStopped { host: String },
 }
 
 #[derive(Args)]
@@ -96,28 +99,36 @@ pub async fn run_edit_command(
 ) -> anyhow::Result<ExitCode> {
     let Connection { client, output, .. } = connection;
     let session = &connection.resolve_session().await?;
-    let (TrackArguments { track, target }, operation) =
-        match arguments.command.unwrap_or(EditCommand::List) {
-            EditCommand::List => {
-                return output.print_result(&client.list_edits(session).await?, format_edits);
-            }
-            EditCommand::Show { id } => {
-                return print_verdict(*output, &client.get_edit(session, EditId(id)).await?);
-            }
-            EditCommand::Mask(RegionArguments { track, x, y, width, height }) => {
-                (track, EditOperation::Mask(Region { x, y, width, height }))
-            }
-            EditCommand::Crop(RegionArguments { track, x, y, width, height }) => {
-                (track, EditOperation::Crop(Region { x, y, width, height }))
-            }
-            EditCommand::Blank(track) => (track, EditOperation::Blank),
-            EditCommand::Mute(track) => (track, EditOperation::Mute),
-            EditCommand::Gain { track, gain_db } => (track, EditOperation::Gain { gain_db }),
-            EditCommand::Clear { id, target } => {
-                let EditView { id, track, .. } = client.get_edit(session, EditId(id)).await?;
-                (TrackArguments { track, target }, EditOperation::Clear { edit_id: id })
-            }
-        };
+    let (TrackArguments { track, target }, operation) = match arguments
+        .command
+        .unwrap_or(EditCommand::List)
+    {
+        EditCommand::List => {
+            return output.print_result(&client.list_edits(session).await?, format_edits);
+        }
+        EditCommand::Show { id } => {
+            return print_verdict(*output, &client.get_edit(session, EditId(id)).await?);
+        }
+        EditCommand::ConfirmStopped { host } => {
+            client.confirm_stopped(session, &host).await?;
+            return output.print_result(&StopConfirmation { host }, |confirmation| {
+                format!("Recorded that the earlier processes of {} have stopped", confirmation.host)
+            });
+        }
+        EditCommand::Mask(RegionArguments { track, x, y, width, height }) => {
+            (track, EditOperation::Mask(Region { x, y, width, height }))
+        }
+        EditCommand::Crop(RegionArguments { track, x, y, width, height }) => {
+            (track, EditOperation::Crop(Region { x, y, width, height }))
+        }
+        EditCommand::Blank(track) => (track, EditOperation::Blank),
+        EditCommand::Mute(track) => (track, EditOperation::Mute),
+        EditCommand::Gain { track, gain_db } => (track, EditOperation::Gain { gain_db }),
+        EditCommand::Clear { id, target } => {
+            let EditView { id, track, .. } = client.get_edit(session, EditId(id)).await?;
+            (TrackArguments { track, target }, EditOperation::Clear { edit_id: id })
+        }
+    };
     let request = EditRequest {
         track,
         target_timestamp_us: target.timestamp_us.map(SessionTimestamp),
@@ -176,5 +187,6 @@ fn format_fields(edit: &EditView) -> [String; 6] {
         }
     };
     let target = edit.target_timestamp_us.map_or("the next frame".to_owned(), format_timestamp);
-    [edit.id.to_string(), edit.track.clone(), operation, target, verdict, edit.author.clone()]
+    let track = format!("{}{}", edit.track, if edit.track_removed { " (removed)" } else { "" });
+    [edit.id.to_string(), track, operation, target, verdict, edit.author.clone()]
 }

@@ -104,3 +104,17 @@ async fn an_oversized_frame_and_malformed_datagrams_do_not_interrupt_a_track() {
     assert_eq!(last_frame.incarnation, first_frame.incarnation);
     assert!(last_frame.sequence > first_frame.sequence);
 }
+
+#[tokio::test]
+async fn an_edit_of_a_track_that_was_removed_and_added_again_is_marked() {
+    let cluster = Cluster::start().await;
+    let id = cluster.run_json(&["edit", "blank", "host-00/camera"])["id"].clone();
+    assert_eq!(cluster.get_json(&format!("edits/{id}")).await["track_removed"], Value::Null);
+    let operations = json!([
+        {"op": "remove_track", "track": "host-00/camera"},
+        {"op": "add_track", "track": "host-00/camera", "kind": "video", "bitrate_bps": 500_000},
+    ]);
+    assert_eq!(cluster.post_body("changes", json!({"operations": operations})).await.0, 200);
+    assert_eq!(cluster.get_json("edits").await["edits"][0]["track_removed"], true);
+    assert_contains(&cluster.run_text(&["edit", "list"]), "host-00/camera (removed)");
+}

@@ -13,6 +13,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::edit_batch::EditBatch;
 use super::handshake::resolve_incarnation;
 use super::query_batch::QueryBatch;
+use super::renewals::RenewalSender;
 use super::visibility::{build_snapshot, select_update};
 use super::{CheckpointSigner, ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
 use crate::{MemberStatus, Session, SessionId};
@@ -33,7 +34,10 @@ pub(super) struct HostChannel {
     is_report_requested: bool,
     edit_batch: EditBatch,
     query_batch: QueryBatch,
-    is_closed: bool,
+    renewals: RenewalSender,
+    /// The latest `DirectorMessage::EarlierTimestamp`.
+    earlier_timestamp: Option<SessionTimestamp>,
+    pub is_closed: bool,
 }
 
 impl HostChannel {
@@ -65,6 +69,8 @@ impl HostChannel {
             is_report_requested: revision.is_some(),
             edit_batch: EditBatch::default(),
             query_batch: QueryBatch::default(),
+            renewals: RenewalSender::default(),
+            earlier_timestamp: None,
             is_closed: false,
         };
         channel.check_membership(Some(session))?;
@@ -83,7 +89,9 @@ impl HostChannel {
         match message {
             HostMessage::Report(HostReport::AddressesChanged(addresses))
                 if addresses.len() > MAX_ADDRESSES_PER_HOST => {}
-            HostMessage::Report(report) if !self.is_closed => {
+            HostMessage::Report(report)
+                if !self.is_closed || matches!(report, HostReport::Left(_)) =>
+            {
                 return Some(ForwardedReport { session, host, incarnation, report });
             }
             HostMessage::Ping { sent_at } => {
@@ -120,7 +128,7 @@ impl HostChannel {
         match self.check_membership(session) {
             Ok(session) => match self.poll_update(session) {
                 Some(message) => Some(self.sign_message(session, message)),
-                None => self.poll_notice(session.revision),
+                None => self.poll_notice(session),
             },
             Err(rejection) => {
                 self.is_closed = true;
@@ -215,10 +223,18 @@ impl HostChannel {
         is_due.then(|| self.edit_batch.take_message()).flatten()
     }
 
-    fn poll_notice(&mut self, sent_revision: u64) -> Option<DirectorMessage> {
+    fn poll_notice(&mut self, session: &Session) -> Option<DirectorMessage> {
         if std::mem::take(&mut self.is_report_requested) {
             return Some(DirectorMessage::ReportRequested);
         }
-        self.query_batch.take_message(sent_revision)
+        if self.incarnation > Incarnation(1)
+            && let Some(timestamp) = session.find_earlier_timestamp(self.host)
+            && Some(timestamp) > self.earlier_timestamp
+        {
+            self.earlier_timestamp = Some(timestamp);
+            return Some(DirectorMessage::EarlierTimestamp(timestamp));
+        }
+        let renewal = self.renewals.poll_message(session, self.host);
+        renewal.or_else(|| self.query_batch.take_message(session.revision))
     }
 }

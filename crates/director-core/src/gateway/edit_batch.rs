@@ -18,9 +18,10 @@ const MIN_DEFERRED_LEAD_US: u64 = 15_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct EditBatch {
-    edits: Vec<Edit>,
-    /// The revision and the commit time of the last of `edits`.
-    position: (u64, SessionTimestamp),
+    /// Each with its revision.
+    edits: Vec<(u64, Edit)>,
+    /// The commit time of the last of `edits`.
+    timestamp: SessionTimestamp,
     is_urgent: bool,
     urgent_edit_limit: RateLimit<REQUESTS_PER_SECOND, BURST_URGENT_EDITS>,
     /// A pending edit has been sent, and the host has sent nothing since.
@@ -43,8 +44,8 @@ impl EditBatch {
         let now = convert_timestamp(timestamp);
         self.is_urgent |= edit.incarnation != incarnation
             || is_near && (is_exempt || self.urgent_edit_limit.try_consume_units(now, 1));
-        self.position = (revision, timestamp);
-        self.edits.push(edit);
+        self.timestamp = timestamp;
+        self.edits.push((revision, edit));
     }
 
     pub fn is_full(&self) -> bool {
@@ -58,13 +59,12 @@ impl EditBatch {
     pub fn take_message(&mut self) -> Option<DirectorMessage> {
         let edits = std::mem::take(&mut self.edits);
         self.is_urgent = false;
-        self.awaits_host |= edits.iter().any(|edit| edit.verdict == Verdict::Pending);
+        self.awaits_host |= edits.iter().any(|(_, edit)| edit.verdict == Verdict::Pending);
+        let (revision, timestamp) = (edits.last()?.0, self.timestamp);
         let update = match edits[..] {
-            [] => return None,
-            [edit] => SessionUpdate::EditChanged(edit),
+            [(_, edit)] => SessionUpdate::EditChanged(edit),
             _ => SessionUpdate::EditsChanged(edits),
         };
-        let (revision, timestamp) = self.position;
         Some(DirectorMessage::Update { revision, timestamp, update, proof: Default::default() })
     }
 }

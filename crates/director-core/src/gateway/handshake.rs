@@ -23,7 +23,7 @@ pub fn prepare_hello(
         HelloIntent::Resume(Checkpoint { incarnation: ended, .. })
             if let Some(member) = session.members.get(&host)
                 && ended < member.peer.incarnation
-                && member.fence.awaits_exit(ended) =>
+                && session.awaits_exit(host, ended) =>
         {
             let (incarnation, change) =
                 (member.peer.incarnation, MemberChange::PredecessorFenced(ended));

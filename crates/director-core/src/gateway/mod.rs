@@ -6,6 +6,7 @@ mod edit_batch;
 mod handshake;
 mod proxied_connection;
 mod query_batch;
+mod renewals;
 mod signer;
 #[cfg(test)]
 mod tests;

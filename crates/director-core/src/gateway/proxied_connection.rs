@@ -72,7 +72,8 @@ impl ProxiedConnection {
         }
         (self.last_request_sequence, self.last_request_at) = (envelope.sequence, timestamp);
         self.acknowledged_chunk_count = request.received_chunk_count.min(self.sent_chunk_count);
-        self.channel.handle_message(request.message?, timestamp)
+        // The host does not learn of a rejection here, so it cannot be reporting its exit after one.
+        self.channel.handle_message(request.message?, timestamp).filter(|_| !self.channel.is_closed)
     }
 
     pub fn poll_envelope(&mut self, session: Option<&Session>) -> Option<Envelope> {

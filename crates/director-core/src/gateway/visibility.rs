@@ -1,7 +1,8 @@
 //! The part of a session that one host may see.
 
 use trackmesh_protocol::control::{HostSnapshot, SessionUpdate};
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::edit::Edit;
+use trackmesh_protocol::ids::{HostId, TrackId};
 
 use crate::{Audience, LoggedUpdate, Session};
 
@@ -11,7 +12,7 @@ pub(super) fn select_update(
     host: HostId,
     logged: &LoggedUpdate,
 ) -> Option<SessionUpdate> {
-    if matches!(logged.audience, Audience::Host(other) if other != host) {
+    if ![Audience::All, Audience::Host(host)].contains(&logged.audience) {
         return None;
     }
     let mut update = logged.update.clone();
@@ -32,12 +33,7 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
         .members
         .iter()
         .filter(|(id, member)| member.status.is_joined() && may_see_peer(session, host, **id));
-    let is_own_track = |track| session.find_publisher(track) == Some(host);
     let routes = session.plan.streams.values().map(|routes| &routes.current);
-    let tracks = session.manifest.tracks.keys().filter(|track| is_own_track(**track));
-    let mut edits: Vec<_> =
-        tracks.flat_map(|track| session.edits.list_active(*track)).copied().collect();
-    edits.sort_by_key(|edit| edit.id);
     HostSnapshot {
         revision: session.revision,
         timestamp: session.updated_at,
@@ -48,6 +44,22 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
             .map(|(id, member)| (*id, member.get_ended_incarnation()))
             .collect(),
         routes: routes.filter(|route| route.publisher() == host).cloned().collect(),
-        edits,
+        edits: list_edits(session, host),
     }
+}
+
+pub(super) fn list_tracks(session: &Session, publisher: HostId) -> impl Iterator<Item = TrackId> {
+    let tracks = session.manifest.tracks.iter();
+    tracks.filter(move |(_, track)| track.publisher == publisher).map(|(id, _)| *id)
+}
+
+/// Includes the pending edits of removed tracks, which still need a decision.
+pub(super) fn list_edits(session: &Session, publisher: HostId) -> Vec<Edit> {
+    let active = list_tracks(session, publisher).flat_map(|track| session.edits.list_active(track));
+    let removed = session.edits.list_pending().filter(|record| {
+        record.publisher == publisher && session.find_publisher(record.edit.track).is_none()
+    });
+    let mut edits = Vec::from_iter(active.chain(removed.map(|record| &record.edit)).copied());
+    edits.sort_by_key(|edit| edit.id);
+    edits
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
 use trackmesh_protocol::edit::{Edit, Verdict};
-use trackmesh_protocol::ids::{EditId, HostId};
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -33,6 +33,12 @@ const EARLY_QUERIES_PER_SECOND: u32 = 20;
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reports of a verdict that was proposed within this time are duplicates.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A host that is up and has not answered within this time is named in the verdict instead.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A host's session clock steps forward if it is further behind.
+const MAX_CLOCK_LAG_US: i64 = 5_000_000;
+/// Bounds the error of the clock lead that a host reports.
+const CLOCK_ERROR_US: i64 = 200_000;
 /// Bounds how far one host's answer can postpone an indeterminate next-frame edit.
 const MAX_TARGET_LEAD_US: u64 = 60_000_000;
 
@@ -58,7 +64,7 @@ struct PendingEdit {
     /// A revision by which the edit's incarnation had ended.
     orphaned_revision: Option<u64>,
     /// The hosts that saw no deciding frame and had fenced the edit's incarnation.
-    responders: BTreeSet<HostId>,
+    responders: BTreeMap<HostId, Incarnation>,
     /// For a next-frame edit, the first timestamp after all frames that subscribers have reported.
     min_target: SessionTimestamp,
     /// From one of `ambiguous_witnesses`. Holds if no host saw an acceptance.
@@ -101,7 +107,7 @@ impl EditSettlement {
             due_at: MonotonicTime::MAX,
             proposed_at: MonotonicTime::MIN,
             orphaned_revision: None,
-            responders: BTreeSet::new(),
+            responders: BTreeMap::new(),
             min_target: SessionTimestamp::default(),
             deferred_refusal: None,
             ambiguous_witnesses: list_ambiguous_witnesses(session, record),
@@ -134,7 +140,7 @@ impl EditSettlement {
         report: &ForwardedReport,
     ) -> Vec<LeaderOutput> {
         let mut handle_verdict = |query_revision, verdict| {
-            self.handle_verdict(now, session, hosts, report.host, query_revision, verdict)
+            self.handle_verdict(now, session, hosts, report, query_revision, verdict)
         };
         match &report.report {
             HostReport::EditsDecided(decisions) => {
@@ -155,7 +161,7 @@ impl EditSettlement {
         now: MonotonicTime,
         session: &Session,
         hosts: &HostTrackers,
-        host: HostId,
+        &ForwardedReport { host, incarnation, .. }: &ForwardedReport,
         query_revision: Option<u64>,
         (id, verdict): (EditId, Verdict),
     ) -> Option<LeaderOutput> {
@@ -171,7 +177,7 @@ impl EditSettlement {
             verdict => verdict,
         };
         if is_possible_decision(&record.edit, verdict) {
-            let verdict = qualify_decision(now, session, hosts, record, verdict)?;
+            let verdict = pending.qualify_decision(now, session, hosts, record, verdict)?;
             return pending.propose_verdict(now, session, id, verdict);
         }
         match verdict {
@@ -182,7 +188,9 @@ impl EditSettlement {
             _ => return None,
         }
         // An answer counts if the host had fenced the edit's incarnation by then.
-        if query_revision? >= pending.orphaned_revision? && pending.responders.insert(host) {
+        if query_revision? >= pending.orphaned_revision?
+            && pending.responders.insert(host, incarnation).is_none()
+        {
             self.set_timer(id, now);
         }
         None
@@ -246,12 +254,15 @@ impl PendingEdit {
             self.query_at = now + interval.clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL);
         }
         let edit = record.edit;
+        let min_target = self.min_target.max(compute_earliest_target(hosts, record));
         let hosts = self.list_outstanding_hosts(now, session, hosts, record);
         if hosts.is_empty() && self.orphaned_revision.is_some() {
             let have_all_answered = session.manifest.hosts.iter().all(|(id, host)| {
                 *id == record.publisher
                     || host.role != HostRole::Performer
-                    || self.responders.contains(id)
+                    // A later process does not know what the previous one delivered.
+                    || self.responders.contains_key(id)
+                        && session.members.get(id).is_some_and(|member| member.joined_at <= record.submitted_at)
             });
             if let Some(refusal) = self.deferred_refusal.filter(|_| have_all_answered) {
                 return self.propose_verdict(now, session, edit.id, refusal);
@@ -259,8 +270,7 @@ impl PendingEdit {
             // A next-frame edit starts after the frames of the ended incarnation, which may lead.
             let max_target =
                 SessionTimestamp(session.updated_at.0.saturating_add(MAX_TARGET_LEAD_US));
-            let target =
-                edit.target.unwrap_or(self.min_target.clamp(session.updated_at, max_target));
+            let target = edit.target.unwrap_or(min_target.min(max_target));
             return self.propose_verdict(now, session, edit.id, Verdict::Indeterminate { target });
         }
         (is_query_due && !hosts.is_empty()).then_some(LeaderOutput::Notify(Notice::EditQuery {
@@ -273,8 +283,7 @@ impl PendingEdit {
 
     /// Lists the hosts that may have received a deciding frame and have not answered.
     ///
-    /// Any performer may have been a subscriber. One that is up must answer, however long its
-    /// director connection is down.
+    /// Any performer may have been a subscriber. One that is up can answer through a peer.
     fn list_outstanding_hosts(
         &self,
         now: MonotonicTime,
@@ -285,9 +294,37 @@ impl PendingEdit {
         let candidates = hosts.iter().filter(|(id, host)| {
             **id != record.publisher
                 && session.manifest.hosts[id].role == HostRole::Performer
-                && can_answer(now, host)
+                && self.awaits_answer(now, host)
         });
-        candidates.map(|(id, _)| *id).filter(|id| !self.responders.contains(id)).collect()
+        candidates.map(|(id, _)| *id).filter(|id| !self.responders.contains_key(id)).collect()
+    }
+
+    /// A report from before a host went down does not show that it still reaches a director.
+    fn awaits_answer(&self, now: MonotonicTime, host: &HostTracker) -> bool {
+        now < self.waiting_since + ANSWER_TIMEOUT
+            && (host.is_up || host.is_reporting(now) && host.measured_at > host.status_since)
+    }
+
+    /// Returns the verdict for the publisher's `decision`, or `None` while a host that can be reached
+    /// has not confirmed the end of the publisher's earlier incarnations. Decisions are repeated.
+    fn qualify_decision(
+        &self,
+        now: MonotonicTime,
+        session: &Session,
+        hosts: &HostTrackers,
+        record: &EditRecord,
+        decision: Verdict,
+    ) -> Option<Verdict> {
+        let Verdict::Accepted { target } = decision else { return Some(decision) };
+        let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
+        if exposures.iter().all(|exposure| exposure.is_publisher) {
+            return Some(decision);
+        }
+        let mut awaited =
+            exposures.iter().filter_map(|exposure| hosts.get(&exposure.awaited_host?));
+        awaited
+            .all(|host| !self.awaits_answer(now, host))
+            .then_some(Verdict::Indeterminate { target })
     }
 
     fn propose_verdict(
@@ -299,7 +336,16 @@ impl PendingEdit {
     ) -> Option<LeaderOutput> {
         (self.proposed_at + PROPOSAL_TIMEOUT <= now).then(|| {
             self.proposed_at = now;
-            LeaderOutput::Propose(Action::SettleEdit { session: session.id, edit, verdict })
+            // Otherwise a responder has delivered a frame at the target without the edit.
+            let is_witnessed = self.deferred_refusal.is_none()
+                && verdict.effective_target() >= Some(self.min_target);
+            let witnesses = self.responders.clone().into_iter().filter(|_| is_witnessed).collect();
+            LeaderOutput::Propose(Action::SettleEdit {
+                session: session.id,
+                edit,
+                verdict,
+                witnesses,
+            })
         })
     }
 }
@@ -315,33 +361,20 @@ fn list_ambiguous_witnesses(session: &Session, record: &EditRecord) -> Vec<HostI
         return Vec::new();
     };
     let exposures = session.list_exposures(record.publisher, incarnation, target);
-    exposures.iter().filter_map(|exposure| session.manifest.find_host(exposure.name)).collect()
+    let receivers = exposures.iter().filter(|exposure| !exposure.is_publisher);
+    receivers.filter_map(|exposure| session.manifest.find_host(&exposure.name)).collect()
 }
 
-/// A report from before a host went down does not show that it still reaches a director.
-fn can_answer(now: MonotonicTime, host: &HostTracker) -> bool {
-    host.is_up || host.is_reporting(now) && host.measured_at > host.status_since
-}
-
-/// Returns the verdict for the publisher's `decision`, or `None` while a host that can be reached
-/// has not confirmed the end of the publisher's earlier incarnations. Decisions are repeated.
-fn qualify_decision(
-    now: MonotonicTime,
-    session: &Session,
-    hosts: &HostTrackers,
-    record: &EditRecord,
-    decision: Verdict,
-) -> Option<Verdict> {
-    let Verdict::Accepted { target } = decision else { return Some(decision) };
-    let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
-    let mut unconfirmed = exposures.iter().filter(|exposure| !exposure.is_confirmed);
-    let find_tracker = |name| hosts.get(&session.manifest.find_host(name)?);
-    if unconfirmed
-        .any(|exposure| find_tracker(exposure.name).is_some_and(|host| can_answer(now, host)))
-    {
-        return None;
-    }
-    Some(if exposures.is_empty() { decision } else { Verdict::Indeterminate { target } })
+/// Returns the earliest target that the publisher may have chosen for a next-frame edit. It may have
+/// applied the edit before it was cut off, so a later target would make that an early application.
+fn compute_earliest_target(hosts: &HostTrackers, record: &EditRecord) -> SessionTimestamp {
+    let publisher =
+        hosts.get(&record.publisher).filter(|host| host.incarnation <= record.edit.incarnation);
+    let measurement = publisher.and_then(|host| host.measurement.as_ref());
+    let lead_us = measurement.map_or(-MAX_CLOCK_LAG_US, |measurement| measurement.clock_lead_us);
+    let offset_us =
+        lead_us.clamp(-MAX_CLOCK_LAG_US, 0) - CLOCK_ERROR_US - DELIVERY_DEADLINE.as_micros() as i64;
+    SessionTimestamp(record.submitted_at.0.saturating_add_signed(offset_us))
 }
 
 /// Returns whether a publisher can decide `edit` with `verdict`.

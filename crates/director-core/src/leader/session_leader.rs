@@ -79,6 +79,14 @@ impl SessionLeader {
         outputs.extend(self.edits.handle_report(now, &self.session, &self.hosts, &report));
         let ForwardedReport { host, incarnation, report, .. } = report;
         let member = self.session.get_joined_member(host, incarnation);
+        if let HostReport::Left(timestamps) = report
+            && (member.is_some() || self.session.awaits_exit(host, incarnation))
+        {
+            let (session, change) = (self.session.id, MemberChange::Left(timestamps));
+            let updates = vec![MemberUpdate { host, incarnation, change }];
+            return outputs
+                .push_back(LeaderOutput::Propose(Action::UpdateMembers { session, updates }));
+        }
         let Some(member) = member.filter(|_| self.hosts.contains_key(&host)) else { return };
         match report {
             HostReport::Measurement(measurement) => self.handle_measurement(now, host, measurement),
@@ -92,9 +100,6 @@ impl SessionLeader {
                 if self.session.awaits_confirmation(host, confirmation.revision) =>
             {
                 self.propose_changes([(host, MemberChange::FencesApplied(confirmation))], outputs);
-            }
-            HostReport::Left => {
-                self.propose_changes([(host, MemberChange::Status(MemberStatus::Left))], outputs);
             }
             _ => {}
         }

@@ -47,8 +47,8 @@ pub struct EditStore {
 /// The active clears of one track.
 #[derive(Clone, Debug, Default)]
 struct ClearIndex {
-    /// The edits that they name. No two name the same edit.
-    edit_ids: OrdSet<EditId>,
+    /// The edit that each names, and its own ID.
+    edit_ids: OrdSet<(EditId, EditId)>,
     /// Those in force, by target and ID, with the edit that each ends.
     by_target: OrdMap<(SessionTimestamp, EditId), EditId>,
 }
@@ -112,9 +112,12 @@ impl EditStore {
         self.active.get(&track)?.contains(&id).then(|| &self.records[&id].edit)
     }
 
-    /// Returns whether a `clear` that is pending or in force names the edit `id`.
-    pub(super) fn has_clear(&self, track: TrackId, id: EditId) -> bool {
-        self.clears.get(&track).is_some_and(|clears| clears.edit_ids.contains(&id))
+    /// Returns the latest `clear` that is pending or in force and names the edit `id`. No other has
+    /// an earlier target.
+    pub(super) fn find_latest_clear(&self, track: TrackId, id: EditId) -> Option<&Edit> {
+        let (edit_id, clear_id) =
+            self.clears.get(&track)?.edit_ids.get_prev(&(id, EditId(u64::MAX)))?;
+        (*edit_id == id).then(|| &self.records[clear_id].edit)
     }
 
     pub(super) fn count_records(&self) -> usize {
@@ -188,7 +191,7 @@ impl EditStore {
     fn index_clear(&mut self, edit: &Edit) {
         if let EditOperation::Clear { edit_id } = edit.operation {
             let clears = self.clears.entry(edit.track).or_default();
-            clears.edit_ids.insert(edit_id);
+            clears.edit_ids.insert((edit_id, edit.id));
             if let Some(target) = edit.verdict.effective_target() {
                 clears.by_target.insert((target, edit.id), edit_id);
             }
@@ -226,7 +229,7 @@ impl EditStore {
             if let EditOperation::Clear { edit_id } = edit.operation
                 && let Some(clears) = self.clears.get_mut(&track)
             {
-                clears.edit_ids.remove(&edit_id);
+                clears.edit_ids.remove(&(edit_id, id));
                 if let Some(target) = edit.verdict.effective_target() {
                     clears.by_target.remove(&(target, id));
                 }

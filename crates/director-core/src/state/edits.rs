@@ -1,8 +1,10 @@
 //! Validation and commitment of edit commands and verdicts.
 
+use std::collections::BTreeSet;
+
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
-use trackmesh_protocol::ids::{EditId, TrackId};
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
@@ -51,7 +53,7 @@ impl Session {
         let track = self.manifest.find_track(track_name).ok_or_else(|| {
             InvalidValue::new("track", track_name, "is not a HOST/TRACK of the session")
         })?;
-        self.validate_operation(track, &operation)?;
+        self.validate_operation(track, target, &operation)?;
         if let Some(id) = self.apply_limits(track, target, &operation)? {
             return Ok(Receipt::Edit(id));
         }
@@ -59,10 +61,11 @@ impl Session {
         let member = self.members.get(&publisher);
         // A publisher that is down keeps its routes, and may be sending.
         let is_available = member.is_some_and(|member| {
-            member.status == MemberStatus::Up
+            let is_running = member.status == MemberStatus::Up
                 || member.status.is_joined()
                     && !member.is_publisher_unavailable
-                    && self.rules_version >= RulesVersion::V2
+                    && self.rules_version >= RulesVersion::V2;
+            is_running && (target.is_none() || target > member.forgotten_through)
         });
         let verdict = if is_available {
             Verdict::Pending
@@ -87,49 +90,87 @@ impl Session {
         }
         if is_available {
             self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
+        } else {
+            self.advance_revision();
         }
         Ok(Receipt::Edit(id))
     }
 
     /// The first verdict is final.
-    pub(super) fn settle_edit(&mut self, id: EditId, verdict: Verdict) {
+    pub(super) fn settle_edit(
+        &mut self,
+        id: EditId,
+        verdict: Verdict,
+        witnesses: &[(HostId, Incarnation)],
+    ) {
         let Some(record) = self.edits.get(id) else { return };
         if record.edit.verdict != Verdict::Pending || verdict == Verdict::Pending {
             return;
         }
         let edit = Edit { verdict, ..record.edit };
         let exposed_hosts = match verdict {
-            Verdict::Indeterminate { target } => self.list_exposed_hosts(record.publisher, target),
+            Verdict::Indeterminate { target } => self.list_exposed_hosts(record, target, witnesses),
             _ => Vec::new(),
         };
         let record = EditRecord { edit, exposed_hosts, ..EditRecord::clone(record) };
+        let (publisher, has_track) =
+            (record.publisher, self.manifest.tracks.contains_key(&edit.track));
         self.edits.upsert(self.updated_at, record);
-        match self.find_publisher(edit.track) {
-            Some(host) => self.log_update(Audience::Host(host), SessionUpdate::EditChanged(edit)),
-            None => self.edits.prune_removed_tracks(&self.manifest),
+        if !has_track {
+            self.edits.prune_removed_tracks(&self.manifest);
         }
+        if has_track || self.rules_version >= RulesVersion::V3 {
+            self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
+        }
+    }
+
+    /// Lists the edits whose record or unconfirmed hosts have changed since the earlier state
+    /// `previous`, or whose track was removed, in order of ID.
+    pub fn list_changed_edits<'a>(
+        &'a self,
+        previous: &'a Self,
+    ) -> impl Iterator<Item = &'a EditRecord> {
+        let changed = self.edits.list_changed_records(&previous.edits);
+        let mut ids = BTreeSet::from_iter(changed.map(|record| record.edit.id));
+        if self.manifest.version != previous.manifest.version {
+            let removed =
+                previous.manifest.tracks.keys().filter(|id| !self.manifest.tracks.contains_key(id));
+            ids.extend(removed.flat_map(|id| previous.edits.list_active(*id)).map(|edit| edit.id));
+        }
+        if !self.has_same_fences(previous) {
+            let confirmed = self.edits.list_records().filter(|record| {
+                self.list_unconfirmed_hosts(record) != previous.list_unconfirmed_hosts(record)
+            });
+            ids.extend(confirmed.map(|record| record.edit.id));
+        }
+        ids.into_iter().filter_map(|id| Some(&**self.edits.get(id)?))
     }
 
     /// Returns whether the command is valid, and of a type that no rate limit refuses.
     pub(crate) fn is_exempt_edit(&self, track_name: &str, operation: &EditOperation) -> bool {
         operation.is_exempt_from_limits()
             && (self.manifest.find_track(&self.manifest.spell_track(track_name)))
-                .is_some_and(|track| self.validate_operation(track, operation).is_ok())
+                .is_some_and(|track| self.validate_operation(track, None, operation).is_ok())
     }
 
     fn validate_operation(
         &self,
         id: TrackId,
+        target: Option<SessionTimestamp>,
         operation: &EditOperation,
     ) -> Result<(), InvalidValue> {
         let EditOperation::Clear { edit_id } = *operation else {
             let track = &self.manifest.tracks[&id];
             return operation.validate_for_track(&track.name, track.kind);
         };
+        let precedes_clear = |clear: &Edit| {
+            self.rules_version >= RulesVersion::V3
+                && clear.target > target.max(Some(self.updated_at))
+        };
         let reason = match self.edits.find_active(id, edit_id) {
             None => "is not an edit of the track that is pending or in force",
             Some(Edit { operation: EditOperation::Clear { .. }, .. }) => "is itself a clear",
-            Some(_) if self.edits.has_clear(id, edit_id) => {
+            Some(_) if !self.edits.find_latest_clear(id, edit_id).is_none_or(precedes_clear) => {
                 "already has a clear that is pending or in force"
             }
             Some(_) => return Ok(()),
@@ -171,7 +212,7 @@ impl Session {
         let covers_target = |edit: &&Edit| {
             edit.operation.removes_payload()
                 && edit.verdict.effective_target().or(edit.target) <= Some(target)
-                && !self.edits.has_clear(track, edit.id)
+                && self.edits.find_latest_clear(track, edit.id).is_none()
         };
         if operation.removes_payload()
             && let Some(edit) = self.edits.list_active(track).rfind(covers_target)

@@ -63,6 +63,7 @@ impl DirectorState {
         for (id, session) in self.sessions.clone() {
             let mut session =
                 Session { updated_at: now, rules_version, signer, ..Session::clone(&session) };
+            session.prepare_fences();
             let start_ids = &mut session.recovery.start_ids;
             start_ids.insert(session.revision + 1, start_id);
             *start_ids = start_ids.skip(start_ids.len().saturating_sub(MAX_START_IDS));
@@ -147,7 +148,7 @@ impl Session {
                 && record.edit.target.is_some_and(|target| target <= self.updated_at)
         });
         for id in Vec::from_iter(missed.map(|record| record.edit.id)) {
-            self.settle_edit(id, Verdict::Refused(Refusal::PublisherUnavailable));
+            self.settle_edit(id, Verdict::Refused(Refusal::PublisherUnavailable), &[]);
         }
     }
 

@@ -1,207 +1,522 @@
-//! Tracks the hosts that may still deliver frames of a publisher's ended incarnation.
+//! Tracks the processes that may deliver frames of a publisher's ended incarnation.
 //!
-//! A process that is cut off from the directors keeps publishing to the hosts that are cut off
-//! with it, and learns of no later edit. Until each of them confirms the fence, an edit of that
-//! publisher's tracks cannot be `accepted`. See `journal/edit-settlement.md`.
+//! A process that is cut off from the directors keeps publishing to the processes that are cut off
+//! with it, and learns of no later edit. An edit is `accepted` only if each of them is known to have
+//! delivered no frame at or after its target. See `journal/edit-settlement.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::control::{FenceConfirmation, InstanceId};
+use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, InstanceId};
 use trackmesh_protocol::ids::{HostId, Incarnation};
-use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_HOSTS_PER_SESSION};
-use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::{MemberStatus, Session};
+use super::{EditRecord, MemberStatus, Session};
+use crate::RulesVersion;
+use crate::command::{CommandError, CommandResult, Response};
 
-/// The bound of a host that has not confirmed the fence.
-const UNBOUNDED: SessionTimestamp = SessionTimestamp(u64::MAX);
+/// The bound of a process that may still send or deliver frames.
+pub(super) const UNBOUNDED: SessionTimestamp = SessionTimestamp(u64::MAX);
+/// How far a frame can lead the directors' clock: 10 s by its timestamp, and a clock jump of up to
+/// 2 s, which its publisher does not detect.
+const MAX_FRAME_LEAD_US: u64 = 12_000_000;
+/// A bound is forgotten this long after it has passed.
+const BOUND_RETENTION_US: u64 = 60_000_000;
+/// Beyond this number of a host's processes that may still run, the oldest two share a fence.
+const MAX_UNBOUNDED_FENCES_PER_HOST: usize = 16;
+const MAX_FENCES_OF_REMOVED_HOSTS: usize = 4096;
 
-/// For each host, the greatest timestamp that it may deliver from some ended incarnations. The key
-/// is its name, because a host that is removed while it is cut off keeps delivering.
-type DeliveryBounds = BTreeMap<String, SessionTimestamp>;
+/// In the order in which the incarnations ended.
+pub(super) type Fences = Arc<Vec<Arc<Fence>>>;
 
-/// What is known about the ended incarnations of one publisher.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fence {
-    /// The publisher incarnation that ended last, its instance, and the incarnation of its links.
+/// A host's process, from one join to the next.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Process {
+    pub name: Arc<str>,
+    /// The host and the incarnation of its links. With `None`, only the crew can confirm its exit.
+    pub id: Option<(HostId, Incarnation)>,
+    /// `None` after a join under earlier rules. The host's next join then counts as its restart.
+    pub instance: Option<InstanceId>,
+    pub is_relay: bool,
+}
+
+impl Process {
+    pub fn from_name(name: &str) -> Self {
+        Self { name: name.into(), id: None, instance: None, is_relay: false }
+    }
+}
+
+/// What is known about the frames of one ended incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Fence {
+    publisher: HostId,
+    /// The latest host that joined under the name of `publisher`, which may have been removed.
+    successor: HostId,
     incarnation: Incarnation,
-    instance: Option<InstanceId>,
-    link_incarnation: Incarnation,
-    /// The revision that announced its end.
+    process: Process,
+    /// The revision that announced the end.
     revision: u64,
-    /// For the ended incarnations of `instance`. Includes the publisher, whose own confirmation
-    /// shows that it has stopped.
-    bounds: DeliveryBounds,
-    /// For those of earlier instances.
-    earlier_bounds: DeliveryBounds,
-    /// The removed hosts to which the current incarnation may still send, each with the revision
-    /// of its removal.
-    unconfirmed_removals: BTreeMap<String, u64>,
+    /// Bounds the timestamps that the incarnation sent.
+    sent_through: SessionTimestamp,
+    /// Whether the process itself has reported `sent_through`.
+    is_exact: bool,
+    /// Whether `successor` has confirmed the fence, and so has reported `sent_through` if it can.
+    is_confirmed_by_successor: bool,
+    /// The greatest timestamp that any process has reported of the incarnation.
+    reported_through: Option<SessionTimestamp>,
+    /// The processes that may have received it, each with a bound of the timestamps.
+    receivers: Vec<(Process, SessionTimestamp)>,
+    /// Bounds what `process` received from the publishers that have confirmed this fence, and from
+    /// all of them once it has stopped. `None` if it continued under a later incarnation.
+    received_through: Option<SessionTimestamp>,
 }
 
 impl Fence {
-    fn is_unconfirmed(&self, name: &str) -> bool {
-        [&self.bounds, &self.earlier_bounds]
-            .map(|bounds| bounds.get(name))
-            .contains(&Some(&UNBOUNDED))
+    /// Creates the fence of a process that may still run.
+    pub fn new(
+        (publisher, incarnation): (HostId, Incarnation),
+        process: Process,
+        revision: u64,
+        receivers: Vec<(Process, SessionTimestamp)>,
+        received_through: Option<SessionTimestamp>,
+    ) -> Self {
+        Self {
+            publisher,
+            successor: publisher,
+            incarnation,
+            process,
+            revision,
+            sent_through: UNBOUNDED,
+            is_exact: false,
+            is_confirmed_by_successor: false,
+            reported_through: None,
+            receivers,
+            received_through,
+        }
     }
 
-    fn awaits_confirmation(&self, name: &str, revision: u64) -> bool {
-        revision >= self.revision && self.is_unconfirmed(name)
+    fn concerns_host(&self, host: HostId) -> bool {
+        self.publisher == host || self.successor == host
     }
 
-    /// Returns whether the process with `link_incarnation` is fenced and not known to have stopped.
-    pub fn awaits_exit(&self, link_incarnation: Incarnation) -> bool {
-        self.link_incarnation == link_incarnation
-            && self.bounds.values().any(|bound| *bound == UNBOUNDED)
+    fn list_unconfirmed_receivers(&self) -> impl Iterator<Item = &Process> {
+        self.receivers.iter().filter(|(_, bound)| *bound == UNBOUNDED).map(|(process, _)| process)
+    }
+
+    fn awaits_confirmation(&self, id: (HostId, Incarnation), revision: u64) -> bool {
+        revision >= self.revision
+            && (self.successor == id.0 && !self.is_confirmed_by_successor
+                || self.list_unconfirmed_receivers().any(|process| process.id == Some(id)))
+    }
+
+    fn record_sent_timestamp(&mut self, timestamp: Option<SessionTimestamp>) {
+        self.sent_through = timestamp.unwrap_or_default();
+        self.reported_through = self.reported_through.max(timestamp);
+        self.is_exact = true;
+    }
+
+    /// Returns the greatest timestamp for which this fence can affect a verdict.
+    fn find_greatest_bound(&self) -> SessionTimestamp {
+        let bounds = self.receivers.iter().map(|(_, bound)| self.sent_through.min(*bound));
+        bounds.chain(self.received_through).max().unwrap_or_default()
     }
 }
 
-/// A host that may deliver a frame without an edit.
-pub(crate) struct Exposure<'a> {
-    pub name: &'a str,
-    /// If false, a confirmation may still rule it out.
-    pub is_confirmed: bool,
+/// A process that may deliver a frame without an edit.
+pub(crate) struct Exposure {
+    pub name: Arc<str>,
+    /// Whether it is a process of the publisher, whose own readers get the frame.
+    pub is_publisher: bool,
+    /// Whether a later incarnation of the publisher has taken over from that process.
+    is_superseded: bool,
+    /// The joined host whose confirmation may still rule it out.
+    pub awaited_host: Option<HostId>,
+    /// The ID of the process, if its answer to a query covers the frames of this fence.
+    witness: Option<(HostId, Incarnation)>,
 }
 
 impl Session {
-    /// Lists the hosts that may deliver a frame at or after `target` from an incarnation of
-    /// `publisher` that has ended and precedes `first_excluded`. A host can be listed twice.
+    fn get_fences(&self) -> Fences {
+        self.fences.clone().unwrap_or_else(|| self.convert_legacy_fences())
+    }
+
+    /// Returns false if a fence may have changed since the earlier state `previous`.
+    pub fn has_same_fences(&self, previous: &Self) -> bool {
+        self.fences.as_ref().map(Arc::as_ptr) == previous.fences.as_ref().map(Arc::as_ptr)
+    }
+
+    /// `host` must be a member.
+    pub(super) fn describe_process(&self, host: HostId) -> Process {
+        let member = &self.members[&host];
+        Process {
+            name: self.manifest.hosts[&host].name.as_str().into(),
+            id: Some((host, member.peer.incarnation)),
+            instance: member.instance.filter(|_| self.fences.is_some()),
+            is_relay: member.is_relay,
+        }
+    }
+
+    /// Returns the host of `process`, unless the process has ended.
+    fn find_joined_host(&self, process: &Process) -> Option<HostId> {
+        let (host, incarnation) = process.id?;
+        self.get_joined_member(host, incarnation).map(|_| host)
+    }
+
+    /// Returns the greatest timestamp of any frame that has been sent so far.
+    fn compute_max_timestamp(&self) -> SessionTimestamp {
+        SessionTimestamp(self.updated_at.0.saturating_add(MAX_FRAME_LEAD_US))
+    }
+
+    /// Lists the processes that may deliver a frame at or after `target` from an incarnation of
+    /// `publisher` that has ended and precedes `first_excluded`. A name can be listed many times.
     pub(crate) fn list_exposures(
         &self,
         publisher: HostId,
         first_excluded: Incarnation,
         target: SessionTimestamp,
-    ) -> Vec<Exposure<'_>> {
-        let Some(fence) = self.members.get(&publisher).map(|member| &*member.fence) else {
-            return Vec::new();
-        };
-        let latest_bounds = fence.bounds.iter().filter(|_| fence.incarnation < first_excluded);
-        (latest_bounds.chain(&fence.earlier_bounds))
-            .filter(|(name, bound)| {
-                **bound >= target && **name != self.manifest.hosts[&publisher].name
-            })
-            .map(|(name, bound)| Exposure { name, is_confirmed: *bound < UNBOUNDED })
-            .collect()
+    ) -> Vec<Exposure> {
+        let mut exposures = Vec::new();
+        for fence in self.get_fences().iter().filter(|fence| {
+            fence.concerns_host(publisher)
+                && fence.incarnation < first_excluded
+                && fence.sent_through >= target
+                && !fence.process.is_relay
+        }) {
+            let may_report = !fence.is_confirmed_by_successor
+                && fence.process.instance.is_some()
+                && self
+                    .members
+                    .get(&fence.successor)
+                    .is_some_and(|member| member.instance == fence.process.instance);
+            exposures.push(Exposure {
+                name: fence.process.name.clone(),
+                is_publisher: true,
+                awaited_host: may_report.then_some(fence.successor),
+                is_superseded: fence.is_confirmed_by_successor,
+                witness: None,
+            });
+            let receivers = fence.receivers.iter().filter(|(process, _)| !process.is_relay);
+            for (process, bound) in receivers.filter(|(_, bound)| *bound >= target) {
+                let host = self.find_joined_host(process);
+                exposures.push(Exposure {
+                    name: process.name.clone(),
+                    is_publisher: false,
+                    is_superseded: false,
+                    awaited_host: host.filter(|_| *bound == UNBOUNDED),
+                    witness: process.id.filter(|_| fence.publisher == publisher),
+                });
+            }
+        }
+        exposures
     }
 
-    /// Returns the names for an indeterminate edit. They include each host with an ended process
-    /// to which `publisher` may still send.
+    /// Returns the names for an indeterminate edit. `witnesses` have
+    /// delivered no frame that contradicts it, and have fenced its incarnation.
     pub(super) fn list_exposed_hosts(
         &self,
-        publisher: HostId,
+        record: &EditRecord,
         target: SessionTimestamp,
+        witnesses: &[(HostId, Incarnation)],
     ) -> Vec<String> {
-        let Some(publisher_host) = self.manifest.hosts.get(&publisher) else {
-            // A removed publisher has no fence, and every host that is up has answered for the edit.
-            let is_absent = |host| self.members[&host].status != MemberStatus::Up;
-            let receivers = self.list_receivers().filter(|(host, _)| is_absent(*host));
-            return receivers.map(|(_, name)| name.to_owned()).collect();
-        };
-        let superseded = (self.members.iter())
-            .filter(|(host, member)| {
-                **host != publisher && member.fence.is_unconfirmed(&publisher_host.name)
-            })
-            .map(|(host, _)| &*self.manifest.hosts[host].name);
-        let exposures = self.list_exposures(publisher, Incarnation(u32::MAX), target);
-        let names =
-            BTreeSet::from_iter(exposures.iter().map(|exposure| exposure.name).chain(superseded));
-        names.into_iter().map(str::to_owned).collect()
+        if self.fences.is_none() {
+            return self.list_legacy_exposed_hosts(record.publisher, target);
+        }
+        // Later incarnations withhold their frames until they have the verdict.
+        let first_excluded = Incarnation(record.edit.incarnation.0.saturating_add(1));
+        let exposures = self.list_exposures(record.publisher, first_excluded, target).into_iter();
+        let names = exposures
+            .filter(|exposure| exposure.witness.is_none_or(|id| !witnesses.contains(&id)))
+            .map(|exposure| exposure.name.to_string());
+        Vec::from_iter(BTreeSet::from_iter(names))
     }
 
-    /// Returns whether a confirmation of `host` at `revision` would change any fence.
+    /// Returns those of the edit's exposed hosts that may deliver further frames without it.
+    pub fn list_unconfirmed_hosts(&self, record: &EditRecord) -> Vec<String> {
+        if record.exposed_hosts.is_empty() {
+            return Vec::new();
+        }
+        let first_excluded = Incarnation(record.edit.incarnation.0.saturating_add(1));
+        let mut exposures = self.list_exposures(record.publisher, first_excluded, UNBOUNDED);
+        exposures.retain(|exposure| !exposure.is_superseded);
+        let names = record.exposed_hosts.iter();
+        names.filter(|name| exposures.iter().any(|other| *other.name == **name)).cloned().collect()
+    }
+
+    /// Returns the greatest timestamp that is known of the ended incarnations of `publisher`, or
+    /// `None` while a host that is up may still report a greater one.
+    pub(crate) fn find_earlier_timestamp(&self, publisher: HostId) -> Option<SessionTimestamp> {
+        let is_up = |process| {
+            self.find_joined_host(process)
+                .is_some_and(|host| self.members[&host].status == MemberStatus::Up)
+        };
+        let fences = self.get_fences();
+        let mut timestamp = SessionTimestamp::default();
+        for fence in fences.iter().filter(|fence| fence.concerns_host(publisher)) {
+            let mut receivers = fence.list_unconfirmed_receivers();
+            if !fence.is_exact && receivers.any(|process| !process.is_relay && is_up(process)) {
+                return None;
+            }
+            timestamp = timestamp.max(fence.reported_through.unwrap_or_default());
+        }
+        Some(timestamp)
+    }
+
+    /// Returns whether a confirmation of `host` at `revision` may affect a verdict.
     pub(crate) fn awaits_confirmation(&self, host: HostId, revision: u64) -> bool {
         let Some(member) = self.members.get(&host) else { return false };
-        let name = &self.manifest.hosts[&host].name;
-        member.fence.unconfirmed_removals.values().any(|removal| *removal <= revision)
-            || self.members.values().any(|other| other.fence.awaits_confirmation(name, revision))
+        self.get_fences().iter().any(|fence| {
+            fence.awaits_confirmation((host, member.peer.incarnation), revision)
+                && (!fence.is_exact || self.edits.list_pending().next().is_some())
+        })
     }
 
-    /// Lists the performers that have joined and may be running.
-    fn list_receivers(&self) -> impl Iterator<Item = (HostId, &str)> {
-        let members = self.members.iter().filter(|(_, member)| member.status != MemberStatus::Left);
-        let hosts = members.map(|(id, _)| (*id, &self.manifest.hosts[id]));
-        hosts
-            .filter(|(_, host)| host.role == HostRole::Performer)
-            .map(|(id, host)| (id, &*host.name))
+    /// Returns whether the process of `host` with `link_incarnation` has ended and may still run.
+    pub(crate) fn awaits_exit(&self, host: HostId, link_incarnation: Incarnation) -> bool {
+        let is_process = |process: &Process| process.id == Some((host, link_incarnation));
+        self.get_joined_member(host, link_incarnation).is_none()
+            && self.get_fences().iter().any(|fence| {
+                is_process(&fence.process) && fence.sent_through == UNBOUNDED
+                    || fence.list_unconfirmed_receivers().any(is_process)
+            })
+    }
+
+    /// Call it before each command. Converts the fences of earlier rules, and forgets old ones.
+    pub(super) fn prepare_fences(&mut self) {
+        if self.rules_version < RulesVersion::V3 {
+            return;
+        }
+        let fences = self.get_fences();
+        if self.fences.replace(fences.clone()).is_none() {
+            self.remove_legacy_fences();
+        }
+        let is_obsolete = |fence: &Fence, now: SessionTimestamp| {
+            fence.find_greatest_bound().0.saturating_add(BOUND_RETENTION_US) < now.0
+        };
+        if !fences.iter().any(|fence| is_obsolete(fence, self.updated_at)) {
+            return;
+        }
+        let pending = self.edits.list_pending();
+        let oldest_target = pending
+            .flat_map(|record| record.edit.target.into_iter().chain([record.submitted_at]))
+            .fold(self.updated_at, Ord::min);
+        let (obsolete, retained): (Vec<_>, Vec<_>) = fences.iter().cloned().partition(|fence| {
+            // Until its host is back, a process may still show its own tracks.
+            is_obsolete(fence, oldest_target)
+                && (fence.sent_through < UNBOUNDED
+                    || fence.is_confirmed_by_successor
+                    || !self.members.contains_key(&fence.successor))
+        });
+        if obsolete.is_empty() {
+            return;
+        }
+        for fence in obsolete {
+            Arc::make_mut(&mut self.members).entry(fence.successor).and_modify(|member| {
+                member.forgotten_through =
+                    member.forgotten_through.max(Some(fence.find_greatest_bound()));
+            });
+        }
+        self.fences = Some(Arc::new(retained));
+    }
+
+    fn update_fences(
+        &mut self,
+        is_selected: impl Fn(&Fence) -> bool,
+        mut update: impl FnMut(&mut Fence),
+    ) {
+        let fences = self.fences.iter_mut().flat_map(Arc::make_mut);
+        fences.filter(|fence| is_selected(fence)).for_each(|fence| update(Arc::make_mut(fence)));
+    }
+
+    /// Lists the processes that may have received frames from the current one of `publisher`.
+    fn list_receivers(&self, publisher: HostId) -> Vec<(Process, SessionTimestamp)> {
+        let sender = self.describe_process(publisher);
+        let joined = self.members.iter().filter(|(_, member)| member.status.is_joined());
+        let mut receivers =
+            BTreeMap::from_iter(joined.map(|(host, _)| (self.describe_process(*host), UNBOUNDED)));
+        for fence in self.get_fences().iter() {
+            let Some(received_through) = fence.received_through else { continue };
+            let may_be_linked = fence.sent_through == UNBOUNDED
+                && fence.list_unconfirmed_receivers().any(|process| {
+                    process.id == sender.id
+                        || process.is_relay && self.find_joined_host(process).is_some()
+                });
+            if may_be_linked {
+                receivers.insert(fence.process.clone(), UNBOUNDED);
+            } else if !fence.process.is_relay
+                && self.members[&publisher].joined_revision < fence.revision
+            {
+                let bound = receivers.entry(Process::from_name(&fence.process.name)).or_default();
+                *bound = received_through.max(*bound);
+            }
+        }
+        receivers.into_iter().filter(|(process, _)| process.name != sender.name).collect()
+    }
+
+    /// Call it when the current incarnation of `publisher` ends, before the update that announces
+    /// this. After a renewal, its process continues under the next.
+    pub(super) fn raise_fence(&mut self, publisher: HostId, is_renewal: bool) {
+        if self.fences.is_none() {
+            return self.raise_legacy_fence(publisher);
+        }
+        let fence = Fence::new(
+            (publisher, self.members[&publisher].get_publisher_incarnation()),
+            self.describe_process(publisher),
+            self.revision + 1,
+            self.list_receivers(publisher),
+            (!is_renewal).then(|| self.compute_max_timestamp()),
+        );
+        let fences = Arc::make_mut(self.fences.get_or_insert_default());
+        fences.push(Arc::new(fence));
+        merge_oldest_fences(fences, publisher);
+        let removed = list_indexes(fences, |fence| !self.members.contains_key(&fence.successor));
+        if removed.len() > MAX_FENCES_OF_REMOVED_HOSTS {
+            fences.remove(removed[0]);
+        }
     }
 
     /// Call it before a manifest replaces the current one, if `is_removed` holds for any host.
     pub(super) fn record_removals(&mut self, is_removed: impl Fn(HostId) -> bool) {
-        let removed = self.list_receivers().filter(|(host, _)| is_removed(*host));
-        let removals =
-            Vec::from_iter(removed.map(|(_, name)| (name.to_owned(), self.revision + 1)));
-        for member in Arc::make_mut(&mut self.members).values_mut() {
-            if member.status.is_joined()
-                && member.instance.is_some()
-                && member.fence.unconfirmed_removals.len() < MAX_HOSTS_PER_SESSION
+        if self.fences.is_none() {
+            return self.record_legacy_removals(is_removed);
+        }
+        for (host, member) in self.members.clone().iter() {
+            if is_removed(*host) && member.status.is_joined() {
+                self.raise_fence(*host, false);
+            }
+        }
+    }
+
+    pub(super) fn confirm_fences(&mut self, host: HostId, confirmation: &FenceConfirmation) {
+        if self.fences.is_none() {
+            let FenceConfirmation { revision, delivered_through, .. } = *confirmation;
+            return self.confirm_legacy_fences(host, revision, delivered_through);
+        }
+        let (member, max_timestamp) = (&self.members[&host], self.compute_max_timestamp());
+        let (id, instance) = ((host, member.peer.incarnation), member.instance);
+        let is_selected = |fence: &Fence| fence.awaits_confirmation(id, confirmation.revision);
+        self.update_fences(is_selected, |fence| {
+            fence.is_confirmed_by_successor |= fence.successor == host;
+            if let Some((first_incarnation, timestamp)) = confirmation.sent_through
+                && fence.process.id.is_some_and(|(other, _)| other == host)
+                && fence.process.instance == instance
+                && fence.incarnation >= first_incarnation
             {
-                Arc::make_mut(&mut member.fence).unconfirmed_removals.extend(removals.clone());
+                fence.record_sent_timestamp(timestamp);
             }
-        }
-    }
-
-    /// Call it when the current incarnation of `publisher` ends without its cooperation, before
-    /// the update that announces this.
-    pub(super) fn raise_fence(&mut self, publisher: HostId) {
-        let receivers = Vec::from_iter(self.list_receivers().map(|(_, name)| name.to_owned()));
-        // The joins of release 0.1.3 have no instance.
-        let member = Arc::make_mut(&mut self.members).get_mut(&publisher);
-        let Some(member) = member.filter(|member| member.instance.is_some()) else { return };
-        let incarnation = member.get_publisher_incarnation();
-        let fence = Arc::make_mut(&mut member.fence);
-        if fence.instance != member.instance {
-            for (name, bound) in std::mem::take(&mut fence.bounds) {
-                let earlier_bound = fence.earlier_bounds.entry(name).or_default();
-                *earlier_bound = bound.max(*earlier_bound);
-            }
-        }
-        let removed = std::mem::take(&mut fence.unconfirmed_removals).into_keys();
-        fence.bounds.extend(receivers.into_iter().chain(removed).map(|name| (name, UNBOUNDED)));
-        (fence.incarnation, fence.instance) = (incarnation, member.instance);
-        (fence.link_incarnation, fence.revision) = (member.peer.incarnation, self.revision + 1);
-    }
-
-    pub(super) fn confirm_fences(&mut self, host: HostId, confirmation: FenceConfirmation) {
-        let FenceConfirmation { revision, delivered_through } = confirmation;
-        let members = Arc::make_mut(&mut self.members);
-        let Some(member) = members.get_mut(&host) else { return };
-        let fence = Arc::make_mut(&mut member.fence);
-        fence.unconfirmed_removals.retain(|_, removal| *removal > revision);
-        // The instance that published the latest ended incarnation has itself stopped it.
-        if member.instance == fence.instance && revision >= fence.revision {
-            fence.bounds.clear();
-        }
-        let name = &self.manifest.hosts[&host].name;
-        for member in members.values_mut() {
-            if member.fence.awaits_confirmation(name, revision) {
-                let Fence { bounds, earlier_bounds, .. } = Arc::make_mut(&mut member.fence);
-                for bound in [bounds, earlier_bounds].into_iter().flat_map(|map| map.get_mut(name))
-                {
-                    *bound = delivered_through.unwrap_or_default().min(*bound);
+            let mut receivers = fence.receivers.iter_mut();
+            if let Some((_, bound)) = receivers.find(|(process, _)| process.id == Some(id)) {
+                let timestamp = confirmation.find_delivered_timestamp(fence.publisher);
+                *bound = timestamp.unwrap_or_default();
+                // One host must not be able to postpone the edits of another for long.
+                fence.reported_through =
+                    fence.reported_through.max(timestamp.min(Some(max_timestamp)));
+                if fence.sent_through == UNBOUNDED {
+                    fence.received_through = fence.received_through.and(Some(max_timestamp));
                 }
             }
-        }
+            fence.receivers.retain(|(_, bound)| *bound > SessionTimestamp::default());
+        });
     }
 
-    /// Call it once `host` has left or has joined again. Its earlier incarnation may have
-    /// delivered frames until now.
-    pub(super) fn release_fences(&mut self, host: HostId) {
-        let delivered_through = Some(self.updated_at);
-        self.confirm_fences(host, FenceConfirmation { revision: u64::MAX, delivered_through });
-    }
-
-    /// Records that the process of `host` with `link_incarnation` is being told that it is fenced.
-    pub(super) fn record_exit(&mut self, host: HostId, link_incarnation: Incarnation) {
-        let stopped_at = self.updated_at.0.saturating_add(DELIVERY_DEADLINE.as_micros() as u64);
-        let member = Arc::make_mut(&mut self.members).get_mut(&host);
-        if let Some(member) = member.filter(|member| member.fence.awaits_exit(link_incarnation)) {
-            for bound in Arc::make_mut(&mut member.fence).bounds.values_mut() {
-                *bound = SessionTimestamp(stopped_at).min(*bound);
+    /// Records that the processes for which `has_stopped` holds send and deliver no more frames.
+    fn stop_processes(
+        &mut self,
+        has_stopped: impl Fn(&Process) -> bool,
+        timestamps: Option<FinalTimestamps>,
+    ) {
+        let max_timestamp = self.compute_max_timestamp();
+        let received_through = timestamps
+            .map_or(max_timestamp, |timestamps| timestamps.received_through.unwrap_or_default());
+        let has_stopped_sender =
+            |fence: &Fence| fence.sent_through == UNBOUNDED && has_stopped(&fence.process);
+        let is_selected = |fence: &Fence| {
+            has_stopped_sender(fence) || fence.list_unconfirmed_receivers().any(&has_stopped)
+        };
+        self.update_fences(is_selected, |fence| {
+            if has_stopped_sender(fence) {
+                fence.sent_through = max_timestamp;
+                fence.received_through = fence.received_through.and(Some(received_through));
+                if let Some(timestamps) = timestamps {
+                    fence.record_sent_timestamp(timestamps.sent_through);
+                }
             }
-        }
+            for (process, bound) in &mut fence.receivers {
+                if *bound == UNBOUNDED && has_stopped(process) {
+                    *bound = received_through;
+                }
+            }
+        });
     }
+
+    /// Call it once `host` has joined. Earlier processes of its instance have then stopped.
+    pub(super) fn record_join(&mut self, host: HostId) {
+        if self.fences.is_none() {
+            return self.release_legacy_fences(host);
+        }
+        let Process { name, instance, .. } = self.describe_process(host);
+        let folded_name = fold_name(&name);
+        self.update_fences(
+            |fence| fence.successor != host && fold_name(&fence.process.name) == folded_name,
+            |fence| fence.successor = host,
+        );
+        let has_stopped = |process: &Process| match process.instance {
+            Some(_) => process.instance == instance && fold_name(&process.name) == folded_name,
+            None => process.id.is_some_and(|(other, _)| other == host),
+        };
+        self.stop_processes(has_stopped, None);
+    }
+
+    /// Records that the ended process of `host` with `link_incarnation` exits. It has reported
+    /// `timestamps`, or is being told that it is fenced.
+    pub(super) fn record_exit(
+        &mut self,
+        host: HostId,
+        link_incarnation: Incarnation,
+        timestamps: Option<FinalTimestamps>,
+    ) {
+        if self.fences.is_none() {
+            return self.record_legacy_exit(host, link_incarnation);
+        }
+        self.stop_processes(|process| process.id == Some((host, link_incarnation)), timestamps);
+    }
+
+    /// Records the crew's statement that no replaced or removed process of the host `name` runs.
+    pub(super) fn confirm_stopped_processes(&mut self, name: &str) -> CommandResult {
+        let (fences, folded_name) = (self.get_fences(), fold_name(name));
+        let processes = fences
+            .iter()
+            .flat_map(|fence| fence.list_unconfirmed_receivers().chain([&fence.process]))
+            .filter(|process| self.find_joined_host(process).is_none());
+        let mut ended = BTreeSet::from_iter(processes);
+        ended.retain(|process| fold_name(&process.name) == folded_name);
+        if ended.is_empty() && self.manifest.find_host(name).is_none() {
+            return Err(CommandError::not_found("host", name));
+        }
+        self.stop_processes(|process| ended.contains(process), None);
+        Ok(Response::Done)
+    }
+}
+
+fn list_indexes(fences: &[Arc<Fence>], predicate: impl Fn(&Fence) -> bool) -> Vec<usize> {
+    (0..fences.len()).filter(|index| predicate(&fences[*index])).collect()
+}
+
+fn merge_oldest_fences(fences: &mut Vec<Arc<Fence>>, publisher: HostId) {
+    let indexes = list_indexes(fences, |fence| {
+        fence.publisher == publisher && fence.sent_through == UNBOUNDED
+    });
+    if indexes.len() <= MAX_UNBOUNDED_FENCES_PER_HOST {
+        return;
+    }
+    let later = fences.remove(indexes[1]);
+    let merged = Arc::make_mut(&mut fences[indexes[0]]);
+    merged.process = Process::from_name(&later.process.name);
+    merged.revision = later.revision;
+    merged.reported_through = merged.reported_through.max(later.reported_through);
+    merged.received_through = merged.received_through.max(later.received_through);
+    merged.receivers.extend_from_slice(&later.receivers);
+    merged.receivers.sort_by(|first, second| second.cmp(first));
+    merged.receivers.dedup_by(|(process, _), (previous, _)| process == previous);
 }

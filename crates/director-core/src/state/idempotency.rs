@@ -196,7 +196,9 @@ impl DirectorState {
         action: &Action,
     ) -> Outcome {
         let key_owner = match action {
-            Action::CreateInvitation { session, .. } | Action::RevokeInvitation { session, .. } => {
+            Action::CreateInvitation { session, .. }
+            | Action::RevokeInvitation { session, .. }
+            | Action::ConfirmStopped { session, .. } => {
                 Some(session).filter(|_| command.rules_version >= RulesVersion::V3)
             }
             _ => None,

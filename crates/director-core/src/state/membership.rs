@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{InstanceId, Peer, Rejection, RetainedState, SessionUpdate};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::proxy::ProxyKeys;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
-use super::fences::Fence;
+use super::legacy_fences::LegacyFence;
 use super::{Audience, Session};
 use crate::command::{
     CommandError, CommandResult, HostCredentials, MemberChange, MemberUpdate, Response,
@@ -34,7 +35,7 @@ pub struct Member {
     #[serde(default)]
     pub(super) instance: Option<InstanceId>,
     #[serde(default)]
-    pub(crate) fence: Arc<Fence>,
+    pub(super) fence: Arc<LegacyFence>,
     #[serde(default)]
     pub(crate) joined_at: SessionTimestamp,
     /// When the process started, if its join said so.
@@ -45,7 +46,16 @@ pub struct Member {
     renewal_count: u32,
     /// Whether that has happened since the host was last up. Its edits are then refused.
     #[serde(default)]
-    pub(super) is_publisher_unavailable: bool,
+    pub(crate) is_publisher_unavailable: bool,
+    /// The host's role at the join.
+    #[serde(default)]
+    pub(super) is_relay: bool,
+    /// The revision that preceded the join.
+    #[serde(default)]
+    pub(super) joined_revision: u64,
+    /// Ended incarnations whose fences are forgotten may have sent frames up to this timestamp.
+    #[serde(default)]
+    pub(super) forgotten_through: Option<SessionTimestamp>,
 }
 
 impl Member {
@@ -210,9 +220,10 @@ impl Session {
         };
         let uplink = previous.and_then(|member| member.uplink);
         if previous.is_some_and(|member| member.status.is_joined()) {
-            self.raise_fence(host);
+            self.raise_fence(host, false);
         }
         let fence = self.members.get(&host).map(|old| old.fence.clone()).unwrap_or_default();
+        let has_fences = self.fences.is_some();
         let member = Member {
             peer,
             status: MemberStatus::Up,
@@ -224,9 +235,12 @@ impl Session {
             started_at,
             renewal_count: 0,
             is_publisher_unavailable: false,
+            is_relay: has_fences && self.manifest.hosts[&host].role == HostRole::Relay,
+            joined_revision: if has_fences { self.revision } else { 0 },
+            forgotten_through: None,
         };
         Arc::make_mut(&mut self.members).insert(host, member);
-        self.release_fences(host);
+        self.record_join(host);
         Arc::make_mut(&mut self.invitations)
             .entry(host)
             .and_modify(|invitation| invitation.bound_to = Some(*credentials));
@@ -235,7 +249,14 @@ impl Session {
     }
 
     pub(super) fn update_member(&mut self, update: &MemberUpdate) {
-        let Some(member) = self.get_joined_member(update.host, update.incarnation) else { return };
+        let member = self.get_joined_member(update.host, update.incarnation);
+        if let MemberChange::Left(timestamps) = update.change {
+            if member.is_some() {
+                self.set_member_status(update.host, MemberStatus::Left);
+            }
+            return self.record_exit(update.host, update.incarnation, Some(timestamps));
+        }
+        let Some(member) = member else { return };
         match &update.change {
             MemberChange::Status(status) => self.set_member_status(update.host, *status),
             MemberChange::Addresses(addresses) if *addresses != member.peer.addresses => {
@@ -249,16 +270,18 @@ impl Session {
             {
                 self.renew_publisher(update.host)
             }
-            MemberChange::Addresses(_) | MemberChange::RenewPublisher { .. } => {}
-            MemberChange::PredecessorFenced(ended) => self.record_exit(update.host, *ended),
+            MemberChange::Addresses(_)
+            | MemberChange::Left(_)
+            | MemberChange::RenewPublisher { .. } => {}
+            MemberChange::PredecessorFenced(ended) => self.record_exit(update.host, *ended, None),
             MemberChange::FencesApplied(confirmation) => {
-                self.confirm_fences(update.host, *confirmation)
+                self.confirm_fences(update.host, confirmation)
             }
         }
     }
 
     fn renew_publisher(&mut self, host: HostId) {
-        self.raise_fence(host);
+        self.raise_fence(host, true);
         Arc::make_mut(&mut self.members).entry(host).and_modify(|member| {
             member.renewal_count += 1;
             member.is_publisher_unavailable = member.status != MemberStatus::Up;
@@ -277,9 +300,11 @@ impl Session {
             member.status = status;
             member.is_publisher_unavailable &= status != MemberStatus::Up;
             match status {
-                MemberStatus::Up | MemberStatus::Down => return,
-                MemberStatus::Left => self.release_fences(host),
-                MemberStatus::Expired | MemberStatus::Revoked => self.raise_fence(host),
+                MemberStatus::Up | MemberStatus::Down => return self.advance_revision(),
+                MemberStatus::Left if self.fences.is_none() => self.release_legacy_fences(host),
+                MemberStatus::Left | MemberStatus::Expired | MemberStatus::Revoked => {
+                    self.raise_fence(host, false)
+                }
             }
             self.announce_peer(host);
         }

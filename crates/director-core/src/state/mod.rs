@@ -12,6 +12,7 @@ mod ended_sessions;
 mod epoch;
 mod fences;
 mod idempotency;
+mod legacy_fences;
 mod membership;
 mod packed_operations;
 #[cfg(test)]
@@ -149,6 +150,12 @@ impl DirectorState {
                     session.revoke_invitation(&session.spell_name(Manifest::spell_host, host))
                 })
             }
+            Action::ConfirmStopped { session, host } => {
+                self.update_session(command, self.resolve_session(session)?, |session| {
+                    session
+                        .confirm_stopped_processes(&session.spell_name(Manifest::spell_host, host))
+                })
+            }
             Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
                 let key = RequestKey::new(idempotency_key, request_hash)?;
                 self.apply_action_once(command, &key, *nonce, action)
@@ -209,9 +216,9 @@ impl DirectorState {
                     session.commit_plan(delta, uplinks)
                 })
             }
-            Action::SettleEdit { session, edit, verdict } => {
+            Action::SettleEdit { session, edit, verdict, witnesses } => {
                 self.update_session(command, *session, |session| {
-                    session.settle_edit(*edit, *verdict);
+                    session.settle_edit(*edit, *verdict, witnesses);
                     Ok(Response::Done)
                 })
             }
@@ -234,6 +241,7 @@ impl DirectorState {
         let mut session = Session::clone(current);
         session.updated_at = self.clock_floor;
         session.rules_version = command.rules_version;
+        session.prepare_fences();
         let response = update(&mut session)?;
         self.sessions.insert(id, Arc::new(session));
         Ok((response, Some(id)))

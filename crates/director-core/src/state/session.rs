@@ -15,6 +15,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::changes::NameCache;
 use super::ended_sessions::EndObservers;
 use super::epoch::RecoveryState;
+use super::fences::Fences;
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
 use super::{BoundedLog, EditStore, Member, PackedOperations, Uplink};
@@ -76,6 +77,9 @@ pub struct Session {
     /// That of the group.
     #[serde(default)]
     pub(crate) signer: CheckpointSigner,
+    /// `None` until the first command of `RulesVersion::V3`.
+    #[serde(default)]
+    pub(super) fences: Option<Fences>,
     pub edits: EditStore,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
@@ -116,6 +120,8 @@ pub struct LoggedUpdate {
 pub enum Audience {
     All,
     Host(HostId),
+    /// Only the crew can observe the change.
+    None,
 }
 
 impl Session {
@@ -141,20 +147,34 @@ impl Session {
     /// Lists the hosts whose connections have a message since the earlier state `previous`.
     /// Returns `None` if that may be any host.
     pub fn list_concerned_hosts(&self, previous: &Self) -> Option<Vec<HostId>> {
-        if !Arc::ptr_eq(&self.members, &previous.members) {
+        if !Arc::ptr_eq(&self.members, &previous.members) || !self.has_same_fences(previous) {
             return None;
         }
-        let find_host = |revision| match self.updates.get(revision)?.audience {
-            Audience::Host(host) => Some(host),
-            Audience::All => None,
-        };
-        (previous.revision + 1..=self.revision).map(find_host).collect()
+        // The peers of a renewed publisher keep its edits for it.
+        let is_renewed =
+            |host| self.members.get(&host).is_some_and(|member| member.is_publisher_unavailable);
+        let mut hosts = Vec::new();
+        for revision in previous.revision + 1..=self.revision {
+            match self.updates.get(revision)?.audience {
+                Audience::Host(host) if !is_renewed(host) => hosts.push(host),
+                Audience::Host(_) | Audience::All => return None,
+                Audience::None => {}
+            }
+        }
+        Some(hosts)
     }
 
     pub(crate) fn may_link(&self, first: HostId, second: HostId) -> bool {
         let hosts = &self.manifest.hosts;
         let pair = hosts.get(&first).zip(hosts.get(&second));
         first != second && pair.is_some_and(|(first, second)| first.may_link_to(second))
+    }
+
+    /// Records a change that no host needs to know.
+    pub(super) fn advance_revision(&mut self) {
+        if self.rules_version >= RulesVersion::V3 {
+            self.log_update(Audience::None, SessionUpdate::EditsChanged(Vec::new()));
+        }
     }
 
     pub(super) fn log_update(&mut self, audience: Audience, update: SessionUpdate) {
@@ -243,6 +263,9 @@ impl Session {
             if let Some(publisher) = self.find_publisher(stream.track) {
                 by_publisher.entry(publisher).or_default().1.push(*stream);
             }
+        }
+        if by_publisher.is_empty() {
+            self.advance_revision();
         }
         for (publisher, (routes, removed)) in by_publisher {
             let update = SessionUpdate::RoutesChanged { routes, removed };

@@ -21,7 +21,12 @@ fn accept_edit(replica: &mut Replica, key: Option<&str>, operation: EditOperatio
     let edit = replica.submit_edit(key, "h0/video", operation).unwrap();
     let verdict = Verdict::Accepted { target: edit.target.unwrap() };
     replica
-        .apply_action(Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict })
+        .apply_action(Action::SettleEdit {
+            session: SESSION_ID,
+            edit: edit.id,
+            verdict,
+            witnesses: vec![],
+        })
         .unwrap();
     Edit { verdict, ..edit }
 }
@@ -120,7 +125,8 @@ fn track_at_edit_limit_accepts_a_mute_and_a_clear() {
         let clear =
             replica.submit_edit(None, "h0/audio", EditOperation::Clear { edit_id }).unwrap();
         let verdict = Verdict::Accepted { target: clear.target.unwrap() };
-        let action = Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict };
+        let action =
+            Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict, witnesses: vec![] };
         replica.apply_action(action).unwrap();
     }
     replica.state = decode(&encode_stored(&replica.state)).unwrap();
@@ -177,7 +183,12 @@ fn a_long_edit_list_reports_exactly_its_changes() {
             let (edit, verdict) =
                 (EditId(index / 3), Verdict::Refused(Refusal::PublisherUnavailable));
             replica
-                .apply_action(Action::SettleEdit { session: SESSION_ID, edit, verdict })
+                .apply_action(Action::SettleEdit {
+                    session: SESSION_ID,
+                    edit,
+                    verdict,
+                    witnesses: vec![],
+                })
                 .unwrap();
             expected.insert(0, edit);
         }

@@ -6,8 +6,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use trackmesh_director_core::{Action, CommandError, EditRecord, EditTarget, Response, SessionId};
-use trackmesh_protocol::api::{EditList, EditRequest, EditView, Problem};
+use trackmesh_director_core::{
+    Action, CommandError, EditRecord, EditTarget, Response, Session, SessionId,
+};
+use trackmesh_protocol::api::{EditList, EditRequest, EditView, Problem, StopConfirmation};
 use trackmesh_protocol::edit::Verdict;
 use trackmesh_protocol::http::{ApiJson, ApiPath};
 use trackmesh_protocol::ids::EditId;
@@ -42,9 +44,9 @@ pub(super) async fn submit_edit(
         operation: edit.operation,
         publisher_clock_lead_us: 0,
     };
-    let record = match api.driver.submit_with_token(action, token_hash).await? {
+    let (session, record) = match api.driver.submit_with_token(action, token_hash).await? {
         Response::Edit { session, record } => {
-            wait_for_verdict(&api, session, record.edit.id).await.unwrap_or(record)
+            (session, wait_for_verdict(&api, session, record.edit.id).await.unwrap_or(record))
         }
         response => unreachable!("SubmitEdit returned response={response:?}"),
     };
@@ -53,7 +55,23 @@ pub(super) async fn submit_edit(
         Verdict::Refused(_) => StatusCode::CONFLICT,
         Verdict::Pending | Verdict::Indeterminate { .. } => StatusCode::ACCEPTED,
     };
-    Ok((status, Json(describe_edit(&record))))
+    // A session that has ended meanwhile has no tracks.
+    let session = api.consensus.read_local(|state| state.get_session(session).cloned());
+    Ok((status, Json(describe_edit(&session.unwrap_or_default(), &record))))
+}
+
+/// States that no replaced or removed process of a host runs, so that it keeps no edit `indeterminate`.
+#[utoipa::path(post, path = "/v1/sessions/{session}/stop-confirmations", tag = "edits",
+    params(SessionPath, IdempotencyKey), request_body = StopConfirmation, responses((status = 204)))]
+pub(super) async fn confirm_stopped(
+    State(api): State<ApiState>,
+    CrewAccess(access): CrewAccess,
+    key: IdempotencyKey,
+    ApiJson(StopConfirmation { host }): ApiJson<StopConfirmation>,
+) -> Result<StatusCode, Problem> {
+    let action = Action::ConfirmStopped { session: access.session, host };
+    key.submit_action(&api, &access.caller, action).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Lists the edits that are pending or in force, and the latest refused and cleared ones.
@@ -64,7 +82,7 @@ pub(super) async fn list_edits(
     access: SessionAccess,
 ) -> Result<Json<EditList>, Problem> {
     let session = access.read_session(&api).await?;
-    let edits = session.edits.list_records().map(|record| describe_edit(record));
+    let edits = session.edits.list_records().map(|record| describe_edit(&session, record));
     Ok(Json(EditList { edits: edits.collect() }))
 }
 
@@ -77,7 +95,7 @@ pub(super) async fn get_edit(
     ApiPath((_, id)): ApiPath<(String, EditId)>,
 ) -> Result<Json<EditView>, Problem> {
     let session = access.read_session(&api).await?;
-    let edit = session.edits.get(id).map(|record| Json(describe_edit(record)));
+    let edit = session.edits.get(id).map(|record| Json(describe_edit(&session, record)));
     edit.ok_or_else(|| convert_error(CommandError::not_found("edit_id", id)))
 }
 
@@ -108,6 +126,10 @@ async fn wait_for_verdict(
     session.as_ref()?.edits.get(id).cloned()
 }
 
-pub(super) fn describe_edit(record: &EditRecord) -> EditView {
-    EditView::new(&record.edit, &record.track_name, &record.author, &record.exposed_hosts)
+pub(super) fn describe_edit(session: &Session, record: &EditRecord) -> EditView {
+    EditView {
+        unconfirmed_hosts: session.list_unconfirmed_hosts(record),
+        track_removed: !session.manifest.tracks.contains_key(&record.edit.track),
+        ..EditView::new(&record.edit, &record.track_name, &record.author, &record.exposed_hosts)
+    }
 }

@@ -160,8 +160,9 @@ fn list_events(previous: &Session, current: &Arc<Session>) -> Events {
         manifest_version: current.plan.manifest_version,
         degradations: describe_degradations(&current.manifest, &current.plan),
     });
-    let edits = (current.edits.list_changed_records(&previous.edits))
-        .map(|record| SessionEvent::EditChanged(describe_edit(record)));
+    let edits = current
+        .list_changed_edits(previous)
+        .map(|record| SessionEvent::EditChanged(describe_edit(current, record)));
     Box::new(changes.chain(Vec::from_iter(hosts.chain(plan).chain(edits))))
 }
 

@@ -97,6 +97,7 @@ pub fn create_router(
         .routes(routes!(manifest::get_history))
         .routes(routes!(edits::submit_edit, edits::list_edits))
         .routes(routes!(edits::get_edit))
+        .routes(routes!(edits::confirm_stopped))
         .routes(routes!(plan::get_plan))
         .routes(routes!(status::get_status))
         .routes(routes!(events::watch_events))

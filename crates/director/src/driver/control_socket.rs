@@ -27,6 +27,8 @@ const SOCKET_BUFFER_BYTES: usize = 2048;
 /// A `Hello` with the greatest number of retained edits and tracks takes about 28 KiB.
 const MAX_HOST_MESSAGE_BYTES: usize = 32 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time in which a rejected host can report its exit, which shows that it sends no more frames.
+const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Shorter than the silence after which a host tries the next replica.
 const JOIN_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies to a host that neither sends nor reads.
@@ -139,18 +141,20 @@ async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result
         bail!("the first message must be Hello");
     };
     // Boxed, so that the task does not keep the memory of this large future.
-    let rejection = match Box::pin(driver.accept_hello(socket, &hello)).await {
-        Ok(connection) => serve_host(driver, socket, connection).await?,
-        Err(rejection) => rejection,
+    let (rejection, connection) = match Box::pin(driver.accept_hello(socket, &hello)).await {
+        Ok(mut connection) => {
+            (serve_host(driver, socket, &mut connection).await?, Some(connection))
+        }
+        Err(rejection) => (rejection, None),
     };
     tracing::debug!(%rejection, "rejected a host");
-    timeout(HELLO_TIMEOUT, send_rejection(socket, rejection)).await?
+    timeout(HELLO_TIMEOUT, send_rejection(driver, socket, rejection, connection)).await?
 }
 
 async fn serve_host(
     driver: &Driver,
     socket: &mut WebSocket,
-    mut connection: HostConnection,
+    connection: &mut HostConnection,
 ) -> anyhow::Result<Rejection> {
     let mut subscription = driver.inner.hub.subscribe_host(connection.session, connection.host);
     let mut message_limit = RateLimit::<MESSAGES_PER_SECOND, BURST_MESSAGES>::default();
@@ -158,7 +162,7 @@ async fn serve_host(
     let mut leaderless_since = None;
     loop {
         let flush_started_at = Instant::now();
-        if let Some(rejection) = send_messages(socket, &mut connection, &mut subscription).await? {
+        if let Some(rejection) = send_messages(socket, connection, &mut subscription).await? {
             return Ok(rejection);
         }
         // The socket is not read during a flush.
@@ -220,8 +224,25 @@ async fn send_messages(
 
 /// Reads until the host closes, because closing with unread data resets the TCP connection, and
 /// the host could lose the rejection.
-async fn send_rejection(socket: &mut WebSocket, rejection: Rejection) -> anyhow::Result<()> {
-    socket.feed(Message::binary(encode_wire(&DirectorMessage::Rejected(rejection)))).await?;
+async fn send_rejection(
+    driver: &Driver,
+    socket: &mut WebSocket,
+    rejection: Rejection,
+    connection: Option<HostConnection>,
+) -> anyhow::Result<()> {
+    let may_exit = matches!(rejection, Rejection::Removed | Rejection::Fenced(_));
+    socket.send(Message::binary(encode_wire(&DirectorMessage::Rejected(rejection)))).await?;
+    if let Some(mut connection) = connection.filter(|_| may_exit) {
+        let deadline = Instant::now() + EXIT_REPORT_TIMEOUT;
+        while let Ok(Ok(bytes)) = timeout_at(deadline, receive_message(socket)).await {
+            if let Some(report) =
+                connection.handle_message(None, decode(&bytes)?, driver.get_timestamp())
+            {
+                driver.inner.reports.send(report).await?;
+                break;
+            }
+        }
+    }
     socket.send(Message::Close(None)).await?;
     while let Some(Ok(_)) = socket.recv().await {}
     Ok(())

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::control::{Checkpoint, HostReport, Peer};
+use trackmesh_protocol::control::{Checkpoint, FinalTimestamps, HostReport, Peer};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -14,6 +15,7 @@ use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEve
 use super::HostConfig;
 use super::proxy_client::ProxyClient;
 use super::proxy_server::ReturnPaths;
+use super::renewals::Renewals;
 use super::restart_survey::RestartSurvey;
 use crate::control::{
     DecisionQueue, DirectorPaths, EncoderMonitor, ObservedAddresses, Reporter, SessionClock,
@@ -33,6 +35,8 @@ const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Outputs {
     pub director: DirectorPaths,
     pub events: EventSink,
+    /// The last message to the director is queued, and cannot wait for the uplink limit.
+    pub is_exiting: bool,
 }
 
 impl Outputs {
@@ -46,6 +50,10 @@ impl Outputs {
 pub(super) struct Member {
     pub host: HostId,
     pub incarnation: Incarnation,
+    /// The first incarnation of this process.
+    pub first_incarnation: Incarnation,
+    /// The greatest timestamp that this process sent under incarnations that have ended.
+    pub ended_sent_through: Option<SessionTimestamp>,
     /// `None` until the first snapshot.
     pub checkpoint: Option<Checkpoint>,
     pub manifest: Arc<Manifest>,
@@ -62,6 +70,7 @@ pub(super) struct Member {
     pub encoder_monitor: EncoderMonitor,
     pub proxy_client: ProxyClient,
     pub return_paths: ReturnPaths,
+    pub renewals: Renewals,
     /// Whether the update that is being applied has ended an incarnation.
     pub has_unreported_fence: bool,
     pub addresses: ObservedAddresses,
@@ -90,6 +99,8 @@ impl Member {
         Self {
             host,
             incarnation,
+            first_incarnation: incarnation,
+            ended_sent_through: None,
             checkpoint: None,
             manifest: Arc::default(),
             peers: BTreeMap::new(),
@@ -104,6 +115,7 @@ impl Member {
             encoder_monitor: EncoderMonitor::default(),
             proxy_client: ProxyClient::new(now, config.create_join_hello(), host, incarnation),
             return_paths: ReturnPaths::new(),
+            renewals: Renewals::default(),
             has_unreported_fence: false,
             addresses: ObservedAddresses::new(config.addresses.clone()),
             uplink_limit_bps: config.uplink_limit_bps,
@@ -204,7 +216,8 @@ impl Member {
             }
             Some(PeerMessage::Observation(Observation::Timestamp(timestamp))) => {
                 if let Some(timestamp) = timestamp {
-                    publisher.record_earlier_timestamp(timestamp);
+                    // Frames of one more deadline may still be in transit.
+                    publisher.record_earlier_timestamp(timestamp, DELIVERY_DEADLINE);
                 }
                 if let Some(survey) = &mut self.restart_survey {
                     survey.responders.insert(message.peer);
@@ -262,12 +275,27 @@ impl Member {
             self.send_reports(outputs, now);
             self.report_addresses(outputs, now);
         }
+        self.finish_restart_survey(outputs, now);
         self.report_decisions(outputs, now);
         if now >= self.leave_at {
             self.leave_at = MonotonicTime::MAX;
-            outputs.director.send_report(HostReport::Left);
+            self.report_exit(outputs);
             outputs.events.push_event(HostEvent::Left);
         }
+    }
+
+    /// Returns the greatest timestamp that this process has sent.
+    pub fn find_sent_timestamp(&self) -> Option<SessionTimestamp> {
+        self.publisher.find_sent_timestamp().max(self.ended_sent_through)
+    }
+
+    /// Call it only together with an event on which the driver exits.
+    pub fn report_exit(&self, outputs: &mut Outputs) {
+        outputs.director.send_report(HostReport::Left(FinalTimestamps {
+            sent_through: self.find_sent_timestamp(),
+            received_through: self.relay.delivery.find_newest_received_timestamp(),
+        }));
+        outputs.is_exiting = true;
     }
 
     fn send_reports(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
@@ -280,7 +308,6 @@ impl Member {
             self.reported_route_id = None;
             self.report_fences(outputs);
         }
-        self.finish_restart_survey(outputs, now);
         self.publisher.adopt_expired_deferrals(now);
         self.report_adopted_routes(outputs);
         for (edit, verdict) in self.publisher.iter_decisions() {

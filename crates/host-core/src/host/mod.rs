@@ -4,6 +4,7 @@ mod member;
 mod proxy_client;
 mod proxy_server;
 mod rejoin;
+mod renewals;
 mod restart_survey;
 mod session_updates;
 mod traversal;
@@ -88,7 +89,7 @@ impl HostCore {
         let events = EventSink { trace_enabled: config.trace, ..EventSink::default() };
         Self {
             config,
-            outputs: Outputs { director: DirectorPaths::new(now), events },
+            outputs: Outputs { director: DirectorPaths::new(now), events, is_exiting: false },
             member: None,
             previous: None,
             rejoin_deadline: MonotonicTime::MAX,
@@ -139,7 +140,9 @@ impl HostCore {
             DirectorMessage::Welcome { host, incarnation, timestamp } if self.member.is_none() => {
                 let min_timestamp = self.previous.iter().map(|ended| ended.get_min_timestamp(now));
                 let timestamp = min_timestamp.fold(timestamp, SessionTimestamp::max);
-                self.member = Some(Member::new(&self.config, host, incarnation, timestamp, now));
+                let mut member = Member::new(&self.config, host, incarnation, timestamp, now);
+                self.previous.iter().for_each(|ended| ended.pass_sent_timestamp(&mut member));
+                self.member = Some(member);
             }
             _ => {}
         }
@@ -164,7 +167,7 @@ impl HostCore {
             Rejection::Expired => self.end_incarnation(now),
             Rejection::Fenced(_) if now < self.rejoin_deadline => self.end_incarnation(now),
             rejection => {
-                self.outputs.director.direct.handle_disconnected();
+                self.member.iter().for_each(|member| member.report_exit(&mut self.outputs));
                 return self.outputs.events.push_event(HostEvent::Rejected(rejection));
             }
         }
@@ -183,6 +186,7 @@ impl HostCore {
     pub fn poll_director_message(&mut self) -> Option<HostMessage> {
         let ip_bytes = self.outputs.director.direct.get_next_ip_bytes();
         if let Some(member) = &mut self.member
+            && !self.outputs.is_exiting
             && !member.endpoint.reserve_external_bytes(ip_bytes)
         {
             return None;

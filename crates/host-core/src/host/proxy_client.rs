@@ -38,7 +38,7 @@ struct Announcement {
 pub(super) struct ProxyClient {
     /// Its intent is replaced for each connection.
     hello: Hello,
-    keys: ProxyKeys,
+    pub keys: ProxyKeys,
     next_sequence: u64,
     announcement: Option<Announcement>,
     next_solicitation_at: MonotonicTime,

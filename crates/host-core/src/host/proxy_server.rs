@@ -31,6 +31,7 @@ impl Member {
         let is_proxied = next_proxy.is_some() && paths.get_responsive_proxy(now).is_some();
         match message {
             ProxyMessage::Solicitation => {
+                self.offer_renewal(outputs, now, peer);
                 if let Some(revision) = self.get_revision()
                     && (is_direct || is_proxied)
                 {
@@ -57,6 +58,11 @@ impl Member {
             ProxyMessage::Chunk { hop_count, envelope } if hop_count < MAX_HOP_COUNT => {
                 self.route_chunk(outputs, now, hop_count, envelope)
             }
+            ProxyMessage::RenewalOffer { revision } => {
+                self.request_renewal(outputs, now, peer, revision)
+            }
+            ProxyMessage::RenewalRequest => self.send_renewal(outputs, now, peer),
+            ProxyMessage::Renewal(envelope) => self.apply_renewal(outputs, now, &envelope),
             ProxyMessage::Request { .. } | ProxyMessage::Chunk { .. } => {}
         }
     }

@@ -2,11 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use trackmesh_protocol::control::{
     DirectorMessage, MAX_RETAINED_EDITS, RetainedEdits, RetainedState,
 };
 use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use super::member::Member;
@@ -16,6 +18,8 @@ pub(super) struct EndedIncarnation {
     ended_at: MonotonicTime,
     /// The host's session clock at `ended_at`.
     timestamp: SessionTimestamp,
+    first_incarnation: Incarnation,
+    sent_through: Option<SessionTimestamp>,
 }
 
 impl EndedIncarnation {
@@ -23,7 +27,22 @@ impl EndedIncarnation {
     pub fn new(now: MonotonicTime, member: &Member) -> Option<Self> {
         let (checkpoint, timestamp) = (member.checkpoint?, member.clock.get_timestamp(now));
         let tracks = select_edits(member.publisher.list_uncleared_edits(timestamp).collect());
-        Some(Self { state: RetainedState { checkpoint, tracks }, ended_at: now, timestamp })
+        Some(Self {
+            state: RetainedState { checkpoint, tracks },
+            ended_at: now,
+            timestamp,
+            first_incarnation: member.first_incarnation,
+            sent_through: member.find_sent_timestamp(),
+        })
+    }
+
+    /// Tells the next incarnation which timestamps this process has sent.
+    pub fn pass_sent_timestamp(&self, next: &mut Member) {
+        next.first_incarnation = self.first_incarnation;
+        next.ended_sent_through = self.sent_through;
+        if let Some(timestamp) = self.sent_through {
+            next.publisher.record_earlier_timestamp(timestamp, Duration::ZERO);
+        }
     }
 
     /// Returns the least session time with which the next incarnation may start.

@@ -1,5 +1,6 @@
 //! Applies the director's snapshots and updates, in order and never backwards.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ use crate::event::{HostEvent, TraceEvent};
 /// Routes that follow their manifest by more than this cause a ping. Its pong shows that the
 /// replica is alive while it waits for the planner, and makes TCP retransmit a lost update.
 const ROUTE_PING_DELAY: Duration = Duration::from_millis(50);
+
+/// A confirmation lists a timestamp of up to this age with its publisher, and combines older ones.
+const RECENT_TIMESTAMP_AGE_US: u64 = 15_000_000;
 
 /// A message contradicts the applied state. The host keeps that state and tries another replica.
 pub(super) struct InconsistentMessage;
@@ -60,6 +64,15 @@ impl Member {
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQueries(queries) => self.answer_queries(outputs, now, &queries),
             DirectorMessage::Proxied(envelope) => self.route_chunk(outputs, now, 0, envelope),
+            DirectorMessage::EarlierTimestamp(timestamp) => {
+                self.publisher.record_earlier_timestamp(timestamp, Duration::ZERO);
+                self.restart_survey.iter_mut().for_each(|survey| survey.is_confirmed = true);
+                self.finish_restart_survey(outputs, now);
+            }
+            DirectorMessage::Renewal(envelope) => {
+                self.renewals.by_peer.insert(envelope.host, envelope);
+                self.renewals.by_peer.retain(|host, _| self.manifest.hosts.contains_key(host));
+            }
             // State that this host has already passed, and a message that `HostCore` handles.
             DirectorMessage::Snapshot(_)
             | DirectorMessage::Update { .. }
@@ -100,11 +113,21 @@ impl Member {
     }
 
     pub fn report_fences(&mut self, outputs: &mut Outputs) {
-        if let Some(revision) = self.get_revision()
+        if let Some(Checkpoint { revision, timestamp, .. }) = self.checkpoint
             && self.relay.delivery.has_fences()
         {
-            let delivered_through = self.relay.delivery.find_newest_fenced_timestamp();
-            let confirmation = FenceConfirmation { revision, delivered_through };
+            let cutoff = SessionTimestamp(timestamp.0.saturating_sub(RECENT_TIMESTAMP_AGE_US));
+            let (recent_publishers, others): (BTreeMap<_, _>, _) = self
+                .relay
+                .delivery
+                .list_fenced_timestamps()
+                .partition(|(_, newest)| *newest >= cutoff);
+            let confirmation = FenceConfirmation {
+                revision,
+                delivered_through: others.into_values().max(),
+                recent_publishers,
+                sent_through: Some((self.first_incarnation, self.ended_sent_through)),
+            };
             outputs.director.send_report(HostReport::FencesApplied(confirmation));
         }
     }
@@ -157,15 +180,10 @@ impl Member {
         for (host, incarnation) in &snapshot.ended_incarnations {
             self.fence_incarnation(*host, *incarnation);
         }
-        if let Some(ended) = snapshot.ended_incarnations.get(&self.host)
-            && *ended >= self.publisher.incarnation
-        {
-            let incarnation = Incarnation(ended.0.saturating_add(1));
-            self.publisher.renew(incarnation, self.clock.get_timestamp(now), &self.manifest);
-            self.restart_survey = None;
+        if self.lacks_edits(snapshot.revision) {
+            let ended = snapshot.ended_incarnations.get(&self.host).copied().unwrap_or_default();
+            self.replace_edits(outputs, now, ended, &snapshot.edits);
         }
-        self.publisher.retain_edits(&snapshot.edits);
-        self.apply_edits(outputs, now, &snapshot.edits);
         self.publisher.apply_routes(now, &snapshot.routes, |stream| {
             snapshot.routes.iter().all(|route| route.stream != stream)
         });
@@ -219,8 +237,10 @@ impl Member {
                 self.publisher.apply_routes(now, &routes, |stream| removed.contains(&stream));
                 self.report_adopted_routes(outputs);
             }
-            SessionUpdate::EditChanged(edit) => self.apply_edits(outputs, now, [&edit]),
-            SessionUpdate::EditsChanged(edits) => self.apply_edits(outputs, now, &edits),
+            SessionUpdate::EditChanged(edit) => {
+                self.apply_edit_updates(outputs, now, &[(revision, edit)])
+            }
+            SessionUpdate::EditsChanged(edits) => self.apply_edit_updates(outputs, now, &edits),
         }
         Ok(())
     }
@@ -251,13 +271,50 @@ impl Member {
     /// Decides the deferred edits if the survey is complete.
     pub fn finish_restart_survey(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
         let survey = self.restart_survey.take_if(|survey| {
-            self.checkpoint.is_some() && survey.is_complete(now, self.peers.keys())
+            self.checkpoint.is_some()
+                && survey
+                    .is_complete(now, self.manifest.hosts.keys().filter(|host| **host != self.host))
         });
         self.apply_edits(
             outputs,
             now,
             survey.iter().flat_map(|survey| survey.deferred_edits.values()),
         );
+    }
+
+    /// Returns whether the edits at `revision` are newer than those that this host has applied.
+    pub fn lacks_edits(&self, revision: u64) -> bool {
+        Some(revision) > self.get_revision().max(self.renewals.applied_revision)
+    }
+
+    /// Continues under an incarnation after `ended`, with only `edits`, which are in order of ID.
+    pub fn replace_edits(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        ended: Incarnation,
+        edits: &[Edit],
+    ) {
+        if ended >= self.publisher.incarnation {
+            self.ended_sent_through = self.find_sent_timestamp();
+            let incarnation = Incarnation(ended.0.saturating_add(1));
+            self.publisher.renew(incarnation, self.clock.get_timestamp(now), &self.manifest);
+            self.restart_survey = None;
+        }
+        self.restart_survey.iter_mut().for_each(|survey| survey.deferred_edits.clear());
+        self.publisher.retain_edits(edits);
+        self.apply_edits(outputs, now, edits);
+    }
+
+    /// Applies no update twice, because the ledger may have forgotten the `clear` that ends its edit.
+    fn apply_edit_updates(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        updates: &[(u64, Edit)],
+    ) {
+        let applied_count = updates.partition_point(|(revision, _)| !self.lacks_edits(*revision));
+        self.apply_edits(outputs, now, updates[applied_count..].iter().map(|(_, edit)| edit));
     }
 
     fn apply_edits<'a>(
@@ -268,7 +325,7 @@ impl Member {
     ) {
         let session_time = self.clock.get_timestamp(now);
         for edit in edits {
-            if !self.restart_survey.as_mut().is_some_and(|survey| survey.defer_edit(edit))
+            if !self.restart_survey.as_mut().is_some_and(|survey| survey.defer_edit(now, edit))
                 && let Some(verdict) = self.publisher.apply_edit(edit, session_time)
             {
                 self.decisions.push_decision(edit.id, verdict);

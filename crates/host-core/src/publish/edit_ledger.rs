@@ -30,7 +30,7 @@ pub(super) struct EditLedger {
     scheduled: BTreeSet<(SessionTimestamp, EditId)>,
     /// Each `clear` of `in_force` by target, with the edit that it ends.
     clears: BTreeMap<(SessionTimestamp, EditId), EditId>,
-    /// The greatest target of a `clear` that has left `clears`.
+    /// The greatest target of a `clear` that has left `clears`, unless its edit never started.
     newest_removed_clear: Option<SessionTimestamp>,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
@@ -82,8 +82,8 @@ impl EditLedger {
                 && target < compute_min_timestamp(oldest_timestamp)
                 && self.is_committed(edit_id)
             {
-                self.remove_edit(edit_id);
                 self.remove_edit(edit.id);
+                self.remove_edit(edit_id);
             }
             return None;
         }
@@ -93,7 +93,7 @@ impl EditLedger {
         }
         let bound = self.newest_timestamp.max(self.inherited_timestamp);
         let after_bound = bound.map(|bound| SessionTimestamp(bound.0.saturating_add(1)));
-        let target = edit.target.or(after_bound).unwrap_or(oldest_timestamp);
+        let target = edit.target.unwrap_or(after_bound.unwrap_or_default().max(oldest_timestamp));
         let new_verdict = match refuse_if_late(target, self.newest_timestamp) {
             Some(refusal) => refusal,
             None if Some(target) <= bound => Verdict::Refused(Refusal::PublisherUnavailable),
@@ -123,10 +123,13 @@ impl EditLedger {
         }
     }
 
+    /// Remove a `clear` before the edit that it ends.
     fn remove_edit(&mut self, id: EditId) {
         let Some(edit) = self.in_force.remove(&id) else { return };
         self.indeterminate.remove(&id);
-        if self.clears.remove(&(edit.target_timestamp_us, id)).is_some() {
+        if let Some(edit_id) = self.clears.remove(&(edit.target_timestamp_us, id))
+            && self.starts_before(edit_id, edit.target_timestamp_us)
+        {
             self.newest_removed_clear =
                 self.newest_removed_clear.max(Some(edit.target_timestamp_us));
         }
@@ -137,9 +140,14 @@ impl EditLedger {
 
     /// Returns whether an edit may have ended after `first` and at or before `last`.
     pub fn has_clear_between(&self, first: SessionTimestamp, last: SessionTimestamp) -> bool {
-        let next_clear = self.clears.range((first, EditId(u64::MAX))..).next();
+        let later_clears = self.clears.range((first, EditId(u64::MAX))..);
+        let mut clears = later_clears.take_while(|((target, _), _)| *target <= last);
         self.newest_removed_clear > Some(first)
-            || next_clear.is_some_and(|((target, _), _)| *target <= last)
+            || clears.any(|((target, _), edit_id)| self.starts_before(*edit_id, *target))
+    }
+
+    fn starts_before(&self, id: EditId, timestamp: SessionTimestamp) -> bool {
+        self.in_force.get(&id).is_some_and(|edit| edit.target_timestamp_us < timestamp)
     }
 
     /// Lists the edits, other than clears, that no committed `clear` has ended by `timestamp`.
@@ -172,7 +180,7 @@ impl EditLedger {
 
     /// Forgets the edits that a snapshot no longer lists.
     pub fn retain_edits(&mut self, is_listed: impl Fn(EditId) -> bool) {
-        for id in Vec::from_iter(self.in_force.keys().copied().filter(|id| !is_listed(*id))) {
+        for id in Vec::from_iter(self.in_force.keys().rev().copied().filter(|id| !is_listed(*id))) {
             self.remove_edit(id);
         }
         self.decisions.retain(|id, _| is_listed(*id));
@@ -202,7 +210,7 @@ impl EditLedger {
     ) -> Vec<EditChange> {
         let ended = self.clears.range(..(compute_min_timestamp(oldest_timestamp), EditId(0)));
         let pairs = ended
-            .map(|((_, clear_id), edit_id)| [*edit_id, *clear_id])
+            .map(|((_, clear_id), edit_id)| [*clear_id, *edit_id])
             // Subscribers infer an uncommitted decision from its presence in the log.
             .filter(|pair| pair.iter().all(|id| self.is_committed(*id)))
             .take(BACKGROUND_EDIT_COUNT.max(self.clears.len() / REMOVAL_DIVISOR));

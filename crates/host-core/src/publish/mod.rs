@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
@@ -111,6 +111,10 @@ pub(crate) struct Publisher {
     tracks: BTreeMap<TrackId, PublishedTrack>,
     /// A new track continues after the sequence numbers of removed ones, whose name it may have.
     first_sequence: u64,
+    /// The greatest timestamp that removed tracks sent.
+    removed_timestamp: Option<SessionTimestamp>,
+    /// The decisions for removed tracks whose verdict is not committed yet.
+    removed_decisions: BTreeMap<EditId, Verdict>,
     newest_route_id: Option<RouteId>,
     next_edit_update_at: Option<MonotonicTime>,
 }
@@ -134,6 +138,8 @@ impl Publisher {
             held_through: None,
             tracks: BTreeMap::new(),
             first_sequence: 0,
+            removed_timestamp: None,
+            removed_decisions: BTreeMap::new(),
             newest_route_id: None,
             next_edit_update_at: None,
         }
@@ -141,13 +147,27 @@ impl Publisher {
 
     /// Continues under a later `incarnation`, without routes and edits, as after a restart.
     pub fn renew(&mut self, incarnation: Incarnation, now: SessionTimestamp, manifest: &Manifest) {
-        let sent_timestamps = self.tracks.values().map(|track| track.edits.newest_timestamp);
-        let inherited_timestamp = sent_timestamps.fold(self.inherited_timestamp, Option::max);
+        let inherited_timestamp = self.inherited_timestamp.max(self.find_sent_timestamp());
         *self = Self {
             inherited_timestamp,
             ..Self::new(self.host, incarnation, now, self.uplink_limit_bps)
         };
         self.apply_manifest(manifest);
+    }
+
+    /// Returns the greatest timestamp that this incarnation has sent.
+    pub fn find_sent_timestamp(&self) -> Option<SessionTimestamp> {
+        let timestamps = self.tracks.values().map(|track| track.edits.newest_timestamp);
+        timestamps.fold(self.removed_timestamp, Option::max)
+    }
+
+    /// Lists the latest route of each stream.
+    pub fn list_routes(&self) -> Vec<Arc<Route>> {
+        let streams = self.tracks.values().flat_map(|track| &track.streams);
+        let routes = streams.filter_map(|stream| {
+            stream.deferred.as_ref().map(|deferred| &deferred.route).or(stream.route.as_ref())
+        });
+        routes.cloned().collect()
     }
 
     fn build_context<'a, 'b>(
@@ -262,7 +282,9 @@ impl Publisher {
             let edit_logs = &mut relay.delivery.edit_logs;
             edit_logs.append_changes(*id, self.incarnation, changes, min_timestamp);
             let edit_version = edit_logs.get_version(*id, self.incarnation);
-            for stream in track.streams.iter_mut().filter(|_| edit_version > 0) {
+            // Subscribers report the log of an earlier incarnation until they hear of this one.
+            let is_unannounced = self.incarnation.0 > 1 && track.edits.newest_timestamp.is_none();
+            for stream in track.streams.iter_mut().filter(|_| edit_version > 0 || is_unannounced) {
                 stream.send_idle_segment(links, relay, self.incarnation, edit_version);
             }
         }
@@ -280,6 +302,8 @@ impl Publisher {
         for (_, track) in self.tracks.extract_if(.., |id, _| !manifest.tracks.contains_key(id)) {
             self.first_sequence = self.first_sequence.max(track.next_sequence);
             self.inherited_timestamp = self.inherited_timestamp.max(track.edits.newest_timestamp);
+            self.removed_timestamp = self.removed_timestamp.max(track.edits.newest_timestamp);
+            self.removed_decisions.extend(track.edits.iter_decisions());
         }
         for (id, descriptor) in
             manifest.tracks.iter().filter(|(_, track)| track.publisher == self.host)
@@ -338,17 +362,22 @@ impl Publisher {
 
     /// Applies the committed state of `edit`. Returns this host's decision while it is pending.
     pub fn apply_edit(&mut self, edit: &Edit, session_time: SessionTimestamp) -> Option<Verdict> {
-        self.tracks
-            .get_mut(&edit.track)?
-            .edits
-            .apply_edit(edit, compute_oldest_timestamp(session_time))
+        if let Some(track) = self.tracks.get_mut(&edit.track) {
+            return track.edits.apply_edit(edit, compute_oldest_timestamp(session_time));
+        }
+        if edit.verdict != Verdict::Pending || edit.incarnation != self.incarnation {
+            self.removed_decisions.remove(&edit.id);
+            return None;
+        }
+        let refusal = Verdict::Refused(Refusal::PublisherUnavailable);
+        Some(*self.removed_decisions.entry(edit.id).or_insert(refusal))
     }
 
     /// Forgets the edits that are not in `edits`, a snapshot's list in order of ID.
     pub fn retain_edits(&mut self, edits: &[Edit]) {
-        for track in self.tracks.values_mut() {
-            track.edits.retain_edits(|id| edits.binary_search_by_key(&id, |edit| edit.id).is_ok());
-        }
+        let is_listed = |id| edits.binary_search_by_key(&id, |edit| edit.id).is_ok();
+        self.tracks.values_mut().for_each(|track| track.edits.retain_edits(is_listed));
+        self.removed_decisions.retain(|id, _| is_listed(*id));
     }
 
     /// Lists the edits that still apply at `session_time` or later, each with the name of its track.
@@ -365,17 +394,15 @@ impl Publisher {
 
     /// Returns the decisions whose verdict is not committed yet.
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
-        self.tracks.values().flat_map(|track| track.edits.iter_decisions())
+        let removed = self.removed_decisions.iter().map(|(id, verdict)| (*id, *verdict));
+        self.tracks.values().flat_map(|track| track.edits.iter_decisions()).chain(removed)
     }
 
-    /// Records that a peer received `timestamp` from an earlier incarnation. Frames of one more
-    /// deadline may still be in transit.
-    pub fn record_earlier_timestamp(&mut self, timestamp: SessionTimestamp) {
+    /// Records that an earlier incarnation sent `timestamp`, and may have sent `margin` beyond it.
+    pub fn record_earlier_timestamp(&mut self, timestamp: SessionTimestamp, margin: Duration) {
         let hold_limit = SessionTimestamp(self.joined_at.0.saturating_add(MAX_RESTART_HOLD_US));
         self.held_through = self.held_through.max(Some(timestamp.min(hold_limit)));
-        let bound = Some(SessionTimestamp(
-            timestamp.0.saturating_add(DELIVERY_DEADLINE.as_micros() as u64),
-        ));
+        let bound = Some(SessionTimestamp(timestamp.0.saturating_add(margin.as_micros() as u64)));
         self.inherited_timestamp = self.inherited_timestamp.max(bound);
         for track in self.tracks.values_mut() {
             track.edits.inherited_timestamp = track.edits.inherited_timestamp.max(bound);

@@ -232,3 +232,71 @@ fn a_renewed_publisher_reports_the_end_of_an_edit_that_ended_during_its_absence(
     });
     assert_eq!(Vec::from_iter(reports), [false, true]);
 }
+
+#[test]
+fn a_batch_that_overlaps_applied_updates_does_not_bring_back_a_cleared_edit() {
+    let mut network = start_chain();
+    let operations = [EditOperation::Blank, EditOperation::Clear { edit_id: EditId(1) }];
+    let mut edits = Vec::from_iter((1..).zip(operations).map(|(id, operation)| {
+        let edit = build_edit(&network, id, None, operation);
+        Edit { verdict: decide_edit(&mut network, edit), ..edit }
+    }));
+    edits.reverse();
+    network.publish_frames(60);
+    let first_revision = network.revision + 1;
+    edits.iter().for_each(|edit| network.send_update(0, SessionUpdate::EditChanged(*edit)));
+    edits.push(build_edit(&network, 3, Some(60_000_000), EditOperation::Blank));
+    network.send_update(0, SessionUpdate::EditsChanged((first_revision..).zip(edits).collect()));
+    network.publish_frames(5);
+    assert!(network.hosts[1].frames.last().unwrap().metadata.edits.is_empty());
+}
+
+#[test]
+fn each_edit_of_a_removed_track_has_a_decision_until_its_verdict_is_committed() {
+    let mut network = start_chain();
+    let [decided, undecided] =
+        [1, 2].map(|id| build_edit(&network, id, None, EditOperation::Blank));
+    let verdict = decide_edit(&mut network, decided);
+    let operations = [Operation::RemoveTrack { track: "h0/camera".into() }].into();
+    network.send_update(0, SessionUpdate::ManifestChanged { version: 2, operations });
+    assert!(matches!(decide_edit(&mut network, undecided), Verdict::Refused(_)));
+    network.advance_time(2500);
+    assert_eq!(find_verdict(&mut network, 0, decided.id), verdict);
+    assert_eq!(decide_edit(&mut network, decided), verdict);
+
+    for edit in [decided, undecided] {
+        network.send_update(0, SessionUpdate::EditChanged(Edit { verdict, ..edit }));
+    }
+    network.hosts[0].reports.clear();
+    network.advance_time(2500);
+    let mut reports = network.hosts[0].reports.iter();
+    assert!(!reports.any(|report| matches!(report, HostReport::EditsDecided(_))));
+}
+
+#[test]
+fn an_idle_track_loses_an_edit_that_ended_while_its_publisher_was_down() {
+    let mut network = start_chain();
+    let (host, track) = ("h1".into(), "h0/camera".into());
+    let operations = [Operation::Subscribe { host, track, priority: 0, standby: false }].into();
+    network.send_update(1, SessionUpdate::ManifestChanged { version: 2, operations });
+    let edit = build_edit(&network, 1, None, EditOperation::Blank);
+    decide_edit(&mut network, edit);
+    network.advance_time(1000);
+    network.hosts[0] = network.start_host(0, 2, Vec::new());
+    network.set_route(&[(1, 0, None)]);
+    network.advance_time(3000);
+    let reports = network.hosts[1].events.iter().filter_map(|event| match event {
+        HostEvent::EditsChanged(track) => Some(track.edits.is_empty()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(reports), [false, true]);
+}
+
+#[test]
+fn a_next_frame_edit_of_an_idle_track_gets_a_recent_target() {
+    let mut network = start_chain();
+    network.advance_time(3000);
+    let target = SessionTimestamp(network.get_timestamp().0 - 400_000);
+    let edit = build_edit(&network, 1, None, EditOperation::Blank);
+    assert_eq!(decide_edit(&mut network, edit), Verdict::Accepted { target });
+}

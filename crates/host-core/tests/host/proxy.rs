@@ -132,6 +132,6 @@ fn a_subscriber_delivers_no_frame_of_an_ended_incarnation_that_a_relay_forwards(
     let last_timestamp = network.hosts[2].frames[9].metadata.timestamp_us;
     assert!(network.hosts[2].reports.iter().any(|report| {
         matches!(report, HostReport::FencesApplied(confirmation)
-            if confirmation.delivered_through == Some(last_timestamp))
+            if confirmation.find_delivered_timestamp(network.get_host_id(0)) == Some(last_timestamp))
     }));
 }

@@ -71,7 +71,13 @@ async fn shutdown_reports_the_leave_and_completes_the_trace() {
     })
     .await;
     run_with_timeout(session.bob.host.run_until(ready(()))).await.unwrap();
-    assert!(run_with_timeout(session.bob_reports).await.unwrap().contains(&HostReport::Left));
+    assert!(
+        run_with_timeout(session.bob_reports)
+            .await
+            .unwrap()
+            .iter()
+            .any(|report| matches!(report, HostReport::Left(_)))
+    );
 
     let trace = std::fs::read_to_string(directory.path().join("bob")).unwrap();
     let mut records = trace.lines().map(|line| serde_json::from_str::<TraceRecord>(line).unwrap());

@@ -92,6 +92,10 @@ async fn wait_for_verdict(
                 let verdict = convert_verdict(&edit);
                 let event = Event::EditAnswered { command, edit_id: edit.id.0, verdict };
                 playback.recorder.record_event(event);
+                if edit.verdict == VerdictKind::Indeterminate {
+                    let hosts = playback.workload.find_hosts(&edit.exposed_hosts);
+                    playback.recorder.record_event(Event::ExposedHostsListed { command, hosts });
+                }
                 if verdict != EditVerdict::Pending {
                     playback.report_verbose_progress(describe_edit(&edit, verdict));
                     return Some((command, edit.id, verdict));

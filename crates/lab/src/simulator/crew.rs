@@ -208,9 +208,7 @@ impl<'a> Crew<'a> {
         }
         world.record_event(Event::EditAnswered { command, edit_id: edit.id.0, verdict });
         if let EditVerdict::Indeterminate { .. } = verdict {
-            let hosts = (0..).zip(&world.workload.hosts);
-            let exposed = hosts.filter(|(_, host)| record.exposed_hosts.contains(&host.name));
-            let hosts = exposed.map(|(index, _)| index).collect();
+            let hosts = world.workload.find_hosts(&record.exposed_hosts);
             world.record_event(Event::ExposedHostsListed { command, hosts });
         }
         if let Some((delay_us, clear)) = self.edit_tracker.record_verdict(command, edit.id, verdict)

@@ -22,6 +22,13 @@ pub struct EditRequest {
     pub operation: EditOperation,
 }
 
+/// States that no replaced or removed process of a host runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StopConfirmation {
+    pub host: String,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VerdictKind {
@@ -48,11 +55,17 @@ pub struct EditView {
     /// Only if `reason` is `too_late`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_by_us: Option<u64>,
-    /// Only if indeterminate: the hosts that may deliver frames of an earlier process of the
-    /// publisher, without the edit.
+    /// Only if indeterminate: the hosts that may have delivered frames without the edit, or may do
+    /// so. It includes the publisher, for its own output, and never changes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exposed_hosts: Vec<String>,
+    /// Those of `exposed_hosts` that may still deliver such frames.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed_hosts: Vec<String>,
     pub track: String,
+    /// Only if true: the track was removed, and the edit applies to no later track of that name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub track_removed: bool,
     /// Null for a next-frame command until the publisher has chosen the timestamp.
     pub target_timestamp_us: Option<SessionTimestamp>,
     pub operation: EditOperation,
@@ -79,7 +92,9 @@ impl EditView {
             reason,
             late_by_us,
             exposed_hosts: exposed_hosts.to_vec(),
+            unconfirmed_hosts: Vec::new(),
             track: track_name.to_owned(),
+            track_removed: false,
             target_timestamp_us: edit.verdict.effective_target().or(edit.target),
             operation: edit.operation,
             author: author.to_owned(),

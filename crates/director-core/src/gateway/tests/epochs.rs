@@ -60,7 +60,12 @@ fn accept_blank(replica: &mut Replica) -> Edit {
     let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
     let verdict = Verdict::Accepted { target: edit.target.unwrap() };
     replica
-        .apply_action(Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict })
+        .apply_action(Action::SettleEdit {
+            session: SESSION_ID,
+            edit: edit.id,
+            verdict,
+            witnesses: vec![],
+        })
         .unwrap();
     Edit { verdict, ..edit }
 }

@@ -94,7 +94,11 @@ impl Fixture {
     }
 }
 
-const LEFT: Option<HostMessage> = Some(HostMessage::Report(HostReport::Left));
+const LEFT: Option<HostMessage> =
+    Some(HostMessage::Report(HostReport::Left(trackmesh_protocol::control::FinalTimestamps {
+        sent_through: None,
+        received_through: None,
+    })));
 
 #[test]
 fn a_proxied_report_counts_once_and_for_its_own_host() {

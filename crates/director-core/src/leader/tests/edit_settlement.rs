@@ -74,7 +74,7 @@ fn answer_given_before_the_publisher_restarted_does_not_count() {
     cluster.get_host(3).has_director_link = false;
     cluster.get_host(3).observed_verdict = TOO_LATE;
     cluster.start_host(0);
-    assert_eq!(read_verdict_after(&mut cluster, 10_000), Verdict::Pending);
+    assert_eq!(read_verdict_after(&mut cluster, 4000), Verdict::Pending);
     cluster.get_host(3).has_director_link = true;
     assert_eq!(read_verdict_after(&mut cluster, 2000), TOO_LATE);
 }
@@ -110,4 +110,94 @@ fn indeterminate_next_frame_edit_starts_after_the_frames_that_led_the_clock() {
     cluster.get_host(2).observed_verdict = Verdict::Indeterminate { target };
     cluster.start_host(0);
     assert_eq!(read_verdict_after(&mut cluster, 1000), Verdict::Indeterminate { target });
+}
+
+fn get_exposed_hosts(cluster: &Cluster) -> &[String] {
+    &cluster.replica.get_session().edits.get(EDIT_ID).unwrap().exposed_hosts
+}
+
+#[test]
+fn indeterminate_edit_names_a_publisher_that_is_cut_off_alone() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.crash_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 3000), Verdict::Indeterminate { target });
+    assert_eq!(get_exposed_hosts(&cluster), ["h0"]);
+}
+
+#[test]
+fn indeterminate_edit_names_a_subscriber_that_lost_its_evidence_in_a_restart() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.advance_ms(1500);
+    [2, 0].into_iter().for_each(|index| cluster.start_host(index));
+    assert_eq!(read_verdict_after(&mut cluster, 1000), Verdict::Indeterminate { target });
+    assert_eq!(get_exposed_hosts(&cluster), ["h0", "h2"]);
+}
+
+#[test]
+fn edit_of_a_restarted_publisher_settles_without_a_silent_host_and_names_it() {
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.get_host(3).has_director_link = false;
+    cluster.start_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 6000), Verdict::Indeterminate { target });
+    assert_eq!(get_exposed_hosts(&cluster), ["h0", "h3"]);
+}
+
+#[test]
+fn indeterminate_next_frame_edit_starts_no_later_than_its_publisher_may_have_applied_it() {
+    let mut cluster = Cluster::new(5);
+    let oldest_frame = SessionTimestamp(cluster.replica.timestamp.0 - 400_000);
+    let operation = EditOperation::Blank;
+    cluster.replica.submit_edit_at(None, "h0/video", operation, EditTarget::NextFrame).unwrap();
+    [0, 3].into_iter().for_each(|index| cluster.crash_host(index));
+    let verdict = read_verdict_after(&mut cluster, 8000);
+    assert!(
+        matches!(verdict, Verdict::Indeterminate { target } if target <= oldest_frame),
+        "verdict={verdict:?} oldest_frame={oldest_frame}"
+    );
+}
+
+#[test]
+fn the_revision_advances_with_a_refused_edit_a_host_status_and_a_plan_without_routes() {
+    let mut replica = Replica::new(2);
+    let mut connection = replica.connect_host(&create_join(0, 1)).unwrap();
+    replica.drain_messages(&mut connection);
+    let change = MemberChange::Status(MemberStatus::Down);
+    let updates = vec![MemberUpdate { host: HostId(0), incarnation: Incarnation(1), change }];
+    for action in [
+        create_edit(None, "h1/video", EditOperation::Blank, EditTarget::NextFrame),
+        Action::UpdateMembers { session: SESSION_ID, updates },
+        Action::CommitPlan { session: SESSION_ID, delta: Default::default(), uplinks: [].into() },
+    ] {
+        let revision = replica.get_session().revision;
+        replica.apply_action(action.clone()).unwrap();
+        assert!(replica.get_session().revision > revision, "action={action:?}");
+        assert_eq!(replica.drain_messages(&mut connection), []);
+    }
+}
+
+#[test]
+fn a_scheduled_clear_can_only_be_brought_forward() {
+    let (mut cluster, _) = create_cluster_with_edit();
+    let clear = EditOperation::Clear { edit_id: EDIT_ID };
+    let offsets = [60, 60, 90, 30].map(|seconds| EditTarget::Offset(seconds * SECOND_US as i64));
+    let results = (offsets.into_iter().chain([EditTarget::NextFrame; 2]))
+        .map(|target| cluster.replica.submit_edit_at(None, "h0/video", clear, target).is_ok());
+    assert_eq!(Vec::from_iter(results), [true, false, false, true, true, false]);
+}
+
+#[test]
+fn the_publisher_of_a_removed_track_gets_its_pending_edit_and_the_verdict() {
+    let (mut cluster, _) = create_cluster_with_edit();
+    let operations = serde_json::json!([{"op": "remove_track", "track": "h0/video"}]);
+    cluster.replica.change_manifest(operations);
+    let mut connection = cluster.replica.connect_host(&create_join(0, 0)).unwrap();
+    let has_edit = |message: &DirectorMessage| match message {
+        DirectorMessage::Snapshot(snapshot) => !snapshot.edits.is_empty(),
+        DirectorMessage::Update { update, .. } => matches!(update, SessionUpdate::EditChanged(_)),
+        _ => false,
+    };
+    assert!(cluster.replica.drain_messages(&mut connection).iter().any(has_edit));
+    cluster.send_report(0, HostReport::EditsDecided(vec![(EDIT_ID, TOO_LATE)]));
+    cluster.advance_ms(STEP_MS);
+    assert!(cluster.replica.drain_messages(&mut connection).iter().any(has_edit));
 }

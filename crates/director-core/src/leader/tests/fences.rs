@@ -1,8 +1,11 @@
-use trackmesh_protocol::control::FenceConfirmation;
+use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::*;
+
+/// The time after which no frame of a stopped process can be ahead of the clock.
+const MAX_LEAD_MS: u64 = 12_000;
 
 /// Hosts 0 and 3 fail or are cut off together, and host 0 joins again as `instance`.
 fn create_cluster(instance: InstanceId) -> Cluster {
@@ -17,7 +20,7 @@ fn create_cluster(instance: InstanceId) -> Cluster {
 
 fn confirm_fences(cluster: &mut Cluster, index: u32, delivered_through: Option<SessionTimestamp>) {
     let revision = cluster.replica.get_session().revision;
-    let confirmation = FenceConfirmation { revision, delivered_through };
+    let confirmation = FenceConfirmation { revision, delivered_through, ..Default::default() };
     cluster.send_report(index, HostReport::FencesApplied(confirmation));
     cluster.advance_ms(STEP_MS);
 }
@@ -40,7 +43,11 @@ fn settle_blank(cluster: &mut Cluster) -> (&'static str, Vec<String>) {
 
 #[test]
 fn an_edit_after_a_restart_is_accepted_although_another_host_is_down() {
-    assert_eq!(settle_blank(&mut create_cluster(InstanceId(0))), ("accepted", vec![]));
+    let mut cluster = create_cluster(InstanceId(0));
+    [0, 1, 2, 4].into_iter().for_each(|index| confirm_fences(&mut cluster, index, None));
+    assert_exposed(&mut cluster, "h3");
+    cluster.advance_ms(MAX_LEAD_MS);
+    assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
 }
 
 #[test]
@@ -50,15 +57,15 @@ fn an_edit_after_a_replacement_is_not_accepted_until_every_host_has_the_fence() 
     assert_eq!(settle_blank(&mut cluster), ("pending", vec![]));
     confirm_fences(&mut cluster, 4, None);
     cluster.replace_leader();
-    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h3".to_owned()]));
+    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h3".into()]));
 
-    let stale = FenceConfirmation { revision: 1, delivered_through: None };
+    let stale = FenceConfirmation { revision: 1, delivered_through: None, ..Default::default() };
     cluster.send_report(3, HostReport::FencesApplied(stale));
     assert_eq!(settle_blank(&mut cluster).0, "indeterminate");
 
     let delivered_through = SessionTimestamp(cluster.replica.timestamp.0 + 2 * SECOND_US);
     confirm_fences(&mut cluster, 3, Some(delivered_through));
-    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h3".to_owned()]));
+    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h3".into()]));
     cluster.advance_ms(1100);
     assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
 }
@@ -67,9 +74,10 @@ fn an_edit_after_a_replacement_is_not_accepted_until_every_host_has_the_fence() 
 fn a_restart_of_the_replacement_keeps_the_fence_and_a_restart_of_the_subscriber_ends_it() {
     let mut cluster = create_cluster(InstanceId(1));
     cluster.start_instance(0, InstanceId(1));
-    [1, 2, 4].into_iter().for_each(|index| confirm_fences(&mut cluster, index, None));
-    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h3".to_owned()]));
+    [0, 1, 2, 4].into_iter().for_each(|index| confirm_fences(&mut cluster, index, None));
+    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h3".into()]));
     cluster.start_host(3);
+    cluster.advance_ms(MAX_LEAD_MS);
     assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
 }
 
@@ -90,8 +98,9 @@ fn a_host_that_is_removed_in_a_partition_stays_exposed_until_the_old_publisher_i
         }
         cluster.advance_ms(1000);
         confirm_fences(&mut cluster, 1, None);
-        assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h2".to_owned()]));
+        assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h2".into()]));
         assert!(cluster.replica.connect_host(&old_resume).is_err());
+        cluster.advance_ms(MAX_LEAD_MS);
         assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
     }
 }
@@ -102,6 +111,7 @@ fn a_removal_that_the_publisher_has_confirmed_does_not_affect_its_replacement() 
     cluster.crash_host(2);
     cluster.replica.change_manifest(serde_json::json!([{"op": "remove_host", "host": "h2"}]));
     confirm_fences(&mut cluster, 0, None);
+    cluster.advance_ms(MAX_LEAD_MS);
     cluster.start_instance(0, InstanceId(1));
     confirm_fences(&mut cluster, 1, None);
     assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
@@ -118,7 +128,7 @@ fn an_indeterminate_edit_names_a_subscriber_whose_replaced_process_may_be_with_t
     }
     let record = cluster.replica.get_session().edits.get(edit.id).unwrap();
     assert!(matches!(record.edit.verdict, Verdict::Indeterminate { .. }), "{record:?}");
-    assert_eq!(record.exposed_hosts, ["h3"]);
+    assert_eq!(record.exposed_hosts, ["h0", "h3"]);
 }
 
 #[test]
@@ -128,5 +138,176 @@ fn the_pending_edit_of_a_removed_publisher_names_the_hosts_that_are_cut_off() {
     let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
     cluster.replica.change_manifest(serde_json::json!([{"op": "remove_host", "host": "h0"}]));
     cluster.advance_ms(3000);
-    assert_eq!(cluster.replica.get_session().edits.get(edit.id).unwrap().exposed_hosts, ["h3"]);
+    assert_eq!(
+        cluster.replica.get_session().edits.get(edit.id).unwrap().exposed_hosts,
+        ["h0", "h3"]
+    );
+}
+
+fn assert_exposed(cluster: &mut Cluster, name: &str) {
+    let (kind, names) = settle_blank(cluster);
+    assert_eq!(kind, "indeterminate");
+    assert!(names.iter().any(|other| other == name), "names={names:?}");
+}
+
+/// Removes host 0, adds it again with its video track, and starts it as another instance.
+fn replace_publisher_by_removal(cluster: &mut Cluster) {
+    cluster.replica.change_manifest(serde_json::json!([
+        {"op": "remove_host", "host": "h0"},
+        {"op": "add_host", "host": "h0"},
+        {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
+    ]));
+    cluster.replica.invite_host(0);
+    cluster.start_instance(0, InstanceId(2));
+}
+
+#[test]
+fn a_publisher_that_is_removed_and_added_again_keeps_its_fences() {
+    for is_replaced_first in [false, true] {
+        let mut cluster = Cluster::new(4);
+        [0, 3].into_iter().for_each(|index| cluster.crash_host(index));
+        cluster.advance_ms(6000);
+        if is_replaced_first {
+            cluster.replica.invite_host(0);
+        }
+        replace_publisher_by_removal(&mut cluster);
+        (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+        cluster.advance_ms(100_000);
+        assert_exposed(&mut cluster, "h3");
+        confirm_fences(&mut cluster, 3, None);
+        cluster.start_instance(0, InstanceId(2));
+        (0..4).for_each(|index| confirm_fences(&mut cluster, index, None));
+        assert_eq!(settle_blank(&mut cluster).0, "accepted");
+    }
+}
+
+/// Hosts 0 and 3 fail or are cut off together, and other instances replace them in `order`.
+fn create_cluster_with_replaced_pair(order: [u32; 2]) -> Cluster {
+    let mut cluster = Cluster::new(4);
+    for index in order {
+        cluster.start_instance(index, InstanceId(1));
+    }
+    (0..4).for_each(|index| confirm_fences(&mut cluster, index, None));
+    cluster.advance_ms(100_000);
+    cluster
+}
+
+#[test]
+fn a_replacement_does_not_confirm_a_fence_for_the_process_that_it_replaced() {
+    for order in [[0, 3], [3, 0]] {
+        assert_exposed(&mut create_cluster_with_replaced_pair(order), "h3");
+    }
+}
+
+#[test]
+fn a_replacement_that_the_publisher_has_confirmed_does_not_affect_its_own() {
+    let mut cluster = Cluster::new(4);
+    for index in [3, 0] {
+        cluster.start_instance(index, InstanceId(1));
+        (0..4).for_each(|index| confirm_fences(&mut cluster, index, None));
+    }
+    cluster.advance_ms(MAX_LEAD_MS);
+    assert_eq!(settle_blank(&mut cluster).0, "accepted");
+}
+
+#[test]
+fn a_restarted_publisher_cannot_accept_a_target_that_a_subscriber_has_passed() {
+    let mut cluster = Cluster::new(3);
+    cluster.start_host(0);
+    let delivered_through = SessionTimestamp(cluster.replica.timestamp.0 + 2 * SECOND_US);
+    (0..2).for_each(|index| confirm_fences(&mut cluster, index, None));
+    confirm_fences(&mut cluster, 2, Some(delivered_through));
+    assert_exposed(&mut cluster, "h2");
+    cluster.advance_ms(1100);
+    assert_eq!(settle_blank(&mut cluster).0, "accepted");
+}
+
+#[test]
+fn a_host_stays_exposed_after_any_number_of_replacements() {
+    let mut cluster = create_cluster_with_replaced_pair([0, 3]);
+    let encoded_sizes = Vec::from_iter((2..60).map(|instance| {
+        cluster.start_instance(0, InstanceId(instance));
+        (0..4).for_each(|index| confirm_fences(&mut cluster, index, None));
+        trackmesh_protocol::codec::encode_stored(cluster.replica.get_session()).len()
+    }));
+    assert!(encoded_sizes[57] < encoded_sizes[20] + 1000, "encoded_sizes={encoded_sizes:?}");
+    assert_exposed(&mut cluster, "h3");
+}
+
+#[test]
+fn the_crew_can_confirm_that_either_replaced_process_has_stopped() {
+    let confirm_stopped = |cluster: &mut Cluster, host: &str| {
+        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into() };
+        let result = cluster.replica.apply_action(action);
+        cluster.advance_ms(MAX_LEAD_MS);
+        result
+    };
+    for host in ["h0", "h3"] {
+        let mut cluster = create_cluster_with_replaced_pair([0, 3]);
+        assert!(confirm_stopped(&mut cluster, "unknown").is_err());
+        confirm_stopped(&mut cluster, "h1").unwrap();
+        assert_exposed(&mut cluster, "h3");
+        let previous = cluster.replica.get_session().clone();
+        confirm_stopped(&mut cluster, host).unwrap();
+        let session = cluster.replica.get_session();
+        let record = session.list_changed_edits(&previous).next().unwrap();
+        assert_eq!(previous.list_unconfirmed_hosts(record), ["h3"]);
+        assert!(session.list_unconfirmed_hosts(record).is_empty());
+        assert_eq!(settle_blank(&mut cluster).0, "accepted");
+    }
+
+    // The statement does not cover a process that is only down.
+    let mut cluster = create_cluster(InstanceId(1));
+    [1, 2, 4].into_iter().for_each(|index| confirm_fences(&mut cluster, index, None));
+    confirm_stopped(&mut cluster, "h3").unwrap();
+    assert_exposed(&mut cluster, "h3");
+}
+
+#[test]
+fn a_publisher_that_reports_its_exit_needs_no_confirmation_of_a_host_that_is_down() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::new(4);
+        cluster.crash_host(3);
+        cluster.advance_ms(6000);
+        let sent_through = SessionTimestamp(cluster.replica.timestamp.0 + SECOND_US / 2);
+        let timestamps =
+            FinalTimestamps { sent_through: Some(sent_through), received_through: None };
+        if is_removed {
+            cluster.replica.invite_host(0);
+            cluster.advance_ms(STEP_MS);
+        }
+        cluster.send_report(0, HostReport::Left(timestamps));
+        cluster.advance_ms(STEP_MS);
+        replace_publisher_by_removal(&mut cluster);
+        let connection = &mut cluster.hosts.get_mut(&HostId(0)).unwrap().connection;
+        let messages = cluster.replica.drain_messages(connection);
+        assert_eq!(messages.last(), Some(&DirectorMessage::EarlierTimestamp(sent_through)));
+        assert_eq!(settle_blank(&mut cluster).0, "accepted");
+    }
+}
+
+#[test]
+fn a_target_that_a_forgotten_fence_covered_is_refused() {
+    let mut cluster = create_cluster(InstanceId(0));
+    let target = EditTarget::Timestamp(cluster.replica.timestamp);
+    cluster.advance_ms(100_000);
+    let edit = cluster.replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target);
+    assert!(matches!(edit.unwrap().verdict, Verdict::Refused(_)));
+}
+
+#[test]
+fn a_fence_of_earlier_rules_replays_unchanged_and_holds_after_the_upgrade() {
+    let mut replica = Replica::with_rules(4, RulesVersion::V2);
+    (0..4).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());
+    let mut cluster = Cluster::from_replica(replica);
+    cluster.start_instance(0, InstanceId(1));
+    (1..3).for_each(|index| cluster.start_host(index));
+    cluster.advance_ms(20_000);
+    assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h3".into()]));
+    cluster.replica.rules_version = RulesVersion::V3;
+    assert_exposed(&mut cluster, "h3");
+    // The upgraded hosts derive other instances.
+    (0..4).for_each(|index| cluster.start_instance(index, InstanceId(2)));
+    cluster.advance_ms(MAX_LEAD_MS);
+    assert_eq!(settle_blank(&mut cluster).0, "accepted");
 }

@@ -99,7 +99,7 @@ fn routes_of_a_down_host_stay_dormant_until_its_incarnation_ends() {
         cluster.crash_host(index);
         cluster.advance_ms(60_000);
         assert_eq!(count_nodes(&cluster), (8, expected_count));
-        cluster.send_report(index, HostReport::Left);
+        cluster.send_report(index, HostReport::Left(Default::default()));
         cluster.advance_ms(100);
         assert_eq!(count_nodes(&cluster), (8 - usize::from(expected_count), 0));
     }

@@ -100,18 +100,22 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Returns a cluster whose hosts have joined and whose plan has settled.
-    fn new(host_count: u32) -> Self {
-        let (replica, now) = (Replica::new(host_count), MonotonicTime(0));
+    fn from_replica(replica: Replica) -> Self {
+        let now = MonotonicTime(0);
         let leader = Leader::new(now, &replica.state);
-        let mut cluster = Self {
+        Self {
             replica,
             leader,
             hosts: BTreeMap::new(),
             now,
             drops_proposals: false,
             planner_run_count: 0,
-        };
+        }
+    }
+
+    /// Returns a cluster whose hosts have joined and whose plan has settled.
+    fn new(host_count: u32) -> Self {
+        let mut cluster = Self::from_replica(Replica::new(host_count));
         (0..host_count).for_each(|index| cluster.start_host(index));
         cluster.advance_ms(5000);
         assert_eq!(cluster.count_served_subscriptions(), host_count as usize - 1);

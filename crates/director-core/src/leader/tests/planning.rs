@@ -103,7 +103,7 @@ fn lost_proposals_are_repeated() {
 fn session_with_a_failure_is_planned_before_one_with_an_earlier_change() {
     let mut cluster = Cluster::new(3);
     cluster.replica.apply_action(Action::CreateSession { session: "other".into() }).unwrap();
-    cluster.send_report(1, HostReport::Left);
+    cluster.send_report(1, HostReport::Left(Default::default()));
     let Some(LeaderOutput::Propose(action)) = cluster.leader.poll_output() else {
         panic!("no proposal")
     };

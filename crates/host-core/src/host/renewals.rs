@@ -1,0 +1,77 @@
+//! Passes a renewal from the directors to a publisher that was cut off, through any of its peers.
+//!
+//! Its subscribers have fenced its incarnation, so its tracks would otherwise wait for a director.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::proxy::{Envelope, Renewal};
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::member::{Member, Outputs};
+use crate::message::ProxyMessage;
+
+/// Of the peers that answer one solicitation, only the first is asked.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Renewals {
+    /// The latest renewal of each host of the manifest, which only that host can read.
+    pub by_peer: BTreeMap<HostId, Envelope>,
+    requested_at: Option<MonotonicTime>,
+    /// The revision of the latest renewal that this host has applied.
+    pub applied_revision: Option<u64>,
+}
+
+impl Member {
+    pub fn offer_renewal(&mut self, outputs: &mut Outputs, now: MonotonicTime, peer: HostId) {
+        if let Some(envelope) = self.renewals.by_peer.get(&peer) {
+            let offer = ProxyMessage::RenewalOffer { revision: envelope.sequence };
+            self.split_media_path(outputs, now).0.send_proxy_message(peer, &offer);
+        }
+    }
+
+    pub fn request_renewal(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        peer: HostId,
+        revision: u64,
+    ) {
+        if self.lacks_edits(revision)
+            && self.renewals.requested_at.is_none_or(|time| now - time >= REQUEST_INTERVAL)
+        {
+            self.renewals.requested_at = Some(now);
+            let (mut links, ..) = self.split_media_path(outputs, now);
+            links.send_proxy_message(peer, &ProxyMessage::RenewalRequest);
+        }
+    }
+
+    pub fn send_renewal(&mut self, outputs: &mut Outputs, now: MonotonicTime, peer: HostId) {
+        if let Some(envelope) = self.renewals.by_peer.get(&peer) {
+            let message = ProxyMessage::Renewal(envelope.clone());
+            self.split_media_path(outputs, now).0.send_proxy_message(peer, &message);
+        }
+    }
+
+    /// Continues on the current routes. The checkpoint stays, so a director sends all else later.
+    pub fn apply_renewal(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        envelope: &Envelope,
+    ) {
+        let renewal = self.proxy_client.keys.renewals.open_envelope::<Renewal>(envelope);
+        let Some(renewal) = renewal.filter(|_| self.lacks_edits(envelope.sequence)) else { return };
+        // A track that was removed meanwhile would continue without its edits.
+        let mut tracks = self.manifest.tracks.keys().filter(|id| self.publisher.has_track(**id));
+        if tracks.any(|id| !renewal.tracks.contains(id)) {
+            return;
+        }
+        self.renewals.applied_revision = Some(envelope.sequence);
+        let routes = self.publisher.list_routes();
+        self.replace_edits(outputs, now, renewal.ended_incarnation, &renewal.edits);
+        self.publisher.apply_routes(now, &routes, |_| false);
+    }
+}
