@@ -10,7 +10,8 @@ both, and a corrupt slot leaves the other.
 
 **Not chosen.** `set_two_phase_commit` also takes two syncs, but by redb's source it selects the slot by one header bit that has no checksum.
 
-**Cost.** Two syncs per group commit instead of one.
+**Cost.** Two syncs per group commit instead of one. A vote alone keeps one, because the start-up floor restores it. With syncs of
+100 ms, the outage at a leader's crash went from 1.2 to 1.4 s, and with 400 ms from 3.2 to 4.8 s (one run each).
 
-**Test.** `a_flipped_bit_after_a_crash_never_drops_the_last_commit`. Its first version, with a log of one entry, passed without the fix, because
-redb found no valid earlier commit in so new a file.
+**Test.** `a_flipped_bit_after_a_crash_never_drops_the_last_commit`. Its first version disabled redb's cache and passed without the fix,
+because redb then found no valid earlier commit.

@@ -56,4 +56,4 @@ now waives only those missing when it is run.
 | 3 s | 24 of 10,240 | 7.8 s |
 | 1 s | 10 of 30,720 | 6.1 s |
 
-The remaining failures were not traced; several lost messages in a row would explain them. The test is unchanged.
+[bug-lost-requests-delay-restart.md](bug-lost-requests-delay-restart.md) covers the remaining failures.
