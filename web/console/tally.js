@@ -87,8 +87,8 @@ function computeTallies({ manifest, status, plan, edits }) {
       onAirAt: [],
       unconfirmedAt: [],
       missingAt: new Map(),
-      exposedAt: (started[0]?.exposed_hosts ?? []).filter((host) =>
-        started.every((edit) => edit.exposed_hosts?.includes(host)),
+      exposedAt: (started[0]?.unconfirmed_hosts ?? []).filter((host) =>
+        started.every((edit) => edit.unconfirmed_hosts?.includes(host)),
       ),
       removals: removals.map(({ id }) => ({
         id,

@@ -111,6 +111,7 @@ export interface Edit {
   reason?: string;
   late_by_us?: number;
   exposed_hosts?: string[];
+  unconfirmed_hosts?: string[];
   track_removed?: boolean;
   track: string;
   target_timestamp_us: number | null;

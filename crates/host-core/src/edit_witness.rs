@@ -31,6 +31,7 @@ impl EditWitness {
 
     /// Returns the publisher's decision on an edit that its log lacks, if a frame shows it. For a
     /// next-frame edit, returns `Indeterminate` with the first target that contradicts no frame.
+    /// `PublisherUnavailable` means that only an earlier incarnation has passed the target.
     pub fn infer_verdict(&self, edit: &Edit) -> Option<Verdict> {
         let newest_timestamp = self.find_newest_timestamp(edit.incarnation);
         let Some(target) = edit.target else {
@@ -38,8 +39,11 @@ impl EditWitness {
             return Some(Verdict::Indeterminate { target });
         };
         // Had the publisher accepted, that frame's version of the log would have had the edit.
-        // Frames of earlier incarnations predate the command.
-        refuse_if_late(target, newest_timestamp)
+        let own_timestamp = self.newest_timestamps.get(&edit.incarnation).copied().flatten();
+        refuse_if_late(target, own_timestamp).or_else(|| {
+            (newest_timestamp >= Some(target))
+                .then_some(Verdict::Refused(Refusal::PublisherUnavailable))
+        })
     }
 
     /// Returns the greatest timestamp seen from `last_incarnation` or an earlier one.

@@ -20,7 +20,7 @@ pub const MAX_CHUNK_BYTES: usize = 1024;
 /// The replica sends at most this many chunks beyond those that the host has acknowledged.
 pub const WINDOW_CHUNKS: u64 = 8;
 
-/// A sealed [`ProxyRequest`] from `host`, or a sealed [`ProxyChunk`] or [`Renewal`] for it.
+/// A sealed [`ProxyRequest`] from `host`, or a sealed [`ProxyChunk`], [`Renewal`] or rejection for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Envelope {
     pub host: HostId,
@@ -77,6 +77,8 @@ pub struct ProxyKeys {
     pub requests: EnvelopeKey,
     pub chunks: EnvelopeKey,
     pub renewals: EnvelopeKey,
+    /// A rejection is final for the incarnation, so it belongs to no connection and waits for no chunk.
+    pub rejections: EnvelopeKey,
 }
 
 impl ProxyKeys {
@@ -92,6 +94,7 @@ impl ProxyKeys {
             requests: derive_key("trackmesh proxy requests 1"),
             chunks: derive_key("trackmesh proxy chunks 1"),
             renewals: derive_key("trackmesh renewals 1"),
+            rejections: derive_key("trackmesh rejections 1"),
         }
     }
 }

@@ -231,7 +231,7 @@ test('"Blanked" is shown only from the target on, and while no restore may apply
   timestampUs = blank.target_timestamp_us;
   await page.getByText("Blanked").waitFor();
 
-  edits = [{ ...blank, verdict: "indeterminate", exposed_hosts: ["host-00"] }];
+  edits = [{ ...blank, verdict: "indeterminate", unconfirmed_hosts: ["host-00"] }];
   await page.getByText("May still be on air at host-00").waitFor();
   assert.equal(await page.getByText("Blanked").count(), 0);
 

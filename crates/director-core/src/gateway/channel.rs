@@ -168,6 +168,12 @@ impl HostChannel {
         message
     }
 
+    /// Closes the channel if its incarnation has ended, and returns the reason once.
+    pub fn poll_rejection(&mut self, session: Option<&Session>) -> Option<Rejection> {
+        let rejection = self.check_membership(session).err()?;
+        (!std::mem::replace(&mut self.is_closed, true)).then_some(rejection)
+    }
+
     fn check_membership<'a>(&self, session: Option<&'a Session>) -> Result<&'a Session, Rejection> {
         let session = session.ok_or(Rejection::Removed)?;
         let member = session.members.get(&self.host).ok_or(Rejection::Removed)?;

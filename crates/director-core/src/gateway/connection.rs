@@ -82,6 +82,13 @@ impl HostConnection {
     /// `session` is `None` once the session has ended, and never older than in an earlier call or
     /// in `open`. Close the connection after a `Rejected` message.
     pub fn poll_message(&mut self, session: Option<&Session>) -> Option<DirectorMessage> {
+        // This host's own next message may close its link to the rejected host, or end its process.
+        let mut connections = self.proxied.values_mut();
+        if let Some(envelope) =
+            connections.find_map(|connection| connection.poll_rejection(session))
+        {
+            return Some(DirectorMessage::Proxied(envelope));
+        }
         self.channel.poll_message(session).or_else(|| {
             let mut connections = self.proxied.values_mut();
             let envelope = connections.find_map(|connection| connection.poll_envelope(session))?;

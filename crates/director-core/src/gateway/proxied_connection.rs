@@ -1,7 +1,7 @@
 //! The control connection of a host that reaches this replica through another host's connection.
 
 use trackmesh_protocol::codec::encode_wire;
-use trackmesh_protocol::control::{DirectorMessage, HostMessage};
+use trackmesh_protocol::control::HostMessage;
 use trackmesh_protocol::proxy::{
     ConnectionId, Envelope, MAX_CHUNK_BYTES, ProxyChunk, ProxyKeys, ProxyRequest, WINDOW_CHUNKS,
 };
@@ -28,7 +28,7 @@ pub(super) struct ProxiedConnection {
 
 impl ProxiedConnection {
     /// Returns `None` unless `envelope` holds an authentic `Hello` that resumes the host's current
-    /// incarnation. The host learns of any rejection only from a direct connection.
+    /// incarnation.
     pub fn open(
         session: &Session,
         envelope: &Envelope,
@@ -76,14 +76,18 @@ impl ProxiedConnection {
         self.channel.handle_message(request.message?, timestamp).filter(|_| !self.channel.is_closed)
     }
 
+    /// Poll it before `poll_envelope`.
+    pub fn poll_rejection(&mut self, session: Option<&Session>) -> Option<Envelope> {
+        Some(self.keys.rejections.seal_envelope(0, &self.channel.poll_rejection(session)?))
+    }
+
     pub fn poll_envelope(&mut self, session: Option<&Session>) -> Option<Envelope> {
         let sequence = self.sent_chunk_count;
         if sequence - self.acknowledged_chunk_count >= WINDOW_CHUNKS {
             return None;
         }
         if self.unsent_bytes.len() == 0 {
-            let message = (self.channel.poll_message(session))
-                .filter(|message| !matches!(message, DirectorMessage::Rejected(_)))?;
+            let message = self.channel.poll_message(session)?;
             self.unsent_bytes = encode_wire(&message).into_iter();
         }
         let bytes = self.unsent_bytes.by_ref().take(MAX_CHUNK_BYTES).collect();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trackmesh_protocol::control::HostReport;
-use trackmesh_protocol::edit::{Edit, Verdict};
+use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
@@ -170,7 +170,9 @@ impl EditSettlement {
             return None;
         }
         let verdict = match verdict {
-            Verdict::Refused(_) if pending.ambiguous_witnesses.contains(&host) => {
+            Verdict::Refused(Refusal::PublisherUnavailable)
+                if pending.ambiguous_witnesses.contains(&host) =>
+            {
                 pending.deferred_refusal = Some(verdict);
                 Verdict::Pending
             }

@@ -212,6 +212,9 @@ impl HostCore {
         let Some(member) = &mut self.member else { return Ok(()) };
         let result = member.endpoint.handle_datagram(now, source, datagram);
         member.process_transport_events(&mut self.outputs, now);
+        if let Some(rejection) = member.proxy_client.rejection.take() {
+            self.handle_rejection(now, rejection);
+        }
         result
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trackmesh_protocol::control::{Hello, HelloIntent};
+use trackmesh_protocol::control::{Hello, HelloIntent, Rejection};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::manifest::{HostRole, Manifest};
 use trackmesh_protocol::proxy::{Envelope, ProxyKeys};
@@ -39,6 +39,8 @@ pub(super) struct ProxyClient {
     /// Its intent is replaced for each connection.
     hello: Hello,
     pub keys: ProxyKeys,
+    /// Has arrived through a peer. `HostCore` handles it.
+    pub rejection: Option<Rejection>,
     next_sequence: u64,
     announcement: Option<Announcement>,
     next_solicitation_at: MonotonicTime,
@@ -53,6 +55,7 @@ impl ProxyClient {
         Self {
             keys: ProxyKeys::derive(hello.key_proof.compute_hash(), host, incarnation),
             hello,
+            rejection: None,
             next_sequence: 0,
             announcement: None,
             next_solicitation_at: now + SOLICITATION_DELAY,
@@ -95,7 +98,9 @@ impl Member {
         now: MonotonicTime,
         envelope: &Envelope,
     ) {
-        if let Some(proxied) = &mut outputs.director.proxied {
+        if let Some(rejection) = self.proxy_client.keys.rejections.open_envelope(envelope) {
+            self.proxy_client.rejection = Some(rejection);
+        } else if let Some(proxied) = &mut outputs.director.proxied {
             proxied.handle_envelope(now, &self.proxy_client.keys, envelope);
         }
         while let Some(proxied) = &mut outputs.director.proxied

@@ -152,6 +152,9 @@ fn a_subscriber_keeps_its_evidence_across_a_restart_and_a_track_removal() {
     let operations = [Operation::RemoveTrack { track: "h0/camera".into() }].into();
     network.send_update(1, SessionUpdate::ManifestChanged { version: 2, operations });
     let verdict = query_edit(&mut network, Edit { incarnation: Incarnation(2), ..edit });
+    assert_eq!(verdict, Verdict::Refused(Refusal::PublisherUnavailable));
+    network.hosts[1].reports.clear();
+    let verdict = query_edit(&mut network, edit);
     assert!(matches!(verdict, Verdict::Refused(Refusal::TooLate { .. })), "verdict={verdict:?}");
 }
 

@@ -1,7 +1,10 @@
 use std::sync::Arc;
 
+use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::codec::encode_wire;
-use trackmesh_protocol::control::{DirectorMessage, HostMessage, HostReport, SessionUpdate};
+use trackmesh_protocol::control::{
+    DirectorMessage, HostMessage, HostReport, Rejection, SessionUpdate,
+};
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::manifest::TrackKind;
@@ -134,4 +137,23 @@ fn a_subscriber_delivers_no_frame_of_an_ended_incarnation_that_a_relay_forwards(
         matches!(report, HostReport::FencesApplied(confirmation)
             if confirmation.find_delivered_timestamp(network.get_host_id(0)) == Some(last_timestamp))
     }));
+}
+
+#[test]
+fn a_host_exits_on_a_rejection_through_a_peer_only_if_the_directors_sealed_it() {
+    let mut network = Network::new(2);
+    network.hosts[1].core.handle_director_disconnected();
+    network.advance_time(1000);
+    let host = network.get_host_id(1);
+    for (key_index, is_authentic) in [(0, false), (1, true)] {
+        let proof = get_key(key_index).derive_key_proof(&Secret("invitation".into()));
+        let keys = ProxyKeys::derive(proof.compute_hash(), host, Incarnation(1));
+        let envelope = keys.rejections.seal_envelope(0, &Rejection::Removed);
+        network.hosts[0]
+            .core
+            .handle_director_message(network.now, DirectorMessage::Proxied(envelope));
+        network.advance_time(100);
+        let mut events = network.hosts[1].events.iter();
+        assert_eq!(events.any(|event| matches!(event, HostEvent::Rejected(_))), is_authentic);
+    }
 }

@@ -208,6 +208,14 @@ fn an_edit_replaces_the_source_from_its_group_of_b_frames_to_the_next_idr_pictur
 }
 
 #[test]
+fn an_edit_that_is_cleared_before_its_target_replaces_no_source_frame() {
+    let mut show = Show::start(false);
+    show.schedule_edit(EditOperation::Blank, 10_000, 7);
+    show.publish_until(20);
+    assert_eq!(show.describe_pictures(1, 14), "SssssssssssssS");
+}
+
+#[test]
 fn a_mask_covers_the_rendition_of_a_second_encoder_that_takes_over_from_the_stage() {
     let mut show = Show::start(false);
     show.schedule_edit(MASK, 30, 33);

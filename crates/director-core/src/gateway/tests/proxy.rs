@@ -167,10 +167,13 @@ fn a_large_update_is_sent_within_the_window_and_is_unreadable_to_the_proxy() {
 }
 
 #[test]
-fn a_revoked_or_silent_host_receives_nothing_through_a_proxy() {
+fn a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy() {
     let mut revoked = Fixture::open();
     let action = Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h1".into() };
     revoked.replica.apply_action(action).unwrap();
+    let [envelope] = &revoked.receive_envelopes()[..] else { panic!("expected one envelope") };
+    let rejection = derive_keys(1, 1, 1).rejections.open_envelope(envelope);
+    assert_eq!(rejection, Some(trackmesh_protocol::control::Rejection::Removed));
     let mut silent = Fixture::open();
     silent.replica.timestamp.0 += 3 * SECOND_US;
     for mut fixture in [revoked, silent] {
