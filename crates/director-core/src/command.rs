@@ -157,7 +157,7 @@ impl Action {
             return None;
         };
         let session = state.find_session(&request.session)?;
-        let track = session.manifest.find_track(&session.manifest.spell_track(track))?;
+        let track = session.manifest.find_track(&session.spell_track(track))?;
         Some((session.id, session.manifest.tracks[&track].publisher))
     }
 
@@ -183,6 +183,9 @@ pub struct CrewRequest {
     /// See `ChangeRequest::keep_edits`.
     #[serde(default)]
     pub keep_edits: bool,
+    /// See `ChangeRequest::expected_created_at_us`.
+    #[serde(default)]
+    pub expected_created_at: Option<SessionTimestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,6 +293,10 @@ pub enum CommandError {
     JoinRejected(#[from] Rejection),
     #[error("removing track={0:?} would end its uncleared edits")]
     EditsInForce(String),
+    #[error(
+        "expected_created_at_us={expected} differs from the current session's created_at_us={current}"
+    )]
+    SessionConflict { expected: SessionTimestamp, current: SessionTimestamp },
 }
 
 impl CommandError {

@@ -53,7 +53,7 @@ impl AwaitedReport {
             }
             Action::SubmitEdit { request, track, .. } => {
                 let session = state.find_session(&request.session)?;
-                let track = session.manifest.find_track(&session.manifest.spell_track(track))?;
+                let track = session.manifest.find_track(&session.spell_track(track))?;
                 let host = session.find_publisher(track)?;
                 matches!(
                     session.members.get(&host)?.status,

@@ -163,28 +163,19 @@ impl Manifest {
     /// Returns the stored spelling of `host`, or else `host`.
     pub fn spell_host(&self, host: &str) -> String {
         let mut host = host.to_owned();
-        if self.find_host(&host).is_none() {
-            Spellings::from_iter(self.list_host_names()).resolve_name(&mut host);
-        }
+        NameIndex::new(self.list_host_names(), [], []).resolve_host(&mut host);
         host
     }
 
-    /// Returns the stored spelling of `track`, or else `track`. Folds only the tracks of its host.
+    /// Returns the stored spelling of `track`, or else `track`. Another spelling makes it fold the
+    /// names of all hosts and tracks, so a director keeps a [`NameIndex`] instead.
     pub fn spell_track(&self, track: &str) -> String {
-        let mut spelling = track.to_owned();
-        if self.find_track(track).is_none()
-            && let Some((host, _)) = track.split_once('/')
-        {
-            let mut index = NameIndex::new(self.list_host_names(), [], []);
-            let digest = Spellings::compute_digest(host);
-            let publishers = Vec::from_iter(self.hosts.iter().filter_map(|(id, host)| {
-                (index.hosts.digests[host.name.as_str()] == digest).then_some(*id)
-            }));
-            let tracks = self.tracks.values().filter(|track| publishers.contains(&track.publisher));
-            index.tracks.set_names(tracks.map(|track| &track.name));
-            index.resolve_track(&mut spelling);
+        let mut track = track.to_owned();
+        if self.find_track(&track).is_none() {
+            let tracks = self.tracks.values().map(|track| &track.name);
+            NameIndex::new(self.list_host_names(), tracks, []).resolve_track(&mut track);
         }
-        spelling
+        track
     }
 
     fn list_host_names(&self) -> impl Iterator<Item = &String> {

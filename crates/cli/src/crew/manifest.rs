@@ -197,6 +197,7 @@ async fn apply_show_file(
     ChangeOptions { dry_run, mut expected_version }: ChangeOptions,
 ) -> anyhow::Result<ChangeReport> {
     let show = ShowFile::read_file(&arguments.file)?;
+    let expected_created_at_us = Some(connection.client.get_status(session).await?.created_at_us);
     let DiffOptions { prune, leave_scene } = arguments.options;
     let fingerprint =
         Some(compute_fingerprint(&(&show, prune, leave_scene, end_edits, expected_version))?);
@@ -211,8 +212,13 @@ async fn apply_show_file(
     if !operations.is_empty() {
         expected_version = Some(version);
     }
-    let change =
-        ChangeRequest { operations, expected_version, keep_edits: !end_edits, fingerprint };
+    let change = ChangeRequest {
+        operations,
+        expected_version,
+        expected_created_at_us,
+        keep_edits: !end_edits,
+        fingerprint,
+    };
     let report = submit_change(connection, session, change, dry_run).await?;
     // Versions increase, so a change of this attempt would have a later one.
     if !dry_run && report.response.version < version + u64::from(!report.operations.is_empty()) {

@@ -106,3 +106,17 @@ async fn a_show_file_may_exceed_the_limit_of_a_request() {
         "changes nothing",
     );
 }
+
+#[tokio::test]
+async fn a_change_for_an_ended_session_is_refused_by_its_successor() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["session", "create", "friday"]);
+    let change = json!({
+        "operations": [{"op": "add_host", "host": "aoi"}],
+        "expected_created_at_us": cluster.get_json("/v1/sessions/friday/status").await["created_at_us"],
+    });
+    assert_eq!(cluster.post_body("/v1/sessions/friday/changes", &change).await.0, 200);
+    cluster.run_text(&["session", "end", "friday"]);
+    cluster.run_text(&["session", "create", "friday"]);
+    assert_eq!(cluster.post_body("/v1/sessions/friday/changes", &change).await.0, 409);
+}

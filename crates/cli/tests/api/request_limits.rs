@@ -190,3 +190,23 @@ async fn a_long_dry_run_blocks_no_other_session_and_ends_with_its_request() {
     drop(long_runs);
     wait_until(async || cluster.post_body(path, json!({"operations": []})).await.0 == 200).await;
 }
+
+/// The body has 3.5 MB, and its stored form 25 MB.
+#[tokio::test]
+async fn a_change_of_nearly_the_greatest_cost_is_saved() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["session", "create", "large"]);
+    let mut operations =
+        vec![json!({"op": "set_layout", "host": "a", "layout": create_layout("")}); 1900];
+    operations[0] = json!({"op": "add_host", "host": "a"});
+    let body = json!({"operations": operations}).to_string();
+    wait_until(async || {
+        let request = cluster.build_request(
+            Method::POST,
+            "/v1/sessions/large/changes",
+            &cluster.description.token.0,
+        );
+        send_request(request.header("idempotency-key", "key").body(body.clone())).await.0 == 200
+    })
+    .await;
+}

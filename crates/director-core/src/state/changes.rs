@@ -1,12 +1,13 @@
 //! The rules for manifest changes that only the director applies.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::NameIndex;
 use trackmesh_protocol::operation::{Operation, validate_change_cost};
+use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::idempotency::Receipt;
@@ -19,7 +20,14 @@ const MAX_SUBSCRIPTIONS: usize = 100_000;
 const MAX_TEXT_BYTES: usize = 32 << 20;
 
 /// Shared by all states of a session, so that each name is folded once. No result depends on it.
-pub(super) type NameCache = Arc<Mutex<NameIndex>>;
+pub(super) type NameCache = Arc<Mutex<CachedNames>>;
+
+#[derive(Debug, Default)]
+pub(super) struct CachedNames {
+    index: NameIndex,
+    /// The manifest that has exactly the names of `index`, if any.
+    manifest: Weak<Manifest>,
+}
 
 impl Session {
     pub(super) fn save_change(
@@ -32,6 +40,7 @@ impl Session {
         if self.rules_version < RulesVersion::V2 {
             return self.change_manifest(author, operations, expected_version);
         }
+        self.validate_creation_time(request.expected_created_at)?;
         let is_current = expected_version.is_none_or(|version| version == previous.version);
         if request.fingerprint.is_some() && operations.is_empty() && is_current {
             self.saved_requests.record_request(self.updated_at, 0);
@@ -47,14 +56,26 @@ impl Session {
         Ok(receipt)
     }
 
+    pub(crate) fn validate_creation_time(
+        &self,
+        expected: Option<SessionTimestamp>,
+    ) -> Result<(), CommandError> {
+        match expected.filter(|expected| *expected != self.created_at) {
+            Some(expected) => {
+                Err(CommandError::SessionConflict { expected, current: self.created_at })
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Checks the cost of `operations`, and returns them with the spellings of the manifest.
     pub(crate) fn prepare_operations(
         &self,
         operations: &[Operation],
     ) -> Result<Vec<Operation>, CommandError> {
-        let mut names = self.name_cache.lock().unwrap_or_else(PoisonError::into_inner);
-        names.set_manifest(&self.manifest);
-        let operations = names.resolve_operations(operations)?;
+        let mut names = self.lock_names();
+        names.manifest = Weak::new();
+        let operations = names.index.resolve_operations(operations)?;
         validate_change_cost(self.manifest.estimate_change_cost(&operations))?;
         Ok(operations)
     }
@@ -79,11 +100,39 @@ impl Session {
     }
 
     /// Returns the stored spelling of `name`, where the rules accept other spellings.
-    pub(super) fn spell_name(&self, spell: fn(&Manifest, &str) -> String, name: &str) -> String {
+    pub(super) fn spell_name(&self, spell: fn(&Self, &str) -> String, name: &str) -> String {
         if self.rules_version < RulesVersion::V2 {
             return name.to_owned();
         }
-        spell(&self.manifest, name)
+        spell(self, name)
+    }
+
+    /// Returns the stored spelling of `host`, or else `host`.
+    pub fn spell_host(&self, host: &str) -> String {
+        let mut host = host.to_owned();
+        if self.manifest.find_host(&host).is_none() {
+            self.lock_names().index.resolve_host(&mut host);
+        }
+        host
+    }
+
+    /// Returns the stored spelling of `track`, or else `track`.
+    pub fn spell_track(&self, track: &str) -> String {
+        let mut track = track.to_owned();
+        if self.manifest.find_track(&track).is_none() {
+            self.lock_names().index.resolve_track(&mut track);
+        }
+        track
+    }
+
+    fn lock_names(&self) -> MutexGuard<'_, CachedNames> {
+        let mut names = self.name_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let manifest = Arc::downgrade(&self.manifest);
+        if !names.manifest.ptr_eq(&manifest) {
+            names.index.set_manifest(&self.manifest);
+            names.manifest = manifest;
+        }
+        names
     }
 
     /// A host whose role or privacy has changed joins again, which replaces all its links.

@@ -149,7 +149,7 @@ impl Session {
     /// Returns whether the command is valid, and of a type that no rate limit refuses.
     pub(crate) fn is_exempt_edit(&self, track_name: &str, operation: &EditOperation) -> bool {
         operation.is_exempt_from_limits()
-            && (self.manifest.find_track(&self.manifest.spell_track(track_name)))
+            && (self.manifest.find_track(&self.spell_track(track_name)))
                 .is_some_and(|track| self.validate_operation(track, None, operation).is_ok())
     }
 

@@ -29,7 +29,6 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::SecretHash;
-use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::{fold_name, validate_visible_name};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{validate_name, validate_range};
@@ -141,19 +140,19 @@ impl DirectorState {
             Action::RevokeToken { name } => self.revoke_token(name),
             Action::CreateInvitation { session, host, hash, expires_at } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
-                    let host = session.spell_name(Manifest::spell_host, host);
+                    let host = session.spell_name(Session::spell_host, host);
                     session.create_invitation(&host, *hash, *expires_at)
                 })
             }
             Action::RevokeInvitation { session, host } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
-                    session.revoke_invitation(&session.spell_name(Manifest::spell_host, host))
+                    session.revoke_invitation(&session.spell_name(Session::spell_host, host))
                 })
             }
             Action::ConfirmStopped { session, host } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
                     session
-                        .confirm_stopped_processes(&session.spell_name(Manifest::spell_host, host))
+                        .confirm_stopped_processes(&session.spell_name(Session::spell_host, host))
                 })
             }
             Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
@@ -169,7 +168,7 @@ impl DirectorState {
                     let now_us =
                         command.timestamp.0.saturating_add_signed(*publisher_clock_lead_us);
                     let target = edits::resolve_target(*target, SessionTimestamp(now_us))?;
-                    let track = session.spell_name(Manifest::spell_track, track);
+                    let track = session.spell_name(Session::spell_track, track);
                     session.submit_edit(&request.author, &track, target, *operation)
                 })
             }

@@ -261,3 +261,21 @@ fn invitations_have_their_own_rate_limit() {
     assert_eq!((0..3000).filter(|_| admit_action(&revocation).is_ok()).count(), 2000);
     assert_eq!(admit_action(&change), Ok(()));
 }
+
+/// Compares durations on one machine. Without the cache the ratio exceeds 50.
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the test measures a duration")]
+fn resolving_a_spelling_does_not_fold_the_names_of_the_session_again() {
+    let (small, mut large) = (Replica::new(1), Replica::new(1));
+    let add_host =
+        |index| json!({"op": "add_host", "host": format!("{index}{}", "\u{fdfa}".repeat(40))});
+    large.change_manifest((1..250).map(add_host).collect());
+    let measure_duration = |replica: &Replica| {
+        let started_at = std::time::Instant::now();
+        for _ in 0..20 {
+            assert!(replica.get_session().is_exempt_edit("h0/ｖideo", &EditOperation::Blank));
+        }
+        started_at.elapsed()
+    };
+    assert!((0..20).any(|_| measure_duration(&large) < 10 * measure_duration(&small)));
+}

@@ -44,7 +44,7 @@ pub(super) async fn create_invitation(
     let parameters = (&session, &host, expires_in_seconds);
     let secret = key.issue_secret(&api, &access.caller, &parameters, build_action).await?;
     let host = api.consensus.read_local(|state| {
-        state.find_session(&session).map_or(host.clone(), |found| found.manifest.spell_host(&host))
+        state.find_session(&session).map_or(host.clone(), |found| found.spell_host(&host))
     });
     let members = api.consensus.get_status().members;
     let director_urls =

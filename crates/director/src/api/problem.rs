@@ -14,7 +14,9 @@ pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
         CommandError::UnknownToken => (401, "unauthorized"),
         CommandError::NotFound { .. } => (404, "not_found"),
         CommandError::AlreadyExists { .. } => (409, "already_exists"),
-        CommandError::VersionConflict { .. } => (409, "version_conflict"),
+        CommandError::VersionConflict { .. } | CommandError::SessionConflict { .. } => {
+            (409, "version_conflict")
+        }
         CommandError::EditsInForce(_) => (409, "edits_in_force"),
         CommandError::EditExpired(_) => (410, "edit_expired"),
         CommandError::InvalidValue(_) => (422, "invalid_value"),

@@ -18,7 +18,8 @@ use super::types::{
     TypeConfig,
 };
 
-const MAX_COMMAND_BYTES: usize = 16 << 20;
+/// The stored form of a change within the request limits has up to about 40 MB.
+const MAX_COMMAND_BYTES: usize = 64 << 20;
 /// A read takes up to two round trips, which can exceed openraft's default, the leader's lease.
 const READ_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -102,6 +102,9 @@ pub struct ChangeRequest {
     /// The change is refused with 409 unless the manifest has this version.
     #[serde(default)]
     pub expected_version: Option<u64>,
+    /// The change is refused with 409 unless the session's status has this `created_at_us`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_created_at_us: Option<SessionTimestamp>,
     /// The change is refused with 409 if it removes a track that has an uncleared edit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keep_edits: bool,

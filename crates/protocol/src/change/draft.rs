@@ -57,7 +57,7 @@ impl<'a> Draft<'a> {
             Operation::UpdateTrack { track, bitrate_bps, renditions } => {
                 self.set_bitrates(track, *bitrate_bps, renditions)
             }
-            Operation::RemoveTrack { track } => self.remove_tracks(&[track.as_str()].into()),
+            Operation::RemoveTrack { track } => self.remove_tracks(&[track.as_str()].into(), None),
             Operation::Subscribe { host, track, priority, standby } => {
                 let (host, track) = self.resolve_subscription(host, track)?;
                 self.upsert_subscription(host, track, *priority, *standby);
@@ -170,12 +170,9 @@ impl<'a> Draft<'a> {
 
     fn remove_host(&mut self, name: &str) -> Result {
         let id = self.resolve_host(name)?;
-        self.remove_tracks(&self.list_track_names(name).collect())?;
+        self.remove_tracks(&self.list_track_names(name).collect(), Some(name))?;
         for track in self.manifest.tracks.values_mut() {
             track.subscriptions.remove(&id);
-        }
-        for scene in self.manifest.scenes.values_mut() {
-            scene.hosts.remove(name);
         }
         self.manifest.hosts.remove(&id);
         self.manifest.hosts_on_scene.get_or_insert_default().remove(&id);
@@ -241,12 +238,13 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn remove_tracks(&mut self, names: &BTreeSet<&str>) -> Result {
+    /// Also removes `scene_host` from all scenes, in the same scan.
+    fn remove_tracks(&mut self, names: &BTreeSet<&str>, scene_host: Option<&str>) -> Result {
         for name in names {
             self.manifest.tracks.remove(&self.resolve_track("track", name)?);
             self.track_ids.remove(*name);
         }
-        self.remove_track_references(names);
+        self.remove_track_references(names, scene_host);
         Ok(())
     }
 

@@ -103,7 +103,7 @@ impl Draft<'_> {
         subscribed_tracks.remove(&host).unwrap_or_default()
     }
 
-    pub fn remove_track_references(&mut self, tracks: &BTreeSet<&str>) {
+    pub fn remove_track_references(&mut self, tracks: &BTreeSet<&str>, scene_host: Option<&str>) {
         self.scene_entry_count = None;
         let clear_slots = |layout: &mut Layout| {
             for slot in &mut layout.slots {
@@ -111,9 +111,12 @@ impl Draft<'_> {
             }
         };
         self.manifest.hosts.values_mut().for_each(|host| clear_slots(&mut host.layout));
-        for host in self.manifest.scenes.values_mut().flat_map(|scene| scene.hosts.values_mut()) {
-            host.subscriptions.retain(|subscription| !tracks.contains(&*subscription.track));
-            clear_slots(&mut host.layout);
+        for scene in self.manifest.scenes.values_mut() {
+            scene.hosts.retain(|name, host| {
+                host.subscriptions.retain(|subscription| !tracks.contains(&*subscription.track));
+                clear_slots(&mut host.layout);
+                scene_host != Some(name)
+            });
         }
     }
 
