@@ -21,7 +21,8 @@ export function readDecoderConfig(payload) {
   }
   const channelConfiguration = ((payload[2] & 1) << 2) | (payload[3] >> 6);
   return {
-    codec: `mp4a.40.${(payload[2] >> 6) + 1}`,
+    // Chromium refuses the names of the Main and LTP profiles, but follows the ADTS header.
+    codec: "mp4a.40.2",
     sampleRate: ADTS_SAMPLE_RATES[(payload[2] >> 2) & 0xf],
     // With 0, the decoder takes the layout from the frame and needs only a valid count.
     numberOfChannels: channelConfiguration === 7 ? 8 : channelConfiguration || 2,

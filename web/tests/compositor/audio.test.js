@@ -78,6 +78,16 @@ for (const [layout, channels, gainDb] of [
   });
 }
 
+test("AAC of the Main profile is in the mix", async (context) => {
+  const show = await Show.start(context, { publishers: [] });
+  await show.startEncoder("host-01", {
+    ...SOURCES["host-01"],
+    videoOptions: "-profile:a aac_main",
+  });
+  await show.showSource("host-02", null, [{ track: "host-01/voice" }]);
+  await waitForGains(await show.openPage("host-02"), ["silent", 0, "silent"]);
+});
+
 test("a standby voice enters the mix with the samples that arrived before the cut", async (context) => {
   const show = await Show.start(context, { publishers: ["host-00", "host-01"] });
   const track = "host-00/voice";
