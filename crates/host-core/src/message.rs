@@ -13,7 +13,7 @@ use trackmesh_protocol::codec;
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
 use trackmesh_protocol::proxy::Envelope;
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
 pub use crate::edit_log::{EditChange, EditPage, LogHead};
@@ -172,6 +172,10 @@ pub enum Observation {
     Timestamp(Option<SessionTimestamp>),
     /// The fast heartbeats of this third host have stopped.
     Silence(HostId),
+    /// The sender has paused or its monotonic clock has jumped, and it reaches no director.
+    ClockGap { sent_at: MonotonicTime },
+    /// Answers `ClockGap` with the sender's session clock.
+    SessionTime { sent_at: MonotonicTime, timestamp: SessionTimestamp },
 }
 
 /// Finds or uses a path to the directors through other hosts.

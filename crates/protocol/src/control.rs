@@ -59,6 +59,9 @@ pub struct RetainedState {
     pub checkpoint: Checkpoint,
     /// By the track's name without the host prefix. At most [`MAX_RETAINED_EDITS`] edits in total.
     pub tracks: BTreeMap<String, RetainedEdits>,
+    /// Whether the host's last manifest made it private.
+    #[serde(default)]
+    pub is_private: bool,
 }
 
 /// Bounds the size of a `Hello`.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{Checkpoint, RetainedEdits, RetainedState};
 use trackmesh_protocol::edit::{Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
+use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::{ChangeRecord, DirectorState, MemberStatus, Session};
@@ -137,6 +138,13 @@ impl Session {
         self.recovery.retained_edits.insert(host, OrdMap::from_iter(retained.tracks.clone()));
         self.reinstate_edits();
         self.refuse_missed_edits(host, checkpoint);
+        if retained.is_private && !self.manifest.hosts[&host].private {
+            let host = self.manifest.hosts[&host].name.clone();
+            let update =
+                Operation::UpdateHost { host, role: None, private: Some(true), uplink_bps: None };
+            self.change_manifest(EPOCH_AUTHOR, &[update].into(), None)
+                .expect("any host may be private");
+        }
     }
 
     /// Refuses the pending edits that `publisher` had not received by their targets. The epoch has

@@ -12,11 +12,13 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use trackmesh_director_core::{DirectorState, MemberStatus, Session};
+use trackmesh_director_core::{DirectorState, Session};
+use trackmesh_protocol::api::HostState;
 use trackmesh_protocol::http::OPENMETRICS_CONTENT_TYPE;
 use trackmesh_protocol::plan::DegradationState;
 
 use super::ApiState;
+use super::status::get_host_state;
 use crate::consensus::{ReplicaRole, ReplicaStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
@@ -95,9 +97,9 @@ fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
     let sum_sessions = |count: &dyn Fn(&Session) -> usize| {
         state.list_sessions().map(|session| count(session) as u64).sum::<u64>()
     };
-    let count_hosts = |status| {
+    let count_hosts = |state| {
         sum_sessions(&|session| {
-            session.members.values().filter(|host| host.status == status).count()
+            session.members.keys().filter(|id| get_host_state(session, **id).0 == state).count()
         })
     };
     let count_degraded = |state| {
@@ -111,8 +113,8 @@ fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
     });
     vec![
         ("sessions", "Sessions that have not ended", sum_sessions(&|_| 1)),
-        ("hosts_up", "Joined hosts that are up", count_hosts(MemberStatus::Up)),
-        ("hosts_down", "Joined hosts that are unreachable", count_hosts(MemberStatus::Down)),
+        ("hosts_up", "Joined hosts that are up", count_hosts(HostState::Up)),
+        ("hosts_down", "Joined hosts that are unreachable", count_hosts(HostState::Down)),
         ("subscriptions", "Subscriptions of all manifests", subscription_count),
         ("subscriptions_shed", "Not served", count_degraded(DegradationState::Shed)),
         (
@@ -126,4 +128,36 @@ fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
             count_degraded(DegradationState::Unprotected),
         ),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_director_core::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_host_that_has_not_joined_again_after_a_restore_counts_as_down() {
+        let (mut state, hash) = (DirectorState::default(), format!("{:?}", [0; 32]));
+        let credentials =
+            format!("{{ invitation_hash = {hash}, public_key = {hash}, key_proof_hash = {hash} }}");
+        state.mark_restored();
+        for action in [
+            "CreateSession.session = 'show'",
+            "ChangeManifest.request = { session = 'show', author = 'crew' }
+             ChangeManifest.operations = [{ op = 'add_host', host = 'aoi' }]",
+            &format!(
+                "CreateInvitation = {{ session = 'show', host = 'aoi', hash = {hash}, expires_at = 1 }}"
+            ),
+            &format!(
+                "Join = {{ session = 'show', credentials = {credentials}, nonce = 1, addresses = [] }}"
+            ),
+            &format!("StartGroup = {{ start_id = 1, signer = {hash} }}"),
+        ] {
+            let command = Command::new(Default::default(), toml::from_str(action).unwrap());
+            state.apply_command(&command).0.unwrap();
+        }
+        let gauge = list_session_gauges(&state).into_iter().find(|gauge| gauge.0 == "hosts_down");
+        assert_eq!(gauge.unwrap().2, 1);
+    }
 }

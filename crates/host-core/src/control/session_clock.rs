@@ -1,11 +1,10 @@
 //! The host's session clock, which slews toward the director's and never decreases.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
-
-use super::reporter::REVIEW_INTERVAL;
 
 /// The clock runs at most 1/20 fast or slow.
 const SLEW_DIVISOR: i64 = 20;
@@ -16,9 +15,9 @@ const SAMPLE_COUNT: usize = 16;
 /// A slower exchange is dominated by one-way queueing, so its midpoint means nothing.
 const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
 /// A longer time between two timeouts is a pause of the process or a jump of the monotonic clock.
-/// After such a pause, the directors may also have ended this incarnation and settled its edits.
-const MAX_TIMEOUT_GAP: Duration = Duration::from_secs(2);
-/// Without an exchange within this time, such a gap is taken to be a pause.
+/// It exceeds the delivery deadline, so such a pause has already interrupted the host's tracks.
+const MAX_TIMEOUT_GAP: Duration = Duration::from_millis(500);
+/// Without an exchange within this time, or half the gap, the gap is taken to be a pause.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A gap after which no client has read the clock, which may therefore still be set back.
@@ -27,6 +26,7 @@ struct UnverifiedGap {
     /// Bounds the readings from before the gap.
     last_timestamp: SessionTimestamp,
     ended_at: MonotonicTime,
+    deadline: MonotonicTime,
 }
 
 /// The range in which one exchange places the director's clock minus the monotonic clock.
@@ -42,7 +42,10 @@ pub(crate) struct SessionClock {
     target_offset_us: i64,
     samples: VecDeque<OffsetBounds>,
     last_timeout_at: MonotonicTime,
+    /// The greatest timestamp that has been read.
+    last_reading_us: AtomicU64,
     gap: Option<UnverifiedGap>,
+    has_new_gap: bool,
 }
 
 impl SessionClock {
@@ -54,7 +57,9 @@ impl SessionClock {
             target_offset_us: offset_us,
             samples: VecDeque::new(),
             last_timeout_at: now,
+            last_reading_us: timestamp.0.into(),
             gap: None,
+            has_new_gap: false,
         }
     }
 
@@ -69,22 +74,31 @@ impl SessionClock {
         self.find_gap(now).is_none().then(|| self.convert_time(now))
     }
 
-    /// Call it at least once per `REVIEW_INTERVAL`.
+    /// Call it at least twice per `MAX_TIMEOUT_GAP`.
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.has_new_gap |= now - self.last_timeout_at > MAX_TIMEOUT_GAP;
         self.gap = self.find_gap(now);
         self.last_timeout_at = now;
     }
 
+    /// Returns true once after each gap. The host must then ask a director or its peers for the time.
+    pub fn take_new_gap(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_gap)
+    }
+
     fn find_gap(&self, now: MonotonicTime) -> Option<UnverifiedGap> {
         if now - self.last_timeout_at <= MAX_TIMEOUT_GAP {
-            return self.gap.filter(|gap| now < gap.ended_at + VERIFICATION_TIMEOUT);
+            return self.gap.filter(|gap| now < gap.deadline);
         }
-        let last_timestamp = self.convert_time(self.last_timeout_at + REVIEW_INTERVAL);
-        Some(UnverifiedGap { last_timestamp, ended_at: now })
+        let last_timestamp = SessionTimestamp(self.last_reading_us.load(Ordering::Relaxed));
+        let deadline = now + VERIFICATION_TIMEOUT.min((now - self.last_timeout_at) / 2);
+        Some(UnverifiedGap { last_timestamp, ended_at: now, deadline })
     }
 
     fn convert_time(&self, time: MonotonicTime) -> SessionTimestamp {
-        SessionTimestamp(time.0.saturating_add(self.get_offset(time)).max(0).cast_unsigned())
+        let timestamp_us = time.0.saturating_add(self.get_offset(time)).max(0).cast_unsigned();
+        self.last_reading_us.fetch_max(timestamp_us, Ordering::Relaxed);
+        SessionTimestamp(timestamp_us)
     }
 
     /// Returns a bound on the difference from the director's clock, once one is measured.
@@ -138,6 +152,27 @@ impl SessionClock {
             } else {
                 self.target_offset_us.clamp(best.lower_us, best.upper_us)
             };
+    }
+
+    /// Records that a peer read `timestamp` after `sent_at`. It only decides an unverified gap.
+    pub fn record_peer_exchange(
+        &mut self,
+        now: MonotonicTime,
+        sent_at: MonotonicTime,
+        timestamp: SessionTimestamp,
+    ) {
+        self.handle_timeout(now);
+        let Some(gap) = self.gap.take_if(|gap| gap.ended_at <= sent_at) else { return };
+        let (offset_us, min_offset_us) =
+            (self.get_offset(now), compute_offset(gap.last_timestamp, now));
+        let peer_offset_us = compute_offset(timestamp, sent_at.min(now));
+        // After a pause, a smaller difference is the error of either clock.
+        if peer_offset_us < offset_us.midpoint(min_offset_us) {
+            self.start_offset_us = peer_offset_us.max(min_offset_us);
+            self.target_offset_us = self.start_offset_us;
+            self.slew_started_at = now;
+            self.samples.clear();
+        }
     }
 
     fn find_best_sample(&self) -> Option<OffsetBounds> {

@@ -224,6 +224,18 @@ impl Member {
                 }
                 self.finish_restart_survey(outputs, now);
             }
+            Some(PeerMessage::Observation(Observation::ClockGap { sent_at })) => {
+                if let Some(timestamp) = self.clock.get_verified_timestamp(now) {
+                    let (mut links, ..) = self.split_media_path(outputs, now);
+                    links.send_observation(
+                        message.peer,
+                        Observation::SessionTime { sent_at, timestamp },
+                    );
+                }
+            }
+            Some(PeerMessage::Observation(Observation::SessionTime { sent_at, timestamp })) => {
+                self.clock.record_peer_exchange(now, sent_at, timestamp);
+            }
             Some(PeerMessage::Proxy(decoded)) => {
                 self.handle_proxy_message(outputs, now, message.peer, decoded);
             }
@@ -265,6 +277,9 @@ impl Member {
         self.clock.handle_timeout(now);
         self.endpoint.handle_timeout(now);
         self.process_transport_events(outputs, now);
+        if self.clock.take_new_gap() {
+            self.request_session_time(outputs, now);
+        }
         let (manifest, session_time) = (self.manifest.clone(), self.clock.get_timestamp(now));
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
         relay.handle_timeout(&mut links);
@@ -296,6 +311,17 @@ impl Member {
             received_through: self.relay.delivery.find_newest_received_timestamp(),
         }));
         outputs.is_exiting = true;
+    }
+
+    fn request_session_time(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        outputs.director.direct.schedule_ping(now);
+        if !outputs.director.direct.is_responsive(now) {
+            let peers = Vec::from_iter(self.peers.keys().copied());
+            let (mut links, ..) = self.split_media_path(outputs, now);
+            for peer in peers {
+                links.send_observation(peer, Observation::ClockGap { sent_at: now });
+            }
+        }
     }
 
     fn send_reports(&mut self, outputs: &mut Outputs, now: MonotonicTime) {

@@ -351,7 +351,7 @@ impl HostCore {
         }
     }
 
-    /// Returns `None` until the host has joined, and for up to 1 s after a pause of over 2 s.
+    /// Returns `None` until the host has joined, and for up to 1 s after a pause of over 500 ms.
     pub fn get_session_timestamp(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
         self.member.as_ref()?.clock.get_verified_timestamp(now)
     }

@@ -27,8 +27,9 @@ impl EndedIncarnation {
     pub fn new(now: MonotonicTime, member: &Member) -> Option<Self> {
         let (checkpoint, timestamp) = (member.checkpoint?, member.clock.get_timestamp(now));
         let tracks = select_edits(member.publisher.list_uncleared_edits(timestamp).collect());
+        let is_private = member.manifest.hosts.get(&member.host).is_some_and(|host| host.private);
         Some(Self {
-            state: RetainedState { checkpoint, tracks },
+            state: RetainedState { checkpoint, tracks, is_private },
             ended_at: now,
             timestamp,
             first_incarnation: member.first_incarnation,

@@ -13,6 +13,7 @@ mod offload;
 mod parity;
 mod proxy;
 mod reconnect_policy;
+mod rejoin;
 mod repair;
 mod scheduling;
 mod session;

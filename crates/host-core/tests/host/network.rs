@@ -30,6 +30,9 @@ pub struct TestHost {
     pub reports: Vec<HostReport>,
     pub ping_count: usize,
     pub answers_pings: bool,
+    /// Added to the monotonic clock in `advance_time`.
+    pub clock_jump: Duration,
+    pub is_paused: bool,
     /// The envelopes that the host passed to its replica for other hosts.
     pub envelopes: Vec<Envelope>,
 }
@@ -131,6 +134,8 @@ impl Network {
             reports: Vec::new(),
             ping_count: 0,
             answers_pings: true,
+            clock_jump: Duration::ZERO,
+            is_paused: false,
             envelopes: Vec::new(),
         }
     }
@@ -245,9 +250,10 @@ impl Network {
             while let Some((_, source, destination, datagram)) =
                 self.in_flight.pop_front_if(|(arrival, ..)| *arrival <= self.now)
             {
+                let now = self.now + self.hosts[destination].clock_jump;
                 // Datagrams for a previous incarnation are refused.
                 let _ = self.hosts[destination].core.handle_datagram(
-                    self.now,
+                    now,
                     get_address(source),
                     &datagram,
                 );
@@ -259,11 +265,15 @@ impl Network {
     fn drive_host(&mut self, index: usize) {
         let timestamp = self.get_timestamp();
         let host = &mut self.hosts[index];
-        if host.core.poll_timeout() <= self.now {
-            host.core.handle_timeout(self.now);
+        if host.is_paused {
+            return;
+        }
+        let now = self.now + host.clock_jump;
+        if host.core.poll_timeout() <= now {
+            host.core.handle_timeout(now);
         }
         let mut buffer = Vec::new();
-        while let Some(transmit) = host.core.poll_transmit(self.now, &mut buffer) {
+        while let Some(transmit) = host.core.poll_transmit(now, &mut buffer) {
             let destination = usize::from(transmit.destination.port().wrapping_sub(1000));
             for datagram in buffer[transmit.range].chunks(transmit.segment_size) {
                 if !(self.drop_rule)(index, destination, datagram.len()) {
@@ -282,7 +292,7 @@ impl Network {
                 && host.answers_pings
             {
                 host.core.handle_director_message(
-                    self.now,
+                    now,
                     DirectorMessage::Pong { sent_at, timestamp, signature: 0 },
                 );
             } else if let HostMessage::Report(report) = message {

@@ -60,9 +60,10 @@ fn a_host_that_joins_again_refuses_an_older_version_and_a_repeated_incarnation()
 #[test]
 fn the_session_clock_does_not_step_back_when_a_host_joins_again() {
     let mut network = Network::new(1);
+    let start = network.hosts[0].core.get_session_timestamp(network.now).unwrap();
     expire_host(&mut network);
     network.now += Duration::from_secs(3);
-    let expected = network.get_timestamp();
+    let expected = SessionTimestamp(start.0 + 3_000_000);
     admit_host(&mut network, 2, 5, SessionTimestamp(expected.0 - 20_000_000));
     assert_eq!(network.hosts[0].core.get_session_timestamp(network.now), Some(expected));
 }
@@ -75,7 +76,9 @@ fn a_host_that_joins_again_reports_the_edits_that_no_clear_has_ended() {
     let clears = [(1, 0), (2, 60_000_000)].map(|(id, lead_us)| {
         create_edit(&network, 3 + id, EditOperation::Clear { edit_id: EditId(id) }, lead_us)
     });
-    network.send_update(0, SessionUpdate::EditsChanged([&blanks[..], &clears].concat()));
+    for edit in blanks.into_iter().chain(clears) {
+        network.send_update(0, SessionUpdate::EditChanged(edit));
+    }
     network.advance_time(500);
     let expected = RetainedEdits { edits: vec![blanks[2], blanks[1]], omitted: None };
     assert_eq!(expire_host(&mut network).retained.unwrap().tracks["camera"], expected);
@@ -87,7 +90,7 @@ fn a_host_summarizes_the_edits_beyond_the_limit_of_a_join() {
     let mut network = Network::new(1);
     let ids = 1..=MAX_RETAINED_EDITS as u64 + 5;
     let edits = Vec::from_iter(ids.map(|id| create_edit(&network, id, EditOperation::Blank, id)));
-    network.send_update(0, SessionUpdate::EditsChanged(edits.clone()));
+    edits.iter().for_each(|edit| network.send_update(0, SessionUpdate::EditChanged(*edit)));
     let retained = &expire_host(&mut network).retained.unwrap().tracks["camera"];
     assert_eq!(retained.edits.len(), MAX_RETAINED_EDITS);
     assert_eq!(retained.omitted, Some((EditId(5), edits[0].target.unwrap())));
@@ -103,4 +106,18 @@ fn a_host_skips_versions_only_from_the_version_that_the_update_names() {
         network.send_update(0, update);
         assert_eq!(get_version(&network), expected_version);
     }
+}
+
+#[test]
+fn a_host_that_joins_again_states_that_it_was_private() {
+    let mut network = Network::new(1);
+    let update = Operation::UpdateHost {
+        host: "h0".into(),
+        role: None,
+        private: Some(true),
+        uplink_bps: None,
+    };
+    network
+        .send_update(0, SessionUpdate::ManifestChanged { version: 2, operations: [update].into() });
+    assert!(expire_host(&mut network).retained.unwrap().is_private);
 }

@@ -46,12 +46,12 @@ fn measure_clock_advance(step_us: i64) -> [u64; 3] {
         now,
         DirectorMessage::Pong { sent_at: now, timestamp, signature: 0 },
     );
-    let advances_us: [_; 31] = std::array::from_fn(|seconds| {
-        let time = now + Duration::from_secs(seconds as u64);
+    let advances_us: [_; 121] = std::array::from_fn(|index| {
+        let time = now + Duration::from_millis(250 * index as u64);
         core.handle_timeout(time);
         core.get_session_timestamp(time).unwrap().0 - start.0
     });
-    [0, 1, 30].map(|seconds| advances_us[seconds])
+    [0, 1, 30].map(|seconds| advances_us[4 * seconds])
 }
 
 #[test]
@@ -109,6 +109,7 @@ fn the_session_clock_is_withheld_after_a_gap_and_omits_a_jump_of_the_monotonic_c
             );
             assert_eq!(core.get_session_timestamp(now), Some(timestamp));
         }
+        (1..4).for_each(|index| core.handle_timeout(now + Duration::from_millis(250 * index)));
         let timestamp = core.get_session_timestamp(now + Duration::from_secs(1)).unwrap();
         assert_eq!(timestamp.0 - start.0, expected_us);
     }
@@ -145,4 +146,42 @@ fn a_host_delivers_no_frame_of_a_route_that_predates_its_manifest_without_the_su
     network.set_route(&[(1, 0, None)]);
     network.publish_frames(3);
     assert_eq!(network.get_sequences(1), [0; 0]);
+}
+
+#[test]
+fn a_director_or_a_peer_tells_a_short_jump_of_the_monotonic_clock_from_a_pause() {
+    for (has_director, is_jump) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut network = Network::new(2);
+        if !has_director {
+            network.hosts[0].core.handle_director_disconnected();
+        }
+        if is_jump {
+            network.hosts[0].clock_jump = Duration::from_millis(1500);
+        } else {
+            network.hosts[0].is_paused = true;
+            network.advance_time(1500);
+            network.hosts[0].is_paused = false;
+        }
+        network.advance_time(100);
+        let host = &network.hosts[0];
+        let timestamp = host.core.get_session_timestamp(network.now + host.clock_jump).unwrap();
+        let error_us = timestamp.0.abs_diff(network.get_timestamp().0);
+        let max_error_us = if is_jump { 50_000 } else { 0 };
+        assert!(
+            error_us <= max_error_us,
+            "error_us={error_us} has_director={has_director} is_jump={is_jump}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the session clock leads")]
+fn known_issue_a_clock_jump_under_500_ms_moves_the_session_clock() {
+    let mut network = Network::new(2);
+    network.hosts[0].clock_jump = Duration::from_millis(300);
+    network.advance_time(100);
+    let host = &network.hosts[0];
+    let timestamp = host.core.get_session_timestamp(network.now + host.clock_jump).unwrap();
+    let lead_us = timestamp.0.saturating_sub(network.get_timestamp().0);
+    assert!(lead_us <= 50_000, "the session clock leads by lead_us={lead_us}");
 }

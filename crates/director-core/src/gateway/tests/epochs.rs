@@ -53,7 +53,10 @@ fn restore_backup(replica: &mut Replica, backup: &DirectorState, start_id: u32) 
 /// Returns the join of host 0 from its current checkpoint, with `retained` on the track `video`.
 fn create_rejoin(replica: &Replica, retained: RetainedEdits) -> Hello {
     let (checkpoint, tracks) = (replica.create_checkpoint(0), [("video".into(), retained)].into());
-    Hello { retained: Some(RetainedState { checkpoint, tracks }), ..create_join(0, 1000) }
+    Hello {
+        retained: Some(RetainedState { checkpoint, tracks, is_private: false }),
+        ..create_join(0, 1000)
+    }
 }
 
 fn accept_blank(replica: &mut Replica) -> Edit {
@@ -236,7 +239,8 @@ fn a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_ho
     for checkpoint in checkpoints {
         let resume = Hello { intent: HelloIntent::Resume(checkpoint), ..create_join(0, 0) };
         assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
-        let retained = Some(RetainedState { checkpoint, tracks: Default::default() });
+        let retained =
+            Some(RetainedState { checkpoint, tracks: Default::default(), is_private: false });
         let mut rejoined = replica.clone();
         rejoined.connect_host(&Hello { retained, ..create_join(0, 2) }).unwrap();
         assert_eq!(rejoined.get_session().manifest.version, lost.0);
@@ -391,4 +395,17 @@ fn an_edit_is_refused_if_its_target_passed_while_its_publisher_was_on_the_lost_h
     replica.connect_host(&rejoin).unwrap();
     let verdicts = ids.map(|id| replica.get_session().edits.get(id).unwrap().edit.verdict);
     assert!(matches!(verdicts, [Verdict::Refused(_), Verdict::Pending]), "{verdicts:?}");
+}
+
+#[test]
+fn a_running_host_stays_private_after_the_restore_of_a_backup_in_which_it_is_public() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
+    rejoin.retained.as_mut().unwrap().is_private = true;
+    restore_backup(&mut replica, &backup, 1);
+    let mut performer = replica.connect_host(&create_join(1, 1)).unwrap();
+    replica.drain_messages(&mut performer);
+    replica.connect_host(&rejoin).unwrap();
+    let messages = format!("{:?}", replica.drain_messages(&mut performer));
+    assert!(messages.contains("PeerChanged") && !messages.contains("127.0.0.1:1"), "{messages}");
 }
