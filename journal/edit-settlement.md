@@ -1,5 +1,8 @@
 # Settling an edit whose publisher does not answer
 
+The fences and the restart survey have changed since; see [bug-edit-accepted-beside-ended-process.md](bug-edit-accepted-beside-ended-process.md)
+and [bug-late-edit-accepted-after-restart.md](bug-late-edit-accepted-after-restart.md).
+
 A verdict must never contradict a delivered frame. `indeterminate` keeps the edit in force, so it is
 wrong if any frame at or after the target is delivered without the edit. The first design committed it
 once the publisher was down and no survivor had seen such a frame. Reasoning found two holes.

@@ -8,12 +8,12 @@ import { runCommand } from "./network.js";
 import { Random } from "./random.js";
 import { getTime, monitorStalls, record, reportViolation, waitUntil } from "./record.js";
 import { Show } from "./show.js";
-import { DEFAULT_STEPS, STEPS, getVerdict } from "./steps.js";
+import { STEPS, getVerdict } from "./steps.js";
 
 const { env } = process;
 const outputDirectory = process.argv[2];
 const seed = env.PARTITIONS_SEED ?? "1";
-const stepNames = env.PARTITIONS_STEPS?.split(",") ?? Object.keys(DEFAULT_STEPS);
+const stepNames = env.PARTITIONS_STEPS?.split(",") ?? Object.keys(STEPS);
 
 async function runSteps() {
   const unknownName = stepNames.find((name) => !Object.hasOwn(STEPS, name));

@@ -484,7 +484,7 @@ async function combineFaults(show, random) {
   await waitUntil("requests get a result", undefined, () => show.editsToClear.every(hasResult));
 }
 
-export const DEFAULT_STEPS = {
+export const STEPS = {
   partitionWithLeader,
   healOnlyMediaLinks,
   replacePartitionedPublisher,
@@ -494,6 +494,7 @@ export const DEFAULT_STEPS = {
   controlOverSeveralHops,
   pauseBeforeOutage,
   cutBeforeOutage,
+  cutWithEditBeforeOutage,
   unsubscribeBeforeOutage,
   pauseDuringOutage,
   cutDuringOutage,
@@ -504,9 +505,4 @@ export const DEFAULT_STEPS = {
   rollBackDisksWithoutHosts,
   floodEdits,
   combineFaults,
-};
-/** The last one fails: it shows an open fault, which journal/independent-check.md describes. */
-export const STEPS = {
-  ...DEFAULT_STEPS,
-  cutWithEditBeforeOutage,
 };

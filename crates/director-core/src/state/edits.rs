@@ -65,7 +65,8 @@ impl Session {
                 || member.status.is_joined()
                     && !member.is_publisher_unavailable
                     && self.rules_version >= RulesVersion::V2;
-            is_running && (target.is_none() || target > member.forgotten_through)
+            is_running
+                && target.is_none_or(|target| !self.may_have_passed_target(publisher, target))
         });
         let verdict = if is_available {
             Verdict::Pending

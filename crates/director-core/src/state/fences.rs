@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, InstanceId};
 use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -58,6 +59,9 @@ pub(super) struct Fence {
     process: Process,
     /// The revision that announced the end.
     revision: u64,
+    /// If the host had no track, the fence matters only for what its process receives.
+    #[serde(default)]
+    lacks_tracks: bool,
     /// Bounds the timestamps that the incarnation sent.
     sent_through: SessionTimestamp,
     /// Whether the process itself has reported `sent_through`.
@@ -88,6 +92,7 @@ impl Fence {
             incarnation,
             process,
             revision,
+            lacks_tracks: false,
             sent_through: UNBOUNDED,
             is_exact: false,
             is_confirmed_by_successor: false,
@@ -183,6 +188,7 @@ impl Session {
                 && fence.incarnation < first_excluded
                 && fence.sent_through >= target
                 && !fence.process.is_relay
+                && !fence.lacks_tracks
         }) {
             let may_report = !fence.is_confirmed_by_successor
                 && fence.process.instance.is_some()
@@ -210,6 +216,22 @@ impl Session {
             }
         }
         exposures
+    }
+
+    /// Returns whether `target` is too old for any further frame of `publisher`, and an ended
+    /// incarnation may have delivered one at or after it. Only a refusal is then certain to be true.
+    pub(super) fn may_have_passed_target(
+        &self,
+        publisher: HostId,
+        target: SessionTimestamp,
+    ) -> bool {
+        let is_exposed = || {
+            let exposures = self.list_exposures(publisher, Incarnation(u32::MAX), target);
+            exposures.iter().any(|exposure| !exposure.is_publisher)
+        };
+        Some(target) <= self.members[&publisher].forgotten_through
+            || target.0.saturating_add(DELIVERY_DEADLINE.as_micros() as u64) < self.updated_at.0
+                && is_exposed()
     }
 
     /// Returns the names for an indeterminate edit. `witnesses` have
@@ -360,13 +382,19 @@ impl Session {
         if self.fences.is_none() {
             return self.raise_legacy_fence(publisher);
         }
-        let fence = Fence::new(
-            (publisher, self.members[&publisher].get_publisher_incarnation()),
+        let member = &self.members[&publisher];
+        let mut fence = Fence::new(
+            (publisher, member.get_publisher_incarnation()),
             self.describe_process(publisher),
             self.revision + 1,
             self.list_receivers(publisher),
             (!is_renewal).then(|| self.compute_max_timestamp()),
         );
+        // Any removed track may have been the host's, and so may one that a new epoch has lost.
+        let tracks = &self.manifest.tracks;
+        fence.lacks_tracks = tracks.values().all(|track| track.publisher != publisher)
+            && tracks.len() == self.manifest.next_track_id.0 as usize
+            && member.status != MemberStatus::Expired;
         let fences = Arc::make_mut(self.fences.get_or_insert_default());
         fences.push(Arc::new(fence));
         merge_oldest_fences(fences, publisher);

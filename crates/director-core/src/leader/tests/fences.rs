@@ -287,12 +287,56 @@ fn a_publisher_that_reports_its_exit_needs_no_confirmation_of_a_host_that_is_dow
 }
 
 #[test]
-fn a_target_that_a_forgotten_fence_covered_is_refused() {
+fn a_past_target_that_an_ended_incarnation_may_have_sent_is_refused() {
     let mut cluster = create_cluster(InstanceId(0));
     let target = EditTarget::Timestamp(cluster.replica.timestamp);
+    for duration_ms in [1000, 100_000] {
+        cluster.advance_ms(duration_ms);
+        let edit = cluster.replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target);
+        assert!(matches!(edit.unwrap().verdict, Verdict::Refused(_)));
+    }
+}
+
+#[test]
+fn a_process_exposes_other_hosts_only_if_it_has_had_a_track() {
+    let add = serde_json::json!([{"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000}]);
+    let remove = serde_json::json!([{"op": "remove_track", "track": "h0/video"}]);
+    for (had_track, expected) in [(false, "accepted"), (true, "indeterminate")] {
+        let mut cluster = Cluster::from_replica(Replica::new(0));
+        for index in 0..2 {
+            let operations = serde_json::json!([{"op": "add_host", "host": format!("h{index}")}]);
+            cluster.replica.change_manifest(operations);
+            cluster.replica.invite_host(index);
+            cluster.start_host(index);
+        }
+        if had_track {
+            [&add, &remove].into_iter().for_each(|it| cluster.replica.change_manifest(it.clone()));
+        }
+        cluster.advance_ms(1000);
+        (0..2).for_each(|index| cluster.start_host(index));
+        confirm_fences(&mut cluster, 0, None);
+        cluster.replica.change_manifest(add.clone());
+        assert_eq!(settle_blank(&mut cluster).0, expected);
+    }
+}
+
+#[test]
+fn an_indeterminate_edit_names_a_subscriber_that_was_removed_and_added_again() {
+    let mut cluster = Cluster::new(5);
+    [0, 3].into_iter().for_each(|index| cluster.crash_host(index));
+    cluster.replica.change_manifest(serde_json::json!([
+        {"op": "remove_host", "host": "h3"},
+        {"op": "add_host", "host": "h3"},
+    ]));
+    cluster.replica.invite_host(3);
+    cluster.start_instance(3, InstanceId(1));
     cluster.advance_ms(100_000);
-    let edit = cluster.replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target);
-    assert!(matches!(edit.unwrap().verdict, Verdict::Refused(_)));
+    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    for _ in 0..200 {
+        (1..5).for_each(|index| confirm_fences(&mut cluster, index, None));
+    }
+    let session = cluster.replica.get_session();
+    assert_eq!(session.list_unconfirmed_hosts(session.edits.get(edit.id).unwrap()), ["h0", "h3"]);
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# A pending edit withheld a track without a time limit
+
+**Found by:** An independent tester (a model). A publisher was cut off with a pending edit, and returned during a director outage.
+A review of the documents (by a model) found that a restarted publisher also waited for any silent host.
+
+**Cause:** Only a director could tell the publisher of its next incarnation and the verdict. The leader waited for every host that
+was up.
+
+**Fix:** The publisher's peers keep its renewal, sealed, and hand it over on request. The leader waits 5 s for a host, and then
+names it in `exposed_hosts`.
+
+**Cost and limits:** The publisher still waits for a director if the outage began between the renewal and the verdict, if one of
+its tracks was removed meanwhile, or if its edits exceed 63 KiB.
+
+**Test:** The stored schedule `edit-in-cut-before-director-outage-1`;
+`edit_of_a_restarted_publisher_settles_without_a_silent_host_and_names_it`; `cutWithEditBeforeOutage` in `web/tests/partitions`.
