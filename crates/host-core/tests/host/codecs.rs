@@ -132,3 +132,16 @@ fn an_opus_packet_with_a_copy_of_muted_audio_is_withheld() {
         assert_eq!(Vec::from_iter(audible.skip(10)), expected);
     }
 }
+
+/// Nothing tells raw pixels from a synthetic payload.
+#[test]
+#[should_panic(expected = "raw pixels passed a mask")]
+fn known_issue_raw_pixels_pass_a_mask() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION));
+    // A refusal would be right.
+    let _ = network.publish_frame(None, true, &[128; 16 * 16 * 3 / 2]);
+    network.advance_time(100);
+    assert!(list_sequences_with_payload(&network).is_empty(), "raw pixels passed a mask");
+}

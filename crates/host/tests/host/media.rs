@@ -327,6 +327,8 @@ async fn publishers_and_readers_may_use_an_equivalent_spelling() {
     let session = TestSession::start(|_| {}).await;
     // The `c` and the `m` are full-width letters.
     let mut reader = session.bob.open_socket("/v1/frames?track=alice/%EF%BD%83amera").await;
+    let output = session.bob.fetch_path("/v1/output/ali%EF%BD%83e?track=%EF%BD%83amera").await;
+    assert_eq!(output.status(), 200);
     let socket = session.alice.open_socket("/v1/publish/ca%EF%BD%8Dera?feedback=true").await;
     let mut replies = start_encoder(socket, false);
     assert_eq!(&*read_frame(&mut reader).await.track, "alice/camera");
