@@ -18,6 +18,10 @@ const RECONNECT_PERIOD: Duration = Duration::from_secs(3);
 /// Each false verdict moves load to the other hosts, whose stalls then cause the next.
 const DAMPING_PERIOD: Duration = Duration::from_secs(3);
 const MIN_DAMPED_OUTAGE: Duration = Duration::from_millis(300);
+/// Every link to a failed host times out within this time of the first, with a margin for reports.
+const MAX_DETECTION_SPREAD: Duration = Duration::from_millis(1500);
+/// How long a new leader collects reports before an outage that preceded it can count as a vote.
+const INITIAL_REPORT_PERIOD: Duration = Duration::from_millis(600);
 
 /// Returns how long a link outage must have lasted to count as a vote against a host that is up.
 fn get_min_outage(now: MonotonicTime, hosts: &HostTrackers) -> Duration {
@@ -31,7 +35,9 @@ fn get_min_outage(now: MonotonicTime, hosts: &HostTrackers) -> Duration {
 pub(super) fn find_next_vote_time(now: MonotonicTime, hosts: &HostTrackers) -> MonotonicTime {
     let min_outage = get_min_outage(now, hosts);
     let starts = hosts.values().flat_map(HostTracker::iter_outage_starts);
-    let vote_times = starts.map(|start| start + min_outage).filter(|time| *time > now);
+    let initial_times = hosts.values().map(|host| host.tracked_since + INITIAL_REPORT_PERIOD);
+    let vote_times =
+        starts.map(|start| start + min_outage).chain(initial_times).filter(|time| *time > now);
     vote_times.min().unwrap_or(MonotonicTime::MAX)
 }
 
@@ -59,6 +65,7 @@ pub(super) fn find_status_changes(
         session,
         hosts,
         relays,
+        components: find_components(now, hosts),
         has_complete_view,
         min_outage: get_min_outage(now, hosts),
         changes: BTreeMap::new(),
@@ -74,11 +81,28 @@ fn reaches_all_peers(now: MonotonicTime, host: &HostTracker) -> bool {
     measurement.is_some_and(|measurement| measurement.links.values().all(|link| link.reachable))
 }
 
+/// Maps each up host to one host of its connected component, over links that both ends confirm.
+fn find_components(now: MonotonicTime, hosts: &HostTrackers) -> BTreeMap<HostId, HostId> {
+    let mut unvisited = Vec::from_iter(hosts.iter().filter(|(_, host)| host.is_up));
+    let mut components = BTreeMap::new();
+    while let Some(root) = unvisited.pop() {
+        let mut pending = vec![root];
+        while let Some((id, host)) = pending.pop() {
+            components.insert(*id, *root.0);
+            pending.extend(unvisited.extract_if(.., |(peer_id, peer)| {
+                host.reaches_peer(now, **peer_id) && peer.reaches_peer(now, *id)
+            }));
+        }
+    }
+    components
+}
+
 struct Evaluation<'a> {
     now: MonotonicTime,
     session: &'a Session,
     hosts: &'a HostTrackers,
     relays: Vec<HostId>,
+    components: BTreeMap<HostId, HostId>,
     has_complete_view: bool,
     min_outage: Duration,
     changes: BTreeMap<HostId, bool>,
@@ -116,24 +140,51 @@ impl Evaluation<'_> {
             let has_no_contact = is_silent && self.has_complete_view && votes.reachable == 0;
             let has_majority = votes.unreachable > votes.reachable + votes.outstanding;
             has_majority && !tracker.is_connecting
-                || has_no_contact && self.has_reporting_neighbor(host)
+                || has_no_contact && !self.has_only_silent_neighbors(host)
         } else {
             let has_reported =
                 tracker.is_reporting(self.now) && tracker.measured_at > tracker.status_since;
             let opposing_votes = votes.unreachable + votes.outstanding;
-            votes.reachable > opposing_votes || opposing_votes == 0 && has_reported
+            votes.reachable > opposing_votes || votes.reachable == opposing_votes && has_reported
         }
     }
 
-    fn has_reporting_neighbor(&self, host: HostId) -> bool {
-        let mut trackers = self.hosts.iter();
-        trackers.any(|(id, other)| other.is_reporting(self.now) && self.session.may_link(host, *id))
+    /// Returns whether `host` may be exchanging media with up neighbors, none of which reports.
+    fn has_only_silent_neighbors(&self, host: HostId) -> bool {
+        let mut neighbors = self.hosts.iter().filter(|(id, _)| self.session.may_link(host, **id));
+        neighbors.clone().any(|(_, other)| other.is_up)
+            && !neighbors.any(|(_, other)| other.is_reporting(self.now))
+    }
+
+    /// Returns whether the outage between `voter` and `subject` is a failure of only that link,
+    /// because another host of the voter's component has reached `subject` long after its start.
+    fn is_link_failure(&self, voter: HostId, subject: HostId) -> bool {
+        let tracker = &self.hosts[&subject];
+        let started_at = match self.hosts[&voter].get_outage_start(subject) {
+            Some(start) => start,
+            None if tracker.is_reporting(self.now) => MonotonicTime::MIN,
+            None => self.hosts[&voter].reporting_since,
+        };
+        let started_at =
+            if tracker.is_up { started_at } else { started_at.max(tracker.status_since) };
+        let confirms_link = |host: &HostTracker, peer| {
+            host.measured_at >= started_at + MAX_DETECTION_SPREAD
+                && host.reaches_peer(self.now, peer)
+        };
+        let component = self.components.get(&voter);
+        self.components.iter().any(|(id, other_component)| {
+            Some(other_component) == component
+                && confirms_link(&self.hosts[id], subject)
+                && (tracker.is_up || confirms_link(tracker, *id))
+        })
     }
 
     fn count_votes(&self, subject: HostId) -> VoteCount {
         let tracker = &self.hosts[&subject];
         let mut votes = VoteCount::default();
-        let (mut neighbor_count, mut isolated_count) = (0, 0);
+        let (mut neighbor_count, mut isolated_count, mut undated_count) = (0, 0, 0);
+        let awaits_reports =
+            tracker.is_up && self.now < tracker.tracked_since + INITIAL_REPORT_PERIOD;
         for (id, voter) in self.hosts {
             if !(*self.changes.get(id).unwrap_or(&voter.is_up)
                 && self.session.may_link(subject, *id))
@@ -162,11 +213,21 @@ impl Evaluation<'_> {
                 {
                     votes.outstanding += 1
                 }
-                Some(_) if measurement.links.values().any(|link| link.reachable) => {
-                    votes.unreachable += 1
+                Some(_) if measurement.links.values().all(|link| !link.reachable) => {
+                    isolated_count += 1
                 }
-                Some(_) => isolated_count += 1,
+                Some(_) if self.is_link_failure(*id, subject) => {}
+                Some(_) if awaits_reports && voter.get_outage_start(subject).is_none() => {
+                    undated_count += 1
+                }
+                Some(_) => votes.unreachable += 1,
             }
+        }
+        // A missing report may yet show that an outage with an unknown start is a link failure.
+        if votes.reachable + votes.outstanding > 0 {
+            votes.outstanding += undated_count;
+        } else {
+            votes.unreachable += undated_count;
         }
         // A host that reaches nobody has probably lost its own network, so it declares another
         // host down only as its last neighbor.

@@ -104,3 +104,60 @@ fn routes_of_a_down_host_stay_dormant_until_its_incarnation_ends() {
         assert_eq!(count_nodes(&cluster), (8 - usize::from(expected_count), 0));
     }
 }
+
+#[test]
+fn down_host_returns_on_a_tied_vote() {
+    let mut cluster = Cluster::new(3);
+    cluster.cut_link(0, 1);
+    cluster.advance_ms(3000);
+    cluster.send_report(2, HostReport::Left(Default::default()));
+    cluster.crash_host(2);
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_hosts(Down).len(), 1);
+    cluster.start_host(2);
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.list_hosts(Up), [0, 1, 2]);
+    assert_eq!(cluster.count_served_subscriptions(), 2);
+}
+
+#[test]
+fn host_that_keeps_a_minority_of_its_links_is_up_until_it_crashes() {
+    let mut cluster = Cluster::new(6);
+    (1..=3).for_each(|index| cluster.cut_link(0, index));
+    cluster.advance_ms(4000);
+    assert_eq!((cluster.list_hosts(Down), cluster.count_served_subscriptions()), (vec![], 5));
+
+    // The hosts that have lost it are the first to report to a new leader.
+    cluster.replace_leader();
+    for indices in [[1, 2, 3], [0, 4, 5]] {
+        for (id, host) in &mut cluster.hosts {
+            (host.has_director_link, host.report_at) = (indices.contains(&id.0), cluster.now);
+        }
+        cluster.advance_ms(300);
+        assert_eq!(cluster.list_hosts(Up).len(), 6);
+    }
+    cluster.hosts.values_mut().for_each(|host| host.has_director_link = true);
+    for _ in 0..1000 {
+        cluster.advance_ms(STEP_MS);
+        assert_eq!(cluster.list_hosts(Up).len(), 6);
+    }
+    cluster.crash_host(0);
+    cluster.advance_ms(50);
+    assert_eq!(cluster.list_hosts(Down), [0]);
+}
+
+#[test]
+fn crashed_private_host_goes_down_without_a_relay_node() {
+    let mut cluster = Cluster::new(3);
+    cluster.replica.change_manifest(serde_json::json!([
+        {"op": "add_host", "host": "h3", "private": true},
+    ]));
+    cluster.replica.invite_host(3);
+    cluster.start_host(3);
+    cluster.get_host(3).partition = None;
+    cluster.advance_ms(10_000);
+    assert_eq!(cluster.list_hosts(Up).len(), 4);
+    cluster.crash_host(3);
+    cluster.advance_ms(6000);
+    assert_eq!(cluster.list_hosts(Down), [3]);
+}

@@ -29,6 +29,8 @@ struct ScriptedHost {
     unconfirmed_uplink_bps: Option<u64>,
     /// Hosts reach each other if they are in the same partition.
     partition: Option<u8>,
+    /// Peers that this host does not reach in any partition.
+    blocked_peers: Vec<HostId>,
     /// The answer to each `EditQuery`.
     observed_verdict: Verdict,
     links: BTreeMap<HostId, LinkMeasurement>,
@@ -63,7 +65,9 @@ impl ScriptedHost {
     ) -> Vec<HostReport> {
         let previous_links = self.links.clone();
         for (peer, partition) in partitions.iter().filter(|(id, _)| **id != self.connection.host) {
-            let reachable = partition.is_some() && *partition == self.partition;
+            let reachable = partition.is_some()
+                && *partition == self.partition
+                && !self.blocked_peers.contains(peer);
             if reachable || self.links.contains_key(peer) {
                 self.links.insert(
                     *peer,
@@ -138,6 +142,7 @@ impl Cluster {
             uplink_estimate_bps: 10_000_000,
             unconfirmed_uplink_bps: None,
             partition: Some(0),
+            blocked_peers: Vec::new(),
             observed_verdict: Verdict::Pending,
             links: BTreeMap::new(),
             adopted: None,
@@ -153,6 +158,11 @@ impl Cluster {
     fn crash_host(&mut self, index: u32) {
         self.get_host(index).has_director_link = false;
         self.get_host(index).partition = None;
+    }
+
+    fn cut_link(&mut self, first: u32, second: u32) {
+        self.get_host(first).blocked_peers.push(HostId(second));
+        self.get_host(second).blocked_peers.push(HostId(first));
     }
 
     fn replace_leader(&mut self) {
