@@ -95,7 +95,7 @@ fn assume_uplink(
     id: HostId,
 ) -> Option<AssumedUplink> {
     let host = manifest.hosts.get(&id).filter(|_| !has_reported(measurements, id))?;
-    let last_known = session.members.get(&id).and_then(|member| member.uplink);
+    let last_known = session.members.get(&id).and_then(|member| member.uplink.as_ref());
     let (uplink_bps, source) = match (measurements.get(&id), host.uplink_bps, last_known) {
         (Some(estimate), ..) => (estimate.uplink_estimate_bps, UplinkSource::LastKnown),
         (None, Some(stated_bps), _) => (stated_bps, UplinkSource::Stated),

@@ -8,7 +8,7 @@ use trackmesh_planner::list_usable_renditions;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::{HostRole, Manifest};
-use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::measurement::{EncoderState, HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -118,10 +118,20 @@ fn estimate_measurement(
     hosts: &HostTrackers,
     host: HostId,
 ) -> Option<HostMeasurement> {
-    let uplink = session.members[&host].uplink?;
+    let uplink = session.members[&host].uplink.as_ref()?;
+    let get_state =
+        |is_stopped| if is_stopped { EncoderState::Stopped } else { EncoderState::Sending };
     let mut measurement = hosts[&host].measurement.as_deref().cloned().unwrap_or(HostMeasurement {
         uplink_limit_bps: uplink.limit_bps,
         uplink_estimate_bps: uplink.estimate_bps,
+        downlink_estimate_bps: uplink.downlink_bps.map(|(estimate_bps, _)| estimate_bps),
+        downlink_reserve_bps: uplink.downlink_bps.map_or(0, |(_, reserve_bps)| reserve_bps),
+        is_tunneled: uplink.is_tunneled,
+        encoders: uplink
+            .encoders
+            .iter()
+            .map(|(id, is_stopped)| (*id, get_state(*is_stopped)))
+            .collect(),
         ..HostMeasurement::default()
     });
     let links = &mut measurement.links;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trackmesh_planner::{PlanInput, PlanViolation, plan_session, validate_delta};
-use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
+use trackmesh_protocol::measurement::EncoderState;
 use trackmesh_protocol::plan::{DegradationState, PlanDelta};
 
 use super::Measurements;
@@ -82,12 +83,29 @@ impl PlanJob {
     }
 
     fn find_changed_uplinks(&self) -> BTreeMap<HostId, Uplink> {
+        // The encoder of a track with one rendition does not affect the plan.
+        let has_renditions = |host, id: StreamId| {
+            let track = self.session.manifest.tracks.get(&id.track);
+            track.is_some_and(|track| track.publisher == host && !track.renditions.is_empty())
+        };
         let uplinks = self.measurements.iter().map(|(host, measurement)| {
-            let limit_bps = measurement.uplink_limit_bps;
-            (*host, Uplink { limit_bps, estimate_bps: measurement.uplink_estimate_bps })
+            let encoders = measurement.encoders.iter();
+            let uplink = Uplink {
+                limit_bps: measurement.uplink_limit_bps,
+                estimate_bps: measurement.uplink_estimate_bps,
+                downlink_bps: measurement
+                    .downlink_estimate_bps
+                    .zip(Some(measurement.downlink_reserve_bps)),
+                is_tunneled: measurement.is_tunneled,
+                encoders: encoders
+                    .filter(|(id, _)| has_renditions(*host, **id))
+                    .map(|(id, state)| (*id, *state == EncoderState::Stopped))
+                    .collect(),
+            };
+            (*host, uplink)
         });
         uplinks
-            .filter(|(host, uplink)| self.session.members[host].uplink != Some(*uplink))
+            .filter(|(host, uplink)| self.session.members[host].uplink.as_ref() != Some(uplink))
             .collect()
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{InstanceId, Peer, Rejection, RetainedState, SessionUpdate};
-use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::proxy::ProxyKeys;
@@ -92,11 +92,19 @@ impl MemberStatus {
     }
 }
 
-/// See `HostMeasurement`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A host's uplink and its other planner inputs that no neighbor measures. See `HostMeasurement`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Uplink {
     pub limit_bps: u64,
     pub estimate_bps: u64,
+    /// The estimate and the reserve.
+    #[serde(default)]
+    pub downlink_bps: Option<(u64, u64)>,
+    #[serde(default)]
+    pub is_tunneled: bool,
+    /// Each stream that has had an encoder, and whether that has stopped.
+    #[serde(default)]
+    pub encoders: Vec<(StreamId, bool)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,7 +226,7 @@ impl Session {
             public_key: credentials.public_key,
             addresses: addresses.to_vec(),
         };
-        let uplink = previous.and_then(|member| member.uplink);
+        let uplink = previous.and_then(|member| member.uplink.clone());
         if previous.is_some_and(|member| member.status.is_joined()) {
             self.raise_fence(host, false);
         }

@@ -18,7 +18,7 @@ use super::epoch::RecoveryState;
 use super::fences::Fences;
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
-use super::{BoundedLog, EditStore, Member, PackedOperations, Uplink};
+use super::{BoundedLog, EditStore, Member, MemberStatus, PackedOperations, Uplink};
 use crate::command::{CommandError, CommandResult, Response};
 use crate::rate_limit::RequestLimit;
 use crate::{CheckpointSigner, RulesVersion};
@@ -150,13 +150,14 @@ impl Session {
         if !Arc::ptr_eq(&self.members, &previous.members) || !self.has_same_fences(previous) {
             return None;
         }
-        // The peers of a renewed publisher keep its edits for it.
-        let is_renewed =
-            |host| self.members.get(&host).is_some_and(|member| member.is_publisher_unavailable);
+        // The peers of a publisher that is down keep its edits and routes for it.
+        let is_down = |host| {
+            self.members.get(&host).is_some_and(|member| member.status == MemberStatus::Down)
+        };
         let mut hosts = Vec::new();
         for revision in previous.revision + 1..=self.revision {
             match self.updates.get(revision)?.audience {
-                Audience::Host(host) if !is_renewed(host) => hosts.push(host),
+                Audience::Host(host) if !is_down(host) => hosts.push(host),
                 Audience::Host(_) | Audience::All => return None,
                 Audience::None => {}
             }
@@ -251,7 +252,7 @@ impl Session {
         Arc::make_mut(&mut self.plan).apply_delta(delta);
         for (host, uplink) in uplinks {
             if let Some(member) = Arc::make_mut(&mut self.members).get_mut(host) {
-                member.uplink = Some(*uplink);
+                member.uplink = Some(uplink.clone());
             }
         }
         let mut by_publisher = BTreeMap::<HostId, (Vec<Arc<Route>>, Vec<StreamId>)>::new();

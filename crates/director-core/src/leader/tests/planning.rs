@@ -263,3 +263,34 @@ fn unconfirmed_uplink_estimate_moves_load_but_sheds_nothing() {
     cluster.advance_ms(3000);
     assert_eq!(cluster.count_served_subscriptions(), 0);
 }
+
+#[test]
+fn new_leader_keeps_the_plan_for_the_last_measurement_of_a_silent_host() {
+    type Change = fn(&mut HostMeasurement, StreamId);
+    let changes: [(u32, Change); 3] = [
+        (1, |report, _| report.downlink_estimate_bps = Some(100_000)),
+        (1, |report, _| {
+            (report.downlink_estimate_bps, report.downlink_reserve_bps) =
+                (Some(2_000_000), 1_500_000)
+        }),
+        (0, |report, stream| _ = report.encoders.insert(stream, EncoderState::Sending)),
+    ];
+    for (case_index, (index, change_measurement)) in changes.into_iter().enumerate() {
+        let mut cluster = Cluster::new(4);
+        cluster.replica.change_manifest(json!([{"op": "update_track", "track": "h0/video",
+            "bitrate_bps": 1_000_000, "renditions": [{"name": "low", "bitrate_bps": 200_000}]}]));
+        cluster.advance_ms(1000);
+        let track = cluster.replica.get_session().manifest.find_track("h0/video").unwrap();
+        let mut measurement =
+            (*cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(index)]).clone();
+        change_measurement(&mut measurement, StreamId { track, rendition: 1 });
+        cluster.get_host(index).has_director_link = false;
+        cluster.send_report(index, HostReport::Measurement(measurement));
+        cluster.advance_ms(3000);
+        let expected = cluster.replica.get_session().plan.clone();
+        assert!(!expected.degradations.is_empty(), "case_index={case_index}");
+        cluster.replace_leader();
+        cluster.advance_ms(5000);
+        assert_eq!(cluster.replica.get_session().plan, expected, "case_index={case_index}");
+    }
+}
