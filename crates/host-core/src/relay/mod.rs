@@ -36,7 +36,7 @@ use crate::message::{Observation, PeerMessage, RepairRequest, Signal, decode_mes
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
 const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// A stream is forgotten after this long without a message.
+/// A stream is forgotten after this long without a message, unless its parent is unreachable.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_STREAMS: usize = 16_384;
 
@@ -277,6 +277,7 @@ impl Relay {
             stream.run_maintenance(links, &mut self.delivery);
             stream.review_upstreams(links);
             now - stream.last_message_at < STREAM_IDLE_TIMEOUT
+                || stream.get_current_position().is_some_and(|position| position.is_orphan(links))
         });
         if self.backlog.detect_standing_queue(now, links.endpoint.estimate_video_delay()) {
             links.endpoint.defer_queued_video();

@@ -197,6 +197,15 @@ impl RoutePosition {
                 .all(|output| links.is_absent(output.host) || links.now < output.released_until)
     }
 
+    /// Returns whether this host needs the stream, and its parent is in the session but unreachable.
+    pub fn is_orphan(&self, links: &Links) -> bool {
+        let upstream = self.upstream.as_ref();
+        let link = upstream.and_then(|upstream| links.endpoint.get_link_status(upstream.parent));
+        link.is_some_and(|link| link.suspected)
+            && !self.is_unused(links)
+            && !self.needs_handover(links)
+    }
+
     /// Returns the outputs that get a message received from `source`.
     pub fn iter_destinations(&self, source: HostId) -> impl Iterator<Item = &Output> {
         self.outputs.iter().filter(move |output| output.sending && output.host != source)

@@ -80,13 +80,14 @@ impl Stream {
             // An unused position requests nothing, as if the stream were idle.
             let newest_capture_time =
                 if position.is_unused(links) { MonotonicTime::MIN } else { newest_capture_time };
+            let is_orphan = position.is_orphan(links);
             let Some(upstream) = &mut position.upstream else { continue };
             let may_form_cycle = |supplier| {
                 position.route.find_index(supplier) > Some(position.index)
                     && position.outputs.iter().any(|output| output.lease.is_some())
             };
             while let Some(action) =
-                upstream.poll_action(links, missing, newest_capture_time, may_form_cycle)
+                upstream.poll_action(links, missing, newest_capture_time, is_orphan, may_form_cycle)
             {
                 let is_release = matches!(action, RepairAction::Release { .. });
                 actions.push((*route_id, action));

@@ -38,7 +38,8 @@ const EXCLUSION_TIME: Duration = Duration::from_millis(700);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
 /// A host is starved once its parent has sent no fragment for this long after a repair was due.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(300);
-/// The search for a supplier ends when no frame is known to have been published for this long.
+/// The search for a supplier ends when no frame is known to have been published for this long. A host
+/// whose parent is unreachable then only keeps its lease, or probes the other members.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the stream must send for its upstream.
@@ -111,7 +112,7 @@ pub(crate) struct Upstream {
     pub is_starved: bool,
     /// The cause of the repair on the previous route, until the parent delivers again.
     inherited_cause: Option<RepairCause>,
-    /// The supplier on the previous route, which is asked first.
+    /// The supplier on the previous route, or the target of the latest probe, which is asked first.
     inherited_supplier: Option<HostId>,
     /// Hosts to avoid, each until a time.
     exclusions: Vec<(HostId, MonotonicTime)>,
@@ -122,6 +123,8 @@ pub(crate) struct Upstream {
     parent_released_until: MonotonicTime,
     lease_count: u32,
     next_fetch_at: MonotonicTime,
+    /// The number of probes, which selects the next of `alternatives`.
+    probe_count: usize,
 }
 
 impl Upstream {
@@ -160,6 +163,7 @@ impl Upstream {
             parent_released_until: MonotonicTime::MIN,
             lease_count: 0,
             next_fetch_at: MonotonicTime::MIN,
+            probe_count: 0,
         })
     }
 
@@ -233,12 +237,13 @@ impl Upstream {
     /// Returns the next action, if any. Call it again after a `Release`.
     ///
     /// `newest_capture_time` belongs to the newest frame that is known to have been published. See
-    /// `review_supplier_search` for `may_form_cycle`.
+    /// `RoutePosition::is_orphan` for `is_orphan`, and `review_supplier_search` for `may_form_cycle`.
     pub fn poll_action(
         &mut self,
         links: &Links,
         missing: Option<MissingFrame>,
         newest_capture_time: MonotonicTime,
+        is_orphan: bool,
         may_form_cycle: impl Fn(HostId) -> bool,
     ) -> Option<RepairAction> {
         let now = links.now;
@@ -247,7 +252,9 @@ impl Upstream {
         let is_overdue = stream_idle_time < DELIVERY_DEADLINE
             && missing.is_some_and(|missing| self.is_overdue(links, missing));
         let cause = if stream_idle_time > SEARCH_TIMEOUT {
-            None
+            let has_supplier =
+                self.lease.as_ref().is_some_and(|lease| lease.activity.latest_frame.is_some());
+            (is_orphan && has_supplier).then_some(RepairCause::Silence)
         } else if !links.is_reachable(self.parent) {
             Some(RepairCause::Silence)
         } else if self.parent_declined {
@@ -274,6 +281,7 @@ impl Upstream {
             Some(cause) => {
                 self.request_lease(links, cause).or_else(|| self.retry_lease(links, cause))
             }
+            None if is_orphan => self.probe_alternative(links),
             None => None,
         };
         let needs_hole = is_overdue
@@ -354,6 +362,20 @@ impl Upstream {
         self.lease = Some(HeldLease::new(links.now, supplier, cause));
         self.delay_next_fetch(links, supplier);
         Some(RepairAction::Request { supplier, cause })
+    }
+
+    /// Asks the next member for a lease, which it grants only if it has newer frames. Nobody else
+    /// tells an orphan without a backup that the stream has resumed.
+    fn probe_alternative(&mut self, links: &Links) -> Option<RepairAction> {
+        if links.now < self.next_fetch_at {
+            return None;
+        }
+        self.next_fetch_at = links.now + LEASE_RENEWAL_INTERVAL;
+        let mut reachable = self.alternatives.iter().filter(|host| links.is_reachable(**host));
+        let supplier = *reachable.nth(self.probe_count.checked_rem(reachable.clone().count())?)?;
+        self.probe_count += 1;
+        self.inherited_supplier = Some(supplier);
+        Some(RepairAction::Renew { supplier, cause: RepairCause::Silence })
     }
 
     /// Repeats the request to the host that has been excluded for the longest time.

@@ -459,3 +459,36 @@ fn peers_without_media_from_a_failed_host_report_it_within_300_ms() {
         assert!(!link.unwrap().reachable, "index={index}");
     }
 }
+
+fn start_two_children() -> Network {
+    let mut network = Network::new(3);
+    network.set_route(&[(1, 0, None), (2, 0, None)]);
+    network.publish_frames(30);
+    network
+}
+
+#[test]
+fn the_bypass_of_a_failed_link_outlasts_an_idle_encoder() {
+    for idle_ms in [4000, 15_000] {
+        let mut network = start_two_children();
+        network.drop_rule = Box::new(|source, destination, _| source + destination == 1);
+        network.publish_frames(30);
+        network.advance_time(idle_ms);
+        network.publish_frames(30);
+        network.assert_all_delivered(&[1, 2]);
+    }
+}
+
+#[test]
+fn a_link_that_fails_while_the_encoder_is_idle_is_bypassed() {
+    for idle_ms in [4000, 15_000] {
+        let mut network = start_two_children();
+        network.advance_time(500);
+        network.drop_rule = Box::new(|source, destination, _| source + destination == 1);
+        network.advance_time(idle_ms);
+        network.publish_frames(60);
+        network.advance_time(500);
+        let sequences = network.get_sequences(1);
+        assert!(sequences.ends_with(&Vec::from_iter(40..90)), "idle_ms={idle_ms}: {sequences:?}");
+    }
+}
