@@ -306,8 +306,9 @@ impl Draft<'_> {
                 DegradationCause::NoLink
             });
         }
-        let node = Node::new_detached(host, true, false);
-        if suppliers.len() == 1 && self.insert_leaf(stream, node, Guarantee::Unprotected) {
+        if let [supplier] = suppliers[..]
+            && self.insert_below_only_supplier(stream, host, supplier)
+        {
             return Ok(());
         }
         // Preemption may interrupt a lower rank, and in overload also a downgraded subscription.
@@ -335,6 +336,32 @@ impl Draft<'_> {
         } else {
             DegradationCause::UplinkCapacity
         })
+    }
+
+    /// Adds `host` without a backup, if necessary after moving other edges away from `supplier`.
+    fn insert_below_only_supplier(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        supplier: HostIndex,
+    ) -> bool {
+        let insert = |draft: &mut Self, is_staged| {
+            draft.insert_leaf(
+                stream,
+                Node::new_detached(host, true, is_staged),
+                Guarantee::Unprotected,
+            )
+        };
+        // A child of the publisher needs no backup, so `insert_subscriber` covers those moves.
+        let is_publisher = supplier == self.streams[stream].tree.nodes()[0].host;
+        insert(self, false)
+            || !is_publisher
+                && [false, true].into_iter().any(|is_staged| {
+                    let release = Release { is_staged, depth: 0 };
+                    self.retry_with_releases(stream, &[supplier], release, &|draft| {
+                        insert(draft, is_staged)
+                    })
+                })
     }
 
     /// Returns `None` if no chain of moves makes room for `request`.

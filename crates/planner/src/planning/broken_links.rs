@@ -38,10 +38,23 @@ impl Draft<'_> {
                     || self.charge_lease(stream, backup)
             })
             || reattach(self, Guarantee::Unprotected)
-            || reattach(self, Guarantee::UsingReserve);
+            || reattach(self, Guarantee::UsingReserve)
+            || self.reinsert_subscriber(stream, node);
         if !is_supplied && working_backup.is_some() {
             self.replace_node(stream, Node { backup: None, ..node });
         }
+    }
+
+    /// Removes `node` and adds it again as a leaf. Its new supplier can then be a former child, and can
+    /// take the copy that the broken edge held.
+    fn reinsert_subscriber(&mut self, stream: StreamIndex, node: Node) -> bool {
+        node.is_subscriber
+            && self.run_transaction(|draft| {
+                draft.remove_hosts(stream, &[node.host]);
+                draft.reattach_orphans(stream, &Guarantee::ALL, None).is_empty()
+                    && (Guarantee::ALL.into_iter())
+                        .any(|guarantee| draft.insert_leaf(stream, node.to_detached(), guarantee))
+            })
     }
 
     /// Subtracts a copy that `backup` already sends from its capacity, or returns false if the host

@@ -298,3 +298,36 @@ fn shed_subscription_names_its_cause() {
         assert_eq!((entry.state, entry.cause), (DegradationState::Shed, cause));
     }
 }
+
+#[test]
+fn relay_node_takes_the_copy_of_a_broken_link_at_a_full_publisher() {
+    let mut session = create_session_with_route(1, &[(1, 0, None)]);
+    limit_uplink(&mut session, HostId(0), 1);
+    session.get_measurement_mut(HostId(1)).links.remove(&HostId(0));
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+}
+
+#[test]
+fn subscriber_moves_below_its_child_after_a_broken_link() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 1, Some(0))]);
+    limit_uplink(&mut session, HostId(0), 1);
+    session.get_measurement_mut(HostId(1)).links.remove(&HostId(0));
+    session.run_planner();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+}
+
+/// Host 1 is the only possible supplier of host 2, and its one copy can move to host 3.
+#[test]
+fn only_supplier_beside_a_broken_link_releases_capacity_for_a_new_subscriber() {
+    let mut session = create_session_with_route(0, &[(1, 0, None)]);
+    add_route(&mut session, TrackId(12), &[(1, 3, None), (4, 1, Some(3))]);
+    limit_uplink(&mut session, HostId(1), 1);
+    session.get_measurement_mut(HostId(4)).links.get_mut(&HostId(3)).unwrap().loss_permille = 300;
+    session.get_measurement_mut(HostId(2)).links.remove(&HostId(0));
+    session.add_subscription(HostId(2), TrackId(0), 0);
+    session.run_planner();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    session.settle_plan();
+    assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(1));
+}
