@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::HostMeasurement;
-use trackmesh_protocol::plan::{Degradation, Plan};
+use trackmesh_protocol::plan::{Degradation, DegradationState, Plan};
 
 pub use host_load::{HostLoad, compute_host_loads};
 pub use planning::plan_session;
@@ -52,6 +52,16 @@ impl PlanInput<'_> {
                 track,
                 self.measurements.get(&track.publisher).map(|host| &**host),
             )
+        })
+    }
+
+    /// Returns whether `host` has a subscription to `track` that the plan predates or has only staged.
+    fn is_new_subscription(&self, track: TrackId, host: HostId) -> bool {
+        let definition = self.manifest.tracks.get(&track);
+        definition.and_then(|track| track.subscriptions.get(&host)).is_some_and(|subscription| {
+            subscription.since_version > self.plan.manifest_version
+                || find_degradation(self.plan, track, host)
+                    .is_some_and(|entry| entry.state == DegradationState::Staged)
         })
     }
 

@@ -3,6 +3,8 @@
 //! The hosts in between see only an [`Envelope`]. They can drop or delay it, but cannot read,
 //! alter or replay it. See `journal/control-proxy.md`.
 
+use std::sync::Arc;
+
 use aes_gcm_siv::aead::Aead;
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
 use serde::de::DeserializeOwned;
@@ -13,6 +15,7 @@ use crate::control::HostMessage;
 use crate::edit::Edit;
 use crate::ids::{HostId, Incarnation, TrackId};
 use crate::keys::SecretHash;
+use crate::route::Route;
 use crate::time::SessionTimestamp;
 
 /// With its envelope, a chunk fits one datagram.
@@ -60,13 +63,17 @@ pub struct ProxyChunk {
 }
 
 /// What a host needs to publish under its next incarnation, if the directors have ended the current
-/// one while it was cut off.
+/// one while it was cut off, and to reach the subscribers that were added in that time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Renewal {
+    /// If false, the incarnation continues, and only `routes` apply.
+    pub is_renewed: bool,
     pub ended_incarnation: Incarnation,
     pub tracks: Vec<TrackId>,
     /// As in [`crate::control::HostSnapshot`].
     pub edits: Vec<Edit>,
+    /// The host's current routes, or none unless they have such a subscriber.
+    pub routes: Vec<Arc<Route>>,
 }
 
 /// With its envelope, a sealed renewal of this size fits one message between peers.

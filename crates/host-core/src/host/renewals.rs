@@ -22,6 +22,8 @@ pub(super) struct Renewals {
     requested_at: Option<MonotonicTime>,
     /// The revision of the latest renewal that this host has applied.
     pub applied_revision: Option<u64>,
+    /// The same for a renewal of which only the routes apply.
+    routes_revision: Option<u64>,
 }
 
 impl Member {
@@ -40,6 +42,7 @@ impl Member {
         revision: u64,
     ) {
         if self.lacks_edits(revision)
+            && Some(revision) > self.renewals.routes_revision
             && self.renewals.requested_at.is_none_or(|time| now - time >= REQUEST_INTERVAL)
         {
             self.renewals.requested_at = Some(now);
@@ -55,7 +58,8 @@ impl Member {
         }
     }
 
-    /// Continues on the current routes. The checkpoint stays, so a director sends all else later.
+    /// Continues on the current routes, unless the renewal has newer ones. The checkpoint stays, so a
+    /// director sends all else later.
     pub fn apply_renewal(
         &mut self,
         outputs: &mut Outputs,
@@ -64,6 +68,13 @@ impl Member {
     ) {
         let renewal = self.proxy_client.keys.renewals.open_envelope::<Renewal>(envelope);
         let Some(renewal) = renewal.filter(|_| self.lacks_edits(envelope.sequence)) else { return };
+        if !renewal.is_renewed {
+            if Some(envelope.sequence) > self.renewals.routes_revision {
+                self.renewals.routes_revision = Some(envelope.sequence);
+                self.publisher.apply_routes(now, &renewal.routes, |_| false);
+            }
+            return;
+        }
         // A track that was removed meanwhile would continue without its edits.
         let mut tracks = self.manifest.tracks.keys().filter(|id| self.publisher.has_track(**id));
         if tracks.any(|id| !renewal.tracks.contains(id)) {
@@ -73,5 +84,6 @@ impl Member {
         let routes = self.publisher.list_routes();
         self.replace_edits(outputs, now, renewal.ended_incarnation, &renewal.edits);
         self.publisher.apply_routes(now, &routes, |_| false);
+        self.publisher.apply_routes(now, &renewal.routes, |_| false);
     }
 }

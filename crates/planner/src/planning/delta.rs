@@ -83,9 +83,13 @@ impl Draft<'_> {
     ) -> Option<Route> {
         let needs_new_route = self.needs_new_route(stream);
         let kept_route = stream.routes.map(|routes| &*routes.current).filter(|_| !needs_new_route);
+        let new_subscribers = self.list_new_dormant_subscribers(stream);
+        let has_addition = !new_subscribers.is_empty();
         let nodes = match kept_route {
-            Some(route) if route.dormant_count > 0 => route.get_planned_nodes().to_vec(),
-            _ if needs_new_route => self.build_planned_nodes(stream),
+            Some(route) if route.dormant_count > 0 || has_addition => {
+                route.get_planned_nodes().to_vec()
+            }
+            _ if needs_new_route || has_addition => self.build_planned_nodes(stream),
             _ => return None,
         };
         let mut route = Route {
@@ -99,7 +103,8 @@ impl Draft<'_> {
             dormant_count: 0,
         };
         self.append_dormant_nodes(stream, degradations, &mut route);
-        let is_unchanged = kept_route.is_some_and(|old| {
+        self.append_new_dormant_subscribers(&new_subscribers, &mut route);
+        let is_unchanged = kept_route.map_or(!needs_new_route && route.dormant_count == 0, |old| {
             (&old.nodes, &old.track_name, old.bitrate_bps)
                 == (&route.nodes, &route.track_name, route.bitrate_bps)
         });

@@ -14,7 +14,7 @@ use trackmesh_protocol::route::{Route, RouteNode};
 
 use super::draft::{Draft, Stream};
 use super::network::clamp_bitrate;
-use crate::find_degradation;
+use crate::{PlanInput, find_degradation};
 
 impl Draft<'_> {
     /// Gives a capacity cause to each inactive subscription that may need a new plan after its
@@ -97,11 +97,12 @@ impl Draft<'_> {
             return;
         }
         let planned_count = route.nodes.len();
-        for node in &old_route.nodes[1..] {
+        for (index, node) in (0..).zip(&old_route.nodes).skip(1) {
             if !self.input.is_joined(node.host) || route.find_index(node.host).is_some() {
                 continue;
             }
-            let subscriber = node.subscriber && self.is_dormant(stream, degradations, node.host);
+            let subscriber = node.subscriber
+                && self.is_dormant(stream, degradations, node.host, old_route.is_dormant(index));
             if subscriber || self.input.manifest.hosts[&node.host].role == HostRole::Relay {
                 let old_suppliers = [node.parent, node.backup]
                     .map(|index| route.find_index(old_route.get_node(index?).host));
@@ -116,9 +117,63 @@ impl Draft<'_> {
         route.dormant_count = (route.nodes.len() - planned_count) as u8;
     }
 
+    /// Lists the subscribers that `stream` gets as dormant nodes, because their subscriptions were saved
+    /// while they or the publisher were suspect. They take the best rendition that is in use.
+    pub fn list_new_dormant_subscribers(&self, stream: &Stream) -> Vec<HostId> {
+        let PlanInput { measurements, suspects, .. } = self.input;
+        let track = (stream.track)
+            .filter(|track| !suspects.is_empty() && self.input.is_joined(track.publisher));
+        let Some(track) = track else { return Vec::new() };
+        let renditions = &self.streams[self.find_renditions(stream.id.track)];
+        let routes = renditions.iter().filter_map(|other| Some(&other.routes?.current));
+        let used_route = routes.clone().find(|route| route.nodes.len() > 1);
+        if used_route.map_or(renditions[0].id, |route| route.stream) != stream.id {
+            return Vec::new();
+        }
+        let subscribers = track.subscriptions.keys().copied().filter(|host| {
+            let downlink_bps =
+                measurements.get(host).and_then(|report| report.downlink_estimate_bps);
+            (suspects.contains(host) || suspects.contains(&track.publisher))
+                && self.input.is_joined(*host)
+                && self.input.is_new_subscription(stream.id.track, *host)
+                && (stream.kind == TrackKind::Audio || downlink_bps.is_none())
+                && routes.clone().all(|route| route.find_index(*host).is_none())
+        });
+        subscribers.collect()
+    }
+
+    /// Appends `subscribers` to `route`, and a relay node for one that may link to none of its nodes.
+    pub fn append_new_dormant_subscribers(&self, subscribers: &[HostId], route: &mut Route) {
+        let append_node = |route: &mut Route, host, subscriber| {
+            let [parent, backup] = self.select_dormant_suppliers(route, host, [None; 2]);
+            if parent.is_some() {
+                route.nodes.push(RouteNode { host, parent, backup, subscriber });
+                route.dormant_count += 1;
+            }
+            parent.is_some()
+        };
+        let relays = (self.input.manifest.hosts.iter())
+            .filter(|(id, host)| host.role == HostRole::Relay && self.input.is_joined(**id));
+        for host in subscribers {
+            if !append_node(route, *host, true)
+                && let Some((relay, _)) =
+                    relays.clone().min_by_key(|(id, _)| self.input.suspects.contains(id))
+                && append_node(route, *relay, false)
+            {
+                append_node(route, *host, true);
+            }
+        }
+    }
+
     /// Returns whether a host's failure or return leaves the subscription of `host` without a planned
     /// node, unless it is shed for lack of capacity.
-    fn is_dormant(&self, stream: &Stream, degradations: &[Degradation], host: HostId) -> bool {
+    fn is_dormant(
+        &self,
+        stream: &Stream,
+        degradations: &[Degradation],
+        host: HostId,
+        was_dormant: bool,
+    ) -> bool {
         let key = (stream.id.track, host);
         let Ok(index) = degradations.binary_search_by_key(&key, |entry| (entry.track, entry.host))
         else {
@@ -126,7 +181,7 @@ impl Draft<'_> {
         };
         let Degradation { state, cause, awaits_resumption, .. } = degradations[index];
         match (state, cause) {
-            _ if !awaits_resumption => false,
+            _ if !awaits_resumption && !was_dormant => false,
             (DegradationState::Inactive | DegradationState::Staged, _) => true,
             // The only linked supplier may be suspect.
             (DegradationState::Shed, DegradationCause::NoLink) => {
@@ -169,8 +224,9 @@ impl Draft<'_> {
         };
         // Earlier nodes tend to be nearer to the publisher.
         let linked = (0..route.nodes.len() as u8).filter(has_link).min_by_key(lacks_headroom);
-        let publisher = hosts[&host].may_link_to(&hosts[&route.publisher()]).then_some(0);
-        [linked.or(permitted.into_iter().next()).or(publisher), None]
+        let first_permitted = (0..route.nodes.len() as u8)
+            .find(|index| hosts[&host].may_link_to(&hosts[&get_host(index)]));
+        [linked.or(permitted.into_iter().next()).or(first_permitted), None]
     }
 }
 

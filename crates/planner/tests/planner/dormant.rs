@@ -198,3 +198,31 @@ fn an_inactive_subscription_has_a_dormant_copy_that_fits_or_a_capacity_cause() {
     }
     assert!(counts[0] > counts[1] && counts[1] > 0, "counts={counts:?}");
 }
+
+#[test]
+fn a_subscription_that_is_saved_while_one_of_its_hosts_is_suspect_gets_a_dormant_node() {
+    for (private_count, relay_count) in [(0, 0), (1, 1)] {
+        let mut session =
+            create_settled_session(Parameters { private_count, relay_count, ..SMALL });
+        let expected = collect_routed_subscriptions(&session);
+        let (suspect, tracks) = (HostId(0), session.manifest.tracks.clone());
+        for track in session.manifest.tracks.values_mut() {
+            let publisher = track.publisher;
+            track.subscriptions.retain(|host, _| ![*host, publisher].contains(&suspect));
+        }
+        session.manifest.version += 1;
+        session.settle_plan();
+        suspect_host(&mut session, suspect);
+
+        session.manifest.version += 1;
+        for (id, track) in &mut session.manifest.tracks {
+            for (host, mut subscription) in tracks[id].subscriptions.clone() {
+                subscription.since_version = session.manifest.version;
+                track.subscriptions.entry(host).or_insert(subscription);
+            }
+        }
+        session.settle_plan();
+        assert_eq!(collect_routed_subscriptions(&session), expected, "relay_count={relay_count}");
+        assert!(!compute_host_loads(&session.plan).contains_key(&suspect));
+    }
+}
