@@ -18,9 +18,9 @@ same results.
 one host's tracks for each edit still took 80 ms with hostile names, and `blank` has no rate limit.
 
 **Cost:** A spelling has at most 512 bytes. The cost now counts the scans of entries that the same change adds. The
-slowest changes found still take about a second: 249 `remove_host` beside 96,000 scenes took 1.5 s on a loaded
-development build, before its two scans per host became one. After a snapshot is loaded, the first change folds all
-names once, an estimated 3 s for 100,000 scenes named with U+FDFA.
+slowest changes found still take about a second on a loaded development build, such as 249 `remove_host` beside 96,000
+scenes. Snapshots hold a digest of each name that folding expands: without it, the first change after a restart took 5 s
+beside 96,000 scenes named with U+FDFA (`a_name_that_folding_expands_is_not_folded_again_after_a_snapshot`).
 
 **Tests:** `oversized_requests_are_refused_before_the_log`,
 `the_duration_of_a_change_does_not_grow_with_entries_that_its_cost_omits`,

@@ -88,33 +88,44 @@ pub fn validate_visible_name(parameter: &str, name: &str) -> Result {
 /// The SHA-256 hash of a folded name, or `None` for an invisible name, which equals no other.
 type FoldedDigest = Option<[u8; 32]>;
 
+/// The digests of the names that folding expands, which are rare and slow to fold.
+pub type ExpandedNames = BTreeMap<Arc<str>, FoldedDigest>;
+
+#[derive(Clone, Copy, Debug)]
+struct FoldedName {
+    digest: FoldedDigest,
+    is_expanded: bool,
+}
+
 /// Release 0.1.3 may have stored several spellings of one name.
 #[derive(Debug, Default)]
 struct Spellings {
-    digests: BTreeMap<Arc<str>, FoldedDigest>,
+    digests: BTreeMap<Arc<str>, FoldedName>,
     by_digest: BTreeSet<(FoldedDigest, Arc<str>)>,
 }
 
 impl Spellings {
     /// A slash that folding produces must not separate a host from a track.
-    fn compute_digest(name: &str) -> FoldedDigest {
+    fn compute_digest(name: &str) -> FoldedName {
         let folded = Vec::from_iter(name.split('/').map(fold_name)).join("\0");
         let digest = ring::digest::digest(&ring::digest::SHA256, folded.as_bytes());
-        digest.as_ref().try_into().ok().filter(|_| !folded.split('\0').any(str::is_empty))
+        let digest =
+            digest.as_ref().try_into().ok().filter(|_| !folded.split('\0').any(str::is_empty));
+        FoldedName { digest, is_expanded: folded.len() > name.len() }
     }
 
     /// Gives `name` its known spelling. Returns its digest if it is unknown.
-    fn resolve_name(&self, name: &mut String) -> Option<FoldedDigest> {
+    fn resolve_name(&self, name: &mut String) -> Option<FoldedName> {
         if self.digests.contains_key(name.as_str()) {
             return None;
         }
-        let digest = Self::compute_digest(name);
+        let folded @ FoldedName { digest, .. } = Self::compute_digest(name);
         match self.by_digest.range((digest, Arc::default())..).next() {
             Some((other, spelling)) if digest.is_some() && *other == digest => {
                 *name = spelling.to_string();
                 None
             }
-            _ => Some(digest),
+            _ => Some(folded),
         }
     }
 
@@ -126,19 +137,26 @@ impl Spellings {
         Ok(())
     }
 
-    fn insert_name(&mut self, name: Arc<str>, digest: FoldedDigest) {
-        self.digests.insert(name.clone(), digest);
-        self.by_digest.insert((digest, name));
+    fn insert_name(&mut self, name: Arc<str>, folded: FoldedName) {
+        self.digests.insert(name.clone(), folded);
+        self.by_digest.insert((folded.digest, name));
     }
 
     /// Folds only the names that are not yet known.
-    fn set_names<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+    fn set_names<'a>(
+        &mut self,
+        names: impl IntoIterator<Item = &'a String>,
+        known: &ExpandedNames,
+    ) {
         let mut new_names = BTreeSet::from_iter(names.into_iter().map(String::as_str));
-        for (name, digest) in self.digests.extract_if(.., |name, _| !new_names.remove(&**name)) {
+        for (name, FoldedName { digest, .. }) in
+            self.digests.extract_if(.., |name, _| !new_names.remove(&**name))
+        {
             self.by_digest.remove(&(digest, name));
         }
         for name in new_names {
-            self.insert_name(name.into(), Self::compute_digest(name));
+            let folded = known.get(name).map(|&digest| FoldedName { digest, is_expanded: true });
+            self.insert_name(name.into(), folded.unwrap_or_else(|| Self::compute_digest(name)));
         }
     }
 }
@@ -146,7 +164,7 @@ impl Spellings {
 impl<'a> FromIterator<&'a String> for Spellings {
     fn from_iter<T: IntoIterator<Item = &'a String>>(names: T) -> Self {
         let mut spellings = Self::default();
-        spellings.set_names(names);
+        spellings.set_names(names, &ExpandedNames::new());
         spellings
     }
 }
@@ -184,11 +202,18 @@ impl Manifest {
 }
 
 impl NameIndex {
-    /// Makes this the index of `manifest`, and folds only the names that it lacks.
-    pub fn set_manifest(&mut self, manifest: &Manifest) {
-        self.hosts.set_names(manifest.list_host_names());
-        self.tracks.set_names(manifest.tracks.values().map(|track| &track.name));
-        self.scenes.set_names(manifest.scenes.keys());
+    /// Makes this the index of `manifest`, and folds only the names that it and `known` lack.
+    pub fn set_manifest(&mut self, manifest: &Manifest, known: &ExpandedNames) {
+        self.hosts.set_names(manifest.list_host_names(), known);
+        self.tracks.set_names(manifest.tracks.values().map(|track| &track.name), known);
+        self.scenes.set_names(manifest.scenes.keys(), known);
+    }
+
+    pub fn collect_expanded_names(&self) -> ExpandedNames {
+        let names =
+            [&self.hosts, &self.tracks, &self.scenes].into_iter().flat_map(|names| &names.digests);
+        let expanded = names.filter(|(_, folded)| folded.is_expanded);
+        expanded.map(|(name, folded)| (name.clone(), folded.digest)).collect()
     }
 
     pub fn new<'a>(

@@ -66,7 +66,9 @@ pub fn parse_json<T: DeserializeOwned>(subject: &str, text: &[u8]) -> Result<T, 
 
 fn find_child_text<'a>(text: &'a [u8], segment: &Segment) -> Option<&'a [u8]> {
     let child: &RawValue = match segment {
-        Segment::Seq { index } => *serde_json::from_slice::<Vec<_>>(text).ok()?.get(*index)?,
+        Segment::Seq { index } => {
+            serde_json::from_slice::<Vec<&RawValue>>(text).ok()?.get(*index).copied()?
+        }
         Segment::Map { key } => {
             serde_json::from_slice::<BTreeMap<String, _>>(text).ok()?.remove(key)?
         }

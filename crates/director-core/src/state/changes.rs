@@ -53,6 +53,10 @@ impl Session {
         let receipt = self.change_manifest(author, &operations, expected_version)?;
         validate_growth(&previous, &self.manifest)?;
         self.expire_relinked_hosts(&previous);
+        if self.rules_version >= RulesVersion::V3 {
+            let expanded_names = self.lock_names().index.collect_expanded_names();
+            self.expanded_names = expanded_names.into();
+        }
         Ok(receipt)
     }
 
@@ -129,7 +133,7 @@ impl Session {
         let mut names = self.name_cache.lock().unwrap_or_else(PoisonError::into_inner);
         let manifest = Arc::downgrade(&self.manifest);
         if !names.manifest.ptr_eq(&manifest) {
-            names.index.set_manifest(&self.manifest);
+            names.index.set_manifest(&self.manifest, &self.expanded_names);
             names.manifest = manifest;
         }
         names

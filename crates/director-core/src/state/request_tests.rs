@@ -279,3 +279,15 @@ fn resolving_a_spelling_does_not_fold_the_names_of_the_session_again() {
     };
     assert!((0..20).any(|_| measure_duration(&large) < 10 * measure_duration(&small)));
 }
+
+#[test]
+fn a_name_that_folding_expands_is_not_folded_again_after_a_snapshot() {
+    let mut replica = Replica::new(1);
+    replica.change_manifest(json!([{"op": "add_host", "host": "㌖"}]));
+    let load_session = || decode::<Session>(&encode_stored(replica.get_session())).unwrap();
+    assert_eq!(load_session().expanded_names.len(), 1);
+    assert_eq!(load_session().spell_host("キロメートル"), "㌖");
+    let mut altered = load_session();
+    Arc::make_mut(&mut altered.expanded_names).values_mut().for_each(|digest| *digest = None);
+    assert_eq!(altered.spell_host("キロメートル"), "キロメートル");
+}

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::name::ExpandedNames;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
 use trackmesh_protocol::route::Route;
@@ -95,6 +96,9 @@ pub struct Session {
     pub(crate) saved_requests: RequestLimit,
     #[serde(skip)]
     pub(super) name_cache: NameCache,
+    /// Stored, so that the first change after a snapshot is loaded does not fold them again.
+    #[serde(default)]
+    pub(super) expanded_names: Arc<ExpandedNames>,
     #[serde(skip)]
     pub(super) end_observers: EndObservers,
 }

@@ -61,7 +61,7 @@ mod tests {
             shared.await_read(read).await.unwrap();
             assert!(start_times.borrow().last() >= Some(&called_at));
         };
-        futures_util::future::join_all((0..1000).map(|index| call(index))).await;
+        futures_util::future::join_all((0..1000).map(call)).await;
         assert!(start_times.borrow().len() <= 52);
     }
 }

@@ -30,6 +30,7 @@ pub(super) enum RequestId {
     Edit(u32),
 }
 
+#[expect(clippy::large_enum_variant, reason = "few values exist at a time")]
 pub(super) enum CrewInput {
     /// `result` is `None` if the outcome of `action` is unknown.
     Reply {
