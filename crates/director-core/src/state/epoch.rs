@@ -14,7 +14,7 @@ use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::{ChangeRecord, DirectorState, MemberStatus, Session};
+use super::{ChangeRecord, DirectorState, Session};
 use crate::{CheckpointSigner, RulesVersion};
 
 /// The author of the history entry that starts an epoch, and of the edits that hosts retained.
@@ -202,10 +202,7 @@ impl Session {
     /// Ends every incarnation, because hosts must not apply this epoch's updates to their state.
     /// No lost command is later than `now`.
     fn start_epoch(&mut self, now: SessionTimestamp) {
-        let joined_hosts = self.members.iter().filter(|(_, member)| member.status.is_joined());
-        for host in Vec::from_iter(joined_hosts.map(|(host, _)| *host)) {
-            self.set_member_status(host, MemberStatus::Expired);
-        }
+        self.fence_lost_history();
         self.skip_counters(now);
         self.revision = self.revision.max(now.0.saturating_sub(self.created_at.0)) + 1;
         self.epoch_revision = self.revision;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, InstanceId};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -402,6 +403,64 @@ impl Session {
         if removed.len() > MAX_FENCES_OF_REMOVED_HOSTS {
             fences.remove(removed[0]);
         }
+    }
+
+    /// Expires every incarnation. Each other invited host gets a fence too, because it may have
+    /// joined in the lost commands.
+    pub(super) fn fence_lost_history(&mut self) {
+        let is_joined =
+            |host: &HostId| self.members.get(host).is_some_and(|member| member.status.is_joined());
+        let joined_hosts =
+            Vec::from_iter(self.members.keys().filter(|host| is_joined(host)).copied());
+        let unknown_processes =
+            Vec::from_iter(self.invitations.keys().filter(|host| !is_joined(host)).map(|id| {
+                let host = &self.manifest.hosts[id];
+                let (process_id, is_relay) =
+                    (Some((*id, Incarnation(0))), host.role == HostRole::Relay);
+                (*id, Process { id: process_id, is_relay, ..Process::from_name(&host.name) })
+            }));
+        let revision = self.revision;
+        joined_hosts.iter().for_each(|host| self.set_member_status(*host, MemberStatus::Expired));
+        if self.fences.is_none() {
+            return;
+        }
+        let mut receivers = Vec::from_iter(
+            unknown_processes.iter().map(|(_, process)| (process.clone(), UNBOUNDED)),
+        );
+        self.update_fences(
+            |fence| fence.revision > revision,
+            |fence| fence.receivers.extend_from_slice(&receivers),
+        );
+        receivers.extend(joined_hosts.iter().map(|host| (self.describe_process(*host), UNBOUNDED)));
+        let fences = Arc::make_mut(self.fences.get_or_insert_default());
+        for (host, process) in unknown_processes {
+            let others = receivers.iter().filter(|(other, _)| *other != process).cloned().collect();
+            fences.push(Arc::new(Fence::new(
+                (host, Incarnation(0)),
+                process,
+                revision + 1,
+                others,
+                None,
+            )));
+            merge_oldest_fences(fences, host);
+        }
+    }
+
+    /// Call it when `host` gets a new invitation. Its next join may then come from another machine,
+    /// so it no longer shows that a process of the lost commands has stopped.
+    pub(super) fn record_new_invitation(&mut self, host: HostId) {
+        let is_unknown = |process: &Process| process.id == Some((host, Incarnation(0)));
+        let is_selected = |fence: &Fence| {
+            fence.list_unconfirmed_receivers().chain([&fence.process]).any(is_unknown)
+        };
+        self.update_fences(is_selected, |fence| {
+            let receivers = fence.receivers.iter_mut().map(|(process, _)| process);
+            for process in
+                receivers.chain([&mut fence.process]).filter(|process| is_unknown(process))
+            {
+                process.id = None;
+            }
+        });
     }
 
     /// Call it before a manifest replaces the current one, if `is_removed` holds for any host.

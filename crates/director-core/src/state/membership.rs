@@ -179,6 +179,7 @@ impl Session {
             return Err(InvalidValue::new("expires_at_us", expires_at.0, reason).into());
         }
         self.set_member_status(host, MemberStatus::Revoked);
+        self.record_new_invitation(host);
         let invitation = StoredInvitation { hash, expires_at, bound_to: None };
         Arc::make_mut(&mut self.invitations).insert(host, invitation);
         Ok(Response::Done)

@@ -409,3 +409,24 @@ fn a_running_host_stays_private_after_the_restore_of_a_backup_in_which_it_is_pub
     let messages = format!("{:?}", replica.drain_messages(&mut performer));
     assert!(messages.contains("PeerChanged") && !messages.contains("127.0.0.1:1"), "{messages}");
 }
+
+#[test]
+fn hosts_that_may_have_joined_after_the_backup_are_exposed_if_a_spare_replaces_their_publisher() {
+    for is_spare in [true, false] {
+        let mut replica = Replica::new(2);
+        let backup = replica.state.clone();
+        restore_backup(&mut replica, &backup, 1);
+        if is_spare {
+            replica.invite_host(0);
+        }
+        let publisher = replica.connect_host(&create_join(0, 1)).unwrap();
+        replica.timestamp.0 += 600 * SECOND_US;
+        replica.change_manifest(create_subscribe_operations());
+        let exposures = replica.get_session().list_exposures(
+            publisher.host,
+            publisher.incarnation,
+            replica.timestamp,
+        );
+        assert_eq!(exposures.iter().any(|exposure| &*exposure.name == "h1"), is_spare);
+    }
+}
