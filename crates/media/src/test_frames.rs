@@ -17,6 +17,8 @@ pub const PPS: &[u8] = b"\x68\xeb\xe3\xcb\x22\xc0";
 /// Has the ID 1, and refers to the SPS with the ID 0.
 pub const SECOND_PPS: &[u8] = b"\x68\x53\x8e\x20";
 pub const DELIMITER: &[u8] = b"\x09\xf0";
+/// An SEI with a `recovery_frame_cnt` of 0.
+pub const RECOVERY_POINT: &[u8] = b"\x06\x06\x01\xc4\x80";
 pub const IDR_SLICE: &[u8] = b"\x65\x88\x84";
 pub const PREDICTED_SLICE: &[u8] = b"\x41\x9a\x21";
 

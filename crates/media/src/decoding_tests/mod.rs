@@ -2,6 +2,7 @@
 //! time, and compares what ffmpeg decodes from the input and from the output.
 
 mod filler;
+mod gain;
 mod perturbation;
 mod streams;
 

@@ -89,3 +89,35 @@ fn codecs_without_a_stream_type_are_refused_or_reported() {
         demux_frames(&encode_clip("-t 0.5 -c:a flac")).contains(&SourceEvent::Warning(warning))
     );
 }
+
+#[test]
+#[should_panic(expected = "the audio ends at the change")]
+fn known_issue_a_recording_loses_its_audio_at_a_change_of_codec() {
+    let (mut output, mut bytes) = (MpegTsOutput::new(&[TrackKind::Audio]).unwrap(), Vec::new());
+    for (time_us, codec) in [(0, crate::codec::Codec::Aac), (21_333, crate::codec::Codec::Opus)] {
+        let now = SessionTimestamp(time_us);
+        output.handle_frame(now, 0, &build_metadata(now), &build_payload(codec, 10)).unwrap();
+        bytes.extend(output.take_output(now));
+    }
+    // ffmpeg records only the streams of the first program.
+    let events = demux_frames(&bytes);
+    let programs = events.iter().filter(|event| matches!(event, SourceEvent::Streams(_)));
+    assert_eq!(programs.count(), 1, "the audio ends at the change");
+}
+
+#[test]
+fn a_later_reader_decodes_intra_refresh_and_open_gops() {
+    require_program!("ffmpeg");
+    let hash_pictures = |stream: &[u8]| {
+        let command = "ffmpeg -v error -f mpegts -i - -map 0:v -fps_mode passthrough -f framecrc -";
+        let lines = String::from_utf8(run_tool(command, stream).0).unwrap();
+        Vec::from_iter(lines.lines().filter_map(|line| Some(line.split(',').nth(5)?.to_owned())))
+    };
+    for options in ["-tune zerolatency -intra-refresh 1", "-x264-params open-gop=1:b-adapt=0"] {
+        let clip = encode_clip(&format!("{options} -g 24 -pes_payload_size 0"));
+        let frames = Ingest::receive_in_real_time(&clip).published;
+        let pictures = hash_pictures(&write_output(&frames[30..], |_| None));
+        assert!(pictures.len() >= 50, "picture_count={} for {options:?}", pictures.len());
+        assert!(hash_pictures(&clip).ends_with(&pictures), "options={options:?}");
+    }
+}

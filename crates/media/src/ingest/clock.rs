@@ -16,6 +16,8 @@ const MAX_JITTER_US: i64 = 100_000;
 const MIN_INTERVAL_US: i64 = 100;
 /// A decode time that leads its presentation time by more is ignored.
 const MAX_DECODE_LEAD_US: i64 = 5_000_000;
+/// An independent stream that lags for longer is buffered by its encoder.
+const MAX_STREAM_STALL_US: i64 = 4_000_000;
 
 /// How the presentation time of a frame relates to those of its stream's earlier frames.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +37,10 @@ struct StreamClock {
     /// The last time that was mapped before the stream's delay was known, and the offset with
     /// which its frames up to that time are still deliverable.
     late_range: Option<(i64, i64)>,
+    /// The arrival time of the latest frame that did not lag behind other streams.
+    last_punctual_at_us: Option<i64>,
+    /// The timeline that the stream has left, and when. A reordered frame looks like a restart.
+    previous_timeline: Option<(u64, i64)>,
 }
 
 #[derive(Default)]
@@ -46,6 +52,7 @@ pub(super) struct EncoderClock {
     streams: BTreeMap<usize, StreamClock>,
     /// The timestamps of a new timeline are greater than this.
     newest_timestamp: SessionTimestamp,
+    pub has_independent_streams: bool,
 }
 
 impl EncoderClock {
@@ -83,7 +90,14 @@ impl EncoderClock {
         let timeline =
             self.timelines.entry(timeline_id).or_insert_with(|| Timeline::new(arrival, floor_us));
         let stream = self.streams.entry(frame.stream_index).or_default();
-        let is_buffered = timeline.record_arrival(arrival)?;
+        let is_lagging = timeline.is_lagging(encoder_us);
+        if !is_lagging && !timeline.is_starting() {
+            stream.last_punctual_at_us = Some(arrival.session_us);
+        }
+        let is_stalled = self.has_independent_streams
+            && is_lagging
+            && stream.last_punctual_at_us > Some(arrival.session_us - MAX_STREAM_STALL_US);
+        let is_buffered = !is_stalled && timeline.record_arrival(arrival)?;
         let mapped_us = timeline.map_time(time_us);
         let mut timestamp_us = stream.apply_late_range(time_us, mapped_us);
         if is_buffered && arrival.session_us - timestamp_us > MAX_ARRIVAL_AGE_US {
@@ -106,7 +120,10 @@ impl EncoderClock {
         let previous_us = std::mem::replace(&mut stream.decode_time_us, arrival.encoder_us);
         let has_restarted =
             order != FrameOrder::Reordered && arrival.encoder_us < previous_us - MAX_JITTER_US;
-        if let Some(id) = stream.timeline_id
+        let resumed = stream.previous_timeline.take_if(|(id, left_at_us)| {
+            self.timelines.get(id).is_some_and(|it| it.is_concurrent(*left_at_us, arrival))
+        });
+        if let (Some(id), None) = (stream.timeline_id, resumed)
             && self.timelines.get(&id).is_some_and(|timeline| timeline.is_continuous(arrival))
             && !has_restarted
         {
@@ -119,6 +136,9 @@ impl EncoderClock {
         });
         self.next_timeline_id += 1;
         let id = other.map_or(self.next_timeline_id, |(id, _)| *id);
+        let id = resumed.map_or(id, |(id, _)| id);
+        stream.previous_timeline =
+            stream.timeline_id.filter(|_| has_restarted).zip(Some(arrival.session_us));
         (stream.timeline_id, stream.late_range) = (Some(id), None);
         self.timelines
             .retain(|id, _| self.streams.values().any(|user| user.timeline_id == Some(*id)));

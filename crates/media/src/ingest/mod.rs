@@ -121,6 +121,10 @@ pub enum IngestWarning {
         "the stream's times are over 2 s from those of another stream, so the two are aligned only by arrival"
     )]
     UnrelatedTimes,
+    #[error(
+        "the encoder offered stream_index={stream_index}, but sent no frame of it at the start (Chromium sends no VideoFrame that has a rotation)"
+    )]
+    StreamWithoutFrames { stream_index: usize },
     #[error("a keyframe has no valid SPS and PPS (ffmpeg: -bsf:v dump_extra)")]
     MissingParameterSets,
     #[error("video is not 8-bit 4:2:0, which hardware decoders need (ffmpeg: -pix_fmt yuv420p)")]

@@ -55,6 +55,13 @@ pub struct IngestPipeline {
 }
 
 impl IngestPipeline {
+    /// For a transport on which one stream can stall while the others continue, such as RTP.
+    pub fn with_independent_streams() -> Self {
+        let mut pipeline = Self::default();
+        pipeline.clock.has_independent_streams = true;
+        pipeline
+    }
+
     /// Sets the streams, and keeps the state of each whose codec is unchanged. Timestamps will be
     /// greater than `newest_timestamp`, the greatest that an earlier encoder gave their tracks.
     pub fn set_streams(
@@ -211,6 +218,7 @@ impl VideoStream {
         }
         if self.format.is_none() {
             self.keyframe_needed_since.get_or_insert(now);
+            self.format = access_unit.parse_format().filter(|_| access_unit.is_recovery_point());
         }
         let wait_ms = now.0.saturating_sub(self.keyframe_needed_since.unwrap_or(now).0) / 1000;
         if wait_ms > KEYFRAME_WAIT_WARNING_MS {

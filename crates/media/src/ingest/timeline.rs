@@ -12,6 +12,9 @@ const WINDOW_US: i64 = 500_000;
 /// Late arrival moves the mapping only after this many full windows, so that the backlog behind a
 /// stall keeps its old timestamps and expires.
 const CLOSED_WINDOW_COUNT: usize = 2;
+/// Transit is steady while it changes by at most this fraction of the elapsed time. It exceeds the
+/// 5% by which ffmpeg's `-re` gains on a file, whose frames have no capture time.
+const STEADY_TRANSIT_DIVISOR: i64 = 14;
 /// The delay for an encoder's buffering outlasts its cause by this many windows.
 const MAX_WINDOW_COUNT: usize = 20;
 /// Until this many windows have passed, a burst may not yet include the lag of the slowest stream.
@@ -63,6 +66,13 @@ pub(super) struct Timeline {
     /// The greatest burst that has ended, in the open window or the one before it.
     ended_burst_us: i64,
     is_stepping: bool,
+    /// The least transit since it was last steady. It bounds the mapping while a backlog grows or
+    /// shrinks, because a later timestamp could move a frame past the `clear` of its edit.
+    steady_transit_us: i64,
+    /// The consecutive windows in which transit has risen.
+    rising_window_count: usize,
+    /// The latest arrival at real-time speed, from which a lead is measured.
+    steady_arrival: Point,
 }
 
 impl Point {
@@ -88,6 +98,9 @@ impl Timeline {
             windows: VecDeque::new(),
             ended_burst_us: 0,
             is_stepping: false,
+            steady_transit_us: origin.offset_us(),
+            rising_window_count: 0,
+            steady_arrival: origin,
         }
     }
 
@@ -100,6 +113,13 @@ impl Timeline {
             && arrival.offset_us() >= self.find_min_transit_us() - MAX_JUMP_US
     }
 
+    /// Returns whether the timeline has had another arrival after `since_us`, and `arrival` is as
+    /// early as its frames.
+    pub fn is_concurrent(&self, since_us: i64, arrival: Point) -> bool {
+        self.frontier.session_us > since_us
+            && (arrival.offset_us() - self.find_min_transit_us()).abs() <= MAX_STREAM_SKEW_US
+    }
+
     /// Records that the input has reached a time, as far as that is possible in real time.
     pub fn record_progress(&mut self, progress: Point) {
         let encoder_us = progress.encoder_us.min(progress.session_us - self.find_min_transit_us());
@@ -110,16 +130,21 @@ impl Timeline {
     /// preceded it, or a burst has just ended. A single stall shows neither.
     pub fn record_arrival(&mut self, arrival: Point) -> Result<bool, IngestError> {
         let (now_us, transit_us) = (arrival.session_us, arrival.offset_us());
-        let lead_us = self.origin.offset_us() - transit_us;
-        if lead_us > MAX_BURST_US + (now_us - self.origin.session_us) / 20 {
+        let lead_us = self.steady_arrival.offset_us() - transit_us;
+        if lead_us > MAX_BURST_US + (now_us - self.steady_arrival.session_us) / 20 {
             return Err(IngestError::FasterThanRealTime { lead_ms: lead_us / 1000 });
         }
-        let open_burst_us = self.windows.front().map_or(0, |open| open.burst_us);
+        // A burst ends in real time. Otherwise it is a part of a backlog.
+        let max_transit_us = self.find_min_transit_us() + MAX_STREAM_SKEW_US;
+        let open = self.windows.front().filter(|open| open.min_us <= max_transit_us);
+        let open_burst_us = open.map_or(0, |open| open.burst_us);
         if now_us - self.frontier.session_us > MAX_STREAM_SKEW_US {
             self.ended_burst_us = self.ended_burst_us.max(open_burst_us);
         }
         if self.windows.front().is_none_or(|open| now_us - open.opened_at_us >= WINDOW_US) {
             self.ended_burst_us = open_burst_us;
+            self.windows.iter_mut().take(1).for_each(|open| open.burst_us = open_burst_us);
+            self.update_steady_transit();
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             let (opened_at_us, min_us, max_us) = (now_us, transit_us, transit_us);
             let window = TransitWindow { opened_at_us, min_us, max_us, ..Default::default() };
@@ -129,7 +154,7 @@ impl Timeline {
             Point { encoder_us: self.frontier.encoder_us.max(arrival.encoder_us), ..arrival };
         let lag_us = self.frontier.encoder_us - arrival.encoder_us;
         let mut explained_us = lag_us.max(self.ended_burst_us);
-        if explained_us > MAX_STREAM_SKEW_US && self.windows.len() <= STARTUP_WINDOW_COUNT {
+        if explained_us > MAX_STREAM_SKEW_US && self.is_starting() {
             explained_us = lag_us + self.ended_burst_us;
         }
         let lateness_us = transit_us - self.find_min_transit_us();
@@ -145,9 +170,41 @@ impl Timeline {
         Ok(is_buffered)
     }
 
+    /// Call it while all windows are closed.
+    fn update_steady_transit(&mut self) {
+        let transits_us = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1).map(|it| it.min_us);
+        let (Some(min_us), Some(max_us)) = (transits_us.clone().min(), transits_us.max()) else {
+            return;
+        };
+        self.steady_transit_us = self.steady_transit_us.min(min_us);
+        let Some(oldest) = self.windows.get(CLOSED_WINDOW_COUNT) else { return };
+        let newest = &self.windows[0];
+        let elapsed_us = newest.opened_at_us - oldest.opened_at_us;
+        let is_steady = max_us - min_us <= elapsed_us / STEADY_TRANSIT_DIVISOR;
+        let is_rising = !is_steady && newest.min_us > oldest.min_us;
+        self.rising_window_count = if is_rising { self.rising_window_count + 1 } else { 0 };
+        // An encoder whose clock is slow never catches up.
+        if is_steady || self.rising_window_count >= MAX_WINDOW_COUNT {
+            self.steady_transit_us = min_us;
+        }
+        if is_steady {
+            let session_us = newest.opened_at_us;
+            self.steady_arrival = Point { encoder_us: session_us - min_us, session_us };
+        }
+    }
+
+    /// Returns whether other streams are ahead of `encoder_us` by more than is normal.
+    pub fn is_lagging(&self, encoder_us: i64) -> bool {
+        self.frontier.encoder_us - encoder_us > MAX_STREAM_SKEW_US
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.windows.len() <= STARTUP_WINDOW_COUNT
+    }
+
     fn find_min_transit_us(&self) -> i64 {
         let windows = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1);
-        windows.map(|window| window.min_us).min().unwrap_or(self.origin.offset_us())
+        windows.map(|window| window.min_us).fold(self.steady_transit_us, i64::min)
     }
 
     /// Returns the delay that the encoder's buffering adds to the timestamps of all streams.

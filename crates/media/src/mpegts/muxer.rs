@@ -24,6 +24,8 @@ const PMT_PID: u8 = 0x20;
 /// The clock has its own PID, so that it continues while any stream is withheld.
 const PCR_PID: u8 = 0x21;
 const FIRST_STREAM_PID: u8 = 0x40;
+/// ffmpeg keeps the first codec of a PID, and exits if the PID then carries another.
+const FIRST_ALTERNATE_PID: u8 = 0x60;
 /// An adaptation field that holds only flags.
 const KEYFRAME_FIELD_BYTES: usize = 2;
 const PES_FLAG_BYTES: usize = 3;
@@ -33,6 +35,7 @@ const PES_TIMESTAMP_BYTES: usize = 5;
 pub struct Muxer {
     /// By stream index.
     codecs: BTreeMap<usize, Codec>,
+    first_codecs: BTreeMap<usize, Codec>,
     program_version: VersionNumber,
     counters: BTreeMap<u8, ContinuityCounter>,
 }
@@ -41,6 +44,7 @@ impl Muxer {
     /// Adds a stream to the program or changes its codec. Returns whether the tables changed.
     pub fn set_codec(&mut self, stream_index: usize, codec: Codec) -> bool {
         assert!(stream_index < MAX_STREAM_COUNT, "stream_index={stream_index} is out of range");
+        self.first_codecs.entry(stream_index).or_insert(codec);
         let has_changed = self.codecs.insert(stream_index, codec) != Some(codec);
         if has_changed {
             self.program_version.increment();
@@ -68,7 +72,7 @@ impl Muxer {
             es_info: self
                 .codecs
                 .iter()
-                .map(|(index, codec)| describe_stream(*index, *codec))
+                .map(|(index, codec)| describe_stream(self.compute_stream_pid(*index), *codec))
                 .collect(),
         };
         self.write_packet(PAT_PID, None, Some(TsPayload::Pat(association_table)), output);
@@ -99,13 +103,18 @@ impl Muxer {
         // A length of 0 means unbounded, which only video frames need.
         let pes_packet_len = u16::try_from(header_bytes + data.len()).unwrap_or(0);
         let start = Pes { header, pes_packet_len, data: build_payload(first_chunk) };
-        let pid = compute_stream_pid(frame.stream_index);
+        let pid = self.compute_stream_pid(frame.stream_index);
         let field = keyframe.then(|| build_adaptation_field(true, None));
         self.write_packet(pid, field, Some(TsPayload::PesStart(start)), output);
         for chunk in remainder.chunks(Bytes::MAX_SIZE) {
             let payload = TsPayload::PesContinuation(build_payload(chunk));
             self.write_packet(pid, None, Some(payload), output);
         }
+    }
+
+    fn compute_stream_pid(&self, stream_index: usize) -> u8 {
+        let is_first_codec = self.codecs[&stream_index] == self.first_codecs[&stream_index];
+        stream_index as u8 + if is_first_codec { FIRST_STREAM_PID } else { FIRST_ALTERNATE_PID }
     }
 
     fn write_packet(
@@ -132,11 +141,7 @@ impl Muxer {
     }
 }
 
-fn compute_stream_pid(stream_index: usize) -> u8 {
-    FIRST_STREAM_PID + stream_index as u8
-}
-
-fn describe_stream(stream_index: usize, codec: Codec) -> EsInfo {
+fn describe_stream(pid: u8, codec: Codec) -> EsInfo {
     let (stream_type, descriptors) = match codec {
         Codec::H264 => (StreamType::H264, Vec::new()),
         Codec::Aac => (StreamType::AdtsAac, Vec::new()),
@@ -150,7 +155,7 @@ fn describe_stream(stream_index: usize, codec: Codec) -> EsInfo {
             (StreamType::Mpeg2PacketizedData, descriptors.into())
         }
     };
-    EsInfo { stream_type, elementary_pid: Pid::from(compute_stream_pid(stream_index)), descriptors }
+    EsInfo { stream_type, elementary_pid: Pid::from(pid), descriptors }
 }
 
 fn build_payload(chunk: &[u8]) -> Bytes {

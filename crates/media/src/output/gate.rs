@@ -36,6 +36,16 @@ impl EditGate {
         self.dependent_reason.get_or_insert(WithholdReason::AfterBlack);
     }
 
+    /// Ends the wait for a keyframe, unless an edit may have hidden a reference picture. Returns
+    /// whether it did.
+    pub fn handle_recovery_point(&mut self, metadata: &FrameMetadata) -> bool {
+        use WithholdReason::{AfterBlack, BeforeFirstKeyframe, MissingReference};
+        let is_recoverable = |reason: &mut WithholdReason| {
+            matches!(reason, AfterBlack | BeforeFirstKeyframe | MissingReference)
+        };
+        metadata.edits.is_empty() && self.dependent_reason.take_if(is_recoverable).is_some()
+    }
+
     fn check_edits(&mut self, metadata: &FrameMetadata) -> Result<(), WithholdReason> {
         let removal = metadata.edits.iter().find(|edit| edit.operation.removes_payload());
         let Some(edit) = removal.or(metadata.edits.first()) else { return Ok(()) };
@@ -44,9 +54,16 @@ impl EditGate {
     }
 
     /// Also withholds the frame after an edit: its transform window overlaps the previous frame,
-    /// and Opus may carry a copy of that frame for error correction.
-    pub fn admit_audio_frame(&mut self, metadata: &FrameMetadata) -> Result<(), WithholdReason> {
-        self.check_edits(metadata)?;
+    /// and Opus may carry a copy of that frame for error correction. `is_scaled` says that the
+    /// frame's `gain` edits have been applied.
+    pub fn admit_audio_frame(
+        &mut self,
+        metadata: &FrameMetadata,
+        is_scaled: bool,
+    ) -> Result<(), WithholdReason> {
+        if metadata.edits.removes_payload() || !is_scaled {
+            self.check_edits(metadata)?;
+        }
         self.dependent_reason.take().map_or(Ok(()), Err)
     }
 

@@ -2,6 +2,7 @@
 
 mod decode_time;
 mod filler;
+mod gain;
 mod gate;
 mod stream;
 

@@ -1,6 +1,7 @@
 //! The frames of one track of an output: its own while they may be shown, else black or silence.
 
 use bytes::Bytes;
+use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
@@ -9,6 +10,7 @@ use trackmesh_protocol::stage::is_annex_b;
 use super::PRESENTATION_DELAY_US;
 use super::decode_time::{DecodeTimeGenerator, MIN_INTERVAL_US};
 use super::filler::Filler;
+use super::gain::GainFilter;
 use super::gate::{EditGate, WithholdReason};
 use crate::codec::Codec;
 use crate::codec::audio::{detect_audio_codec, parse_audio_duration_us};
@@ -22,6 +24,8 @@ const MAX_HOLD_US: i64 = 3_000_000;
 const DEADLINE_US: i64 = DELIVERY_DEADLINE.as_micros() as i64;
 /// The length of an audio PES packet must fit 16 bits, with its headers.
 const MAX_AUDIO_FRAME_BYTES: usize = 64_000;
+/// Equals the compositor's limit.
+const MAX_GAIN_DB: f64 = 120.0;
 
 pub(super) struct OutputFrame {
     pub codec: Codec,
@@ -34,6 +38,7 @@ pub(super) struct OutputStream {
     index: usize,
     pub kind: TrackKind,
     gate: EditGate,
+    gain_filter: GainFilter,
     decode_times: DecodeTimeGenerator,
     /// `None` until a frame shows the track's format.
     filler: Option<Filler>,
@@ -44,6 +49,8 @@ pub(super) struct OutputStream {
     newest_us: i64,
     /// How far the publisher's session clock is behind this host's.
     clock_lag_us: i64,
+    /// The recovery point at which video has resumed, while B-frames that precede it may follow.
+    recovered_at_us: Option<i64>,
     pub frames: Vec<OutputFrame>,
 }
 
@@ -53,12 +60,14 @@ impl OutputStream {
             index,
             kind,
             gate: EditGate::new(kind),
+            gain_filter: GainFilter::default(),
             decode_times: DecodeTimeGenerator::default(),
             filler: None,
             fill_at_us: None,
             is_filling: false,
             newest_us: 0,
             clock_lag_us: 0,
+            recovered_at_us: None,
             frames: Vec::new(),
         }
     }
@@ -109,7 +118,20 @@ impl OutputStream {
             }
             self.filler = Some(filler);
         }
-        self.gate.admit_audio_frame(metadata)?;
+        let gains_db = metadata.edits.iter().filter_map(|edit| match edit.operation {
+            EditOperation::Gain { gain_db } => Some(gain_db),
+            _ => None,
+        });
+        let gain_db = gains_db.reduce(|first, second| first + second);
+        // A withheld frame must leave no samples in the filter.
+        let mut filter = std::mem::take(&mut self.gain_filter);
+        let scaled =
+            gain_db.and_then(|gain_db| filter.apply_gain(payload, gain_db.min(MAX_GAIN_DB)));
+        self.gate.admit_audio_frame(metadata, scaled.is_some())?;
+        if scaled.is_some() {
+            self.gain_filter = filter;
+        }
+        let payload = scaled.as_ref().unwrap_or(payload);
         let codec = detect_audio_codec(payload).filter(|_| payload.len() <= MAX_AUDIO_FRAME_BYTES);
         let codec = codec.ok_or(WithholdReason::UnsupportedPayload)?;
         self.write_frame(timestamp_us, codec, true, payload.clone());
@@ -132,11 +154,23 @@ impl OutputStream {
         }) {
             self.filler = Some(Filler::from_size(format.size));
         }
+        let recovery_format = format.filter(|_| access_unit.is_recovery_point());
         // The publisher's keyframe flag may also mark a picture that does not end prediction.
         let format = format.filter(|_| access_unit.is_keyframe());
         // A publisher takes any other payload as opaque, and does not edit it.
         let is_valid = access_unit.has_picture() && is_annex_b(payload);
-        self.gate.admit_video_frame(metadata, format.is_some() && is_valid, is_valid)?;
+        let result = self.gate.admit_video_frame(metadata, format.is_some() && is_valid, is_valid);
+        let format = if recovery_format.is_some() && self.gate.handle_recovery_point(metadata) {
+            self.recovered_at_us = Some(timestamp_us);
+            recovery_format
+        } else {
+            result?;
+            self.recovered_at_us.take_if(|time_us| timestamp_us > *time_us || format.is_some());
+            if self.recovered_at_us.is_some() {
+                return Err(WithholdReason::BeforeFirstKeyframe);
+            }
+            format
+        };
         if let Some(format) = format {
             self.decode_times.handle_keyframe(format.reorder_depth);
         }

@@ -21,8 +21,9 @@ fn demux_output(output: &mut MpegTsOutput, now_us: u64) -> Vec<SourceEvent> {
     [demuxer.handle_input(&packets).unwrap(), demuxer.finish_input()].concat()
 }
 
-/// Sends frames written as a type (`I`, `P`, `B`, `A` for audio or `X` for an empty payload), a
-/// presentation index, then `*` if `operation` applies or `?` after a gap. Returns the output.
+/// Sends frames written as a type (`I`, `P`, `B`, `R` for a recovery point, `A` for audio or `X` for
+/// an empty payload), a presentation index, then `*` if `operation` applies or `?` after a gap.
+/// Returns the output.
 fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<SourceFrame> {
     let mut output = MpegTsOutput::new(&[kind]).unwrap();
     for frame in frames.split(' ') {
@@ -35,6 +36,7 @@ fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<S
         let payload = match &frame[..1] {
             "I" => build_payload(Codec::H264, 10),
             "A" => build_payload(Codec::Aac, 10),
+            "R" => join_units(&[SPS, PPS, RECOVERY_POINT, PREDICTED_SLICE]),
             "X" => Bytes::new(),
             _ => join_units(&[PREDICTED_SLICE]),
         };
@@ -83,6 +85,7 @@ fn pictures_that_the_publisher_masked_or_cropped_pass() {
 
 #[test]
 fn edited_audio_and_the_frame_after_it_are_withheld() {
+    // The gain cannot be applied, because the body of these frames is not AAC.
     let gain = EditOperation::Gain { gain_db: -20.0 };
     for (operation, frames) in
         [(gain, "A0 A1* A2* A3 A4"), (EditOperation::Mute, "A0 X1* X2* A3 A4")]
@@ -218,4 +221,28 @@ fn only_the_first_clock_reference_after_a_step_is_flagged_as_discontinuous() {
         Some((field.pcr().ok()?.base() / 90, field.discontinuity_indicator()))
     };
     assert_eq!(Vec::from_iter(bytes.chunks(Packet::SIZE).filter_map(read_clock)), expected);
+}
+
+#[test]
+fn video_starts_and_resumes_at_a_recovery_point_except_after_an_edit() {
+    for (frames, expected) in [
+        ("P0 R1 P2 P4? R5 P6", vec![1, 2, 5, 6]),
+        ("P0 R3 B1 B2 P5 B4 R7 B6", vec![3, 5, 4, 7, 6]),
+        ("I0 P1* R2 P3? R4 I5", vec![0, 5]),
+        ("I0 P1* X2 R3 I4", vec![0, 4]),
+    ] {
+        let output = send_frames(TrackKind::Video, EditOperation::Blank, frames);
+        assert_eq!(list_indices(&output), expected, "frames={frames:?}");
+    }
+}
+
+#[test]
+fn each_audio_codec_of_a_track_has_its_own_pid() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
+    let pids = [Codec::Aac, Codec::Opus, Codec::Aac].map(|codec| {
+        let now = SessionTimestamp(0);
+        output.handle_frame(now, 0, &build_frame_metadata(0), &build_payload(codec, 10)).unwrap();
+        Packet::new(output.take_output(now).last_chunk::<{ Packet::SIZE }>().unwrap()).pid()
+    });
+    assert!(pids[0] != pids[1] && pids[0] == pids[2], "pids={pids:?}");
 }

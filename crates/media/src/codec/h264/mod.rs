@@ -4,6 +4,7 @@ mod black;
 mod parameter_sets;
 
 use h264_reader::annexb::AnnexBReader;
+use h264_reader::nal::sei::{HeaderType, SeiReader};
 use h264_reader::nal::sps::{ChromaFormat, PicOrderCntType, SeqParameterSet};
 use h264_reader::nal::{Nal, NalHeader, RefNal, UnitType};
 use h264_reader::push::NalFragmentHandler;
@@ -145,6 +146,19 @@ impl AccessUnit {
     /// Returns whether this is an IDR picture, after which no picture refers to an earlier one.
     pub fn is_keyframe(&self) -> bool {
         self.has_unit(UnitType::SliceLayerWithoutPartitioningIdr)
+    }
+
+    /// Returns whether a decoder can start here, as with intra refresh or an open GOP. Later
+    /// pictures may still be predicted from earlier ones.
+    pub fn is_recovery_point(&self) -> bool {
+        let mut scratch = Vec::new();
+        self.has_picture()
+            && self.iter_units(UnitType::SEI).any(|unit| {
+                let mut reader =
+                    SeiReader::from_rbsp_bytes(parse_unit(unit).rbsp_bytes(), &mut scratch);
+                std::iter::from_fn(|| Some(reader.next().ok()??.payload_type))
+                    .any(|payload_type| payload_type == HeaderType::RecoveryPoint)
+            })
     }
 
     pub fn has_picture(&self) -> bool {

@@ -87,8 +87,8 @@ impl ParameterSetCache {
         });
     }
 
-    /// Stores the parameter sets of `access_unit`. A keyframe then starts with its SPS and with
-    /// every PPS that its group of pictures may use.
+    /// Stores the parameter sets of `access_unit`. A keyframe or recovery point then starts with its
+    /// SPS and with every PPS that its group of pictures may use.
     pub fn complete_access_unit(&mut self, access_unit: &mut AccessUnit) {
         self.store_sets(access_unit);
         let Some(slice) = access_unit.find_first_slice() else {
@@ -96,7 +96,10 @@ impl ParameterSetCache {
             return;
         };
         let picture_set = read_leading_value(slice, 2).and_then(|id| self.picture_sets.get(&id));
-        if !(std::mem::take(&mut self.has_unsent_sets) || access_unit.is_keyframe()) {
+        if !(std::mem::take(&mut self.has_unsent_sets)
+            || access_unit.is_keyframe()
+            || access_unit.is_recovery_point())
+        {
             return;
         }
         let sequence_set_id = picture_set.map(|(id, _)| *id);

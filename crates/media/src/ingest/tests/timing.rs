@@ -344,3 +344,85 @@ fn encoder_at_half_speed_is_reported_as_late_and_not_as_buffering() {
     assert!(!warnings.is_empty());
     assert!(warnings.iter().all(|warning| matches!(warning, IngestWarning::LateFrame { .. })));
 }
+
+#[test]
+fn backlog_that_grows_or_catches_up_keeps_its_capture_time() {
+    // From 5 s to 8 s the input has the first speed, and then the second, in percent of real time.
+    for (slow_percent, fast_percent) in [(0, 120), (0, 200), (0, 400), (50, 150), (80, 120)] {
+        let mut pipeline = IngestPipeline::default();
+        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+        let slow_end_us = 5 * SECOND_US + 3 * SECOND_US * slow_percent / 100;
+        for time_us in (0..30 * SECOND_US).step_by(20_000) {
+            let arrival_us = if time_us <= 5 * SECOND_US {
+                time_us
+            } else if time_us <= slow_end_us {
+                5 * SECOND_US + (time_us - 5 * SECOND_US) * 100 / slow_percent
+            } else {
+                time_us.max(8 * SECOND_US + (time_us - slow_end_us) * 100 / fast_percent)
+            };
+            let timestamp_us = map_audio_frame(&mut pipeline, 0, time_us, arrival_us);
+            assert_eq!(timestamp_us, time_us, "speeds={slow_percent},{fast_percent}");
+        }
+    }
+}
+
+fn map_audio_frame(pipeline: &mut IngestPipeline, index: usize, time_us: i64, now_us: i64) -> i64 {
+    let now = SessionTimestamp((SESSION_START_US + now_us).cast_unsigned());
+    let frame = build_frame(index, time_us, build_payload(Codec::Opus, 1));
+    pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp.0.cast_signed() - SESSION_START_US
+}
+
+#[test]
+fn encoder_whose_clock_is_always_slow_returns_to_air() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    for time_us in (0..60 * SECOND_US).step_by(20_000) {
+        let now_us = time_us * 6 / 5;
+        let age_us = now_us - map_audio_frame(&mut pipeline, 0, time_us, now_us);
+        assert!(now_us < 13 * SECOND_US || age_us < 350_000, "age_us={age_us} now_us={now_us}");
+    }
+}
+
+#[test]
+fn a_paced_keyframe_of_an_independent_stream_moves_no_timestamp() {
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    let mut schedule = Vec::new();
+    for time_us in (0..20 * SECOND_US).step_by(20_000) {
+        let is_queued = (6_000_000..6_700_000).contains(&time_us);
+        schedule.push((time_us, 0, time_us));
+        schedule.push((if is_queued { 6_700_000 } else { time_us }, 1, time_us));
+    }
+    schedule.sort_unstable();
+    for (now_us, index, time_us) in schedule {
+        assert_eq!(map_audio_frame(&mut pipeline, index, time_us, now_us), time_us);
+    }
+}
+
+#[test]
+fn separate_forward_jumps_are_not_faster_than_real_time() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    let mut age_us = 0;
+    for now_us in (0..60 * SECOND_US).step_by(20_000) {
+        let time_us = now_us + now_us / (5 * SECOND_US) * 1_900_000;
+        age_us = now_us - map_audio_frame(&mut pipeline, 0, time_us, now_us);
+    }
+    assert_eq!(age_us, 0);
+}
+
+#[test]
+fn one_reordered_frame_does_not_separate_its_stream_from_the_others() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    for time_us in (0..10 * SECOND_US).step_by(20_000) {
+        let [first_us, second_us] = [0, 1].map(|index| {
+            map_audio_frame(&mut pipeline, index, time_us, time_us + 9_000 * index as i64)
+        });
+        assert!(time_us < 4 * SECOND_US || first_us == second_us, "time_us={time_us}");
+        if time_us == 3 * SECOND_US {
+            map_audio_frame(&mut pipeline, 1, time_us - 160_000, time_us + 9_000);
+        }
+    }
+    assert_eq!(pipeline.take_warning(), None);
+}

@@ -73,3 +73,13 @@ fn unsuitable_encoder_settings_are_reported() {
     assert!(send_units(&mut pipeline, 5, &[SPS_YUV444, PPS, IDR_SLICE]).is_some());
     assert_eq!(pipeline.take_warning(), Some(IngestWarning::PixelFormat));
 }
+
+#[test]
+fn a_recovery_point_gets_parameter_sets_and_ends_a_loss_but_is_no_keyframe() {
+    let mut pipeline = create_pipeline();
+    send_units(&mut pipeline, 0, &[SPS, PPS, IDR_SLICE]).unwrap();
+    pipeline.handle_data_loss(0, LossCause::MissingPackets);
+    let frame = send_units(&mut pipeline, 0, &[RECOVERY_POINT, PREDICTED_SLICE]).unwrap();
+    assert_eq!(frame.payload, join_units(&[DELIMITER, SPS, PPS, RECOVERY_POINT, PREDICTED_SLICE]));
+    assert!(!frame.keyframe);
+}

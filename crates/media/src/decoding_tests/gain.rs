@@ -1,0 +1,64 @@
+//! `gain` edits, as a player decodes them.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const AUDIO_OPTIONS: [&str; 7] = [
+    "-ar 44100",
+    "-af aeval=val(0)+random(0)/20|random(1)/9:c=stereo,aformat=channel_layouts=stereo",
+    "-af aformat=channel_layouts=5.1",
+    "-c:a libopus -ac 2",
+    "-c:a libopus -application voip -b:a 10k",
+    "-c:a libopus -application voip -b:a 32k -ac 2",
+    "-c:a libopus -frame_duration 60",
+];
+
+/// Returns the level of each 250 ms from 0.5 s to 3.5 s.
+fn measure_levels_db(stream: &[u8]) -> Vec<f64> {
+    let command = "ffmpeg -v error -f mpegts -i - -ss 0.5 -to 3.5 -ac 1 -ar 48000 -f f32le -";
+    let (bytes, log) = run_tool(command, stream);
+    assert_eq!(log, "");
+    let square_sample = |sample: &[u8; 4]| f64::from(f32::from_le_bytes(*sample)).powi(2);
+    let windows = bytes.as_chunks().0.as_chunks::<12_000>().0.iter();
+    windows.map(|window| 10.0 * window.iter().map(square_sample).sum::<f64>().log10()).collect()
+}
+
+#[test]
+fn a_gain_changes_the_level_of_the_output() {
+    require_program!("ffmpeg");
+    for (options, gain_db) in AUDIO_OPTIONS.into_iter().zip([6.0, -20.0].into_iter().cycle()) {
+        let clip = encode_clip(&format!("{options} -pes_payload_size 0"));
+        let frames = Ingest::receive_in_real_time(&clip).published;
+        let [source_db, output_db] = [None, Some(EditOperation::Gain { gain_db })].map(|edit| {
+            measure_levels_db(&write_output(&frames, |it| edit.filter(|_| it.stream_index == 1)))
+        });
+        assert!(output_db.len() > 10);
+        for change_db in output_db.iter().zip(source_db).map(|(output, source)| output - source) {
+            assert!((change_db - gain_db).abs() < 0.8, "change_db={change_db} for {options:?}");
+        }
+    }
+}
+
+#[test]
+fn damaged_audio_under_a_gain_never_panics() {
+    require_program!("ffmpeg");
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for options in AUDIO_OPTIONS {
+        let clip = encode_clip(&format!("{options} -pes_payload_size 0"));
+        for _ in 0..5 {
+            let mut frames = Ingest::receive_in_real_time(&clip).published;
+            frames.retain(|published| published.stream_index == 1);
+            for Published { frame, .. } in &mut frames {
+                let mut payload = frame.payload.to_vec();
+                for limit in [payload.len(), payload.len().min(12)] {
+                    payload[random.random_range(0..limit)] = random.random();
+                }
+                frame.payload = payload.into();
+            }
+            let gain_db = random.random_range(-120.0..40.0);
+            assert!(!write_output(&frames, |_| Some(EditOperation::Gain { gain_db })).is_empty());
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# A backlog that was still catching up got new timestamps
+
+**Found by:** A review of the documents (by a model). Pictures that were captured under a `blank` could thereby air after its
+`clear`.
+
+**Cause:** The mapping followed any lateness that lasted 1 s. The falling transit of a backlog also counted as regular bursts,
+which added delay.
+
+**Fix:** The mapping moves later only once transit has been steady, within 7% of the elapsed time, for three windows. A burst
+counts only if it ends in real time.
+
+**Cost:** frames are dropped until the backlog is gone. A paused clock is followed after 1.5 s instead of 1 s. **Remains:**
+lateness that is steady, or rises for 10 s, cannot be told from a paused or slow clock, and still moves the mapping. The delay of
+up to 2 s for a buffering encoder also still makes timestamps later than capture.
+
+**Test:** `backlog_that_grows_or_catches_up_keeps_its_capture_time`.
