@@ -68,6 +68,12 @@ struct Registration {
     /// taking its stream back when it reconnects. Only its protocol identifies it then.
     replaced_protocol: Option<String>,
     last_frame_at: MonotonicTime,
+    is_authenticated: bool,
+}
+
+/// Returns whether a source with `protocol` has the host's token or its standard input.
+fn is_authenticated(protocol: &str) -> bool {
+    !matches!(protocol, "udp" | "tcp")
 }
 
 /// Holds the current [`Publisher`] of each stream.
@@ -83,11 +89,16 @@ impl PublisherRegistry {
         &mut self,
         now: MonotonicTime,
         stream: Arc<StreamName>,
+        is_authenticated: bool,
     ) -> watch::Receiver<()> {
         let (keyframe_requests, receiver) = watch::channel(());
         self.registrations.retain(|_, registration| !registration.keyframe_requests.is_closed());
-        let registration =
-            Registration { keyframe_requests, replaced_protocol: None, last_frame_at: now };
+        let registration = Registration {
+            keyframe_requests,
+            replaced_protocol: None,
+            last_frame_at: now,
+            is_authenticated,
+        };
         self.registrations.insert(stream, registration);
         receiver
     }
@@ -126,11 +137,13 @@ impl PublisherRegistry {
         self.find_active_registration(now, target).is_none()
     }
 
-    /// Returns whether the publisher of `target` replaced one of `protocol` that was still
-    /// sending, and has not stopped.
+    /// Returns whether the publisher of `target` has not stopped, and either replaced one of
+    /// `protocol` that was still sending, or is authenticated while `protocol` is not.
     pub fn is_reserved(&self, now: MonotonicTime, target: TrackTarget, protocol: &str) -> bool {
-        self.find_active_registration(now, target)
-            .is_some_and(|registration| registration.replaced_protocol.as_deref() == Some(protocol))
+        self.find_active_registration(now, target).is_some_and(|registration| {
+            registration.replaced_protocol.as_deref() == Some(protocol)
+                || registration.is_authenticated && !is_authenticated(protocol)
+        })
     }
 
     pub fn request_keyframe(&self, track: String, rendition: Option<String>) {
@@ -162,13 +175,24 @@ impl Publisher {
         track: String,
         rendition: Option<String>,
     ) -> Result<Self, HostError> {
+        Self::open_with_protocol(host, track, rendition, String::new()).await
+    }
+
+    pub(crate) async fn open_with_protocol(
+        host: &HostHandle,
+        track: String,
+        rendition: Option<String>,
+        protocol: String,
+    ) -> Result<Self, HostError> {
+        let is_authenticated = is_authenticated(&protocol);
         let requested = StreamName { track, rendition };
         let stream = Arc::new(requested.fold_names());
         let spelling =
             StreamSpelling { stored: requested.clone(), requested, manifest_version: None };
         let key = stream.clone();
-        let keyframe_requests =
-            host.call(|state, now| state.publishers.register_publisher(now, key)).await?;
+        let keyframe_requests = host
+            .call(move |state, now| state.publishers.register_publisher(now, key, is_authenticated))
+            .await?;
         Ok(Self {
             host: host.clone(),
             stream,
@@ -179,7 +203,7 @@ impl Publisher {
                 ..Default::default()
             }),
             backlog: None,
-            protocol: String::new(),
+            protocol,
         })
     }
 
@@ -187,10 +211,6 @@ impl Publisher {
     pub(crate) async fn register_socket(&mut self) -> Result<SocketBacklog, HostError> {
         let backlog = self.host.call(|state, _| state.stalls.register_socket()).await?;
         Ok(self.backlog.insert(backlog).clone())
-    }
-
-    pub(crate) fn with_protocol(self, protocol: String) -> Self {
-        Self { protocol, ..self }
     }
 
     /// Makes the next frame carry `gap`.

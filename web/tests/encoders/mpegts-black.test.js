@@ -71,7 +71,8 @@ test("a recording that starts under blank and mute has both tracks in their form
 
 /** Returns the seconds from the last white picture to the first black one after it. */
 function measureHoldS(bytes) {
-  const pictures = probeRecording(bytes).packets.filter((packet) => packet.stream_index === 0);
+  const { streams, packets } = probeRecording(bytes);
+  const pictures = packets.filter((packet) => streams[packet.stream_index].codec_name === "h264");
   const index = decodeLuma(bytes).lastIndexOf(255);
   return (pictures[index + 1].pts - pictures[index].pts) / TICKS_PER_SECOND;
 }

@@ -83,3 +83,22 @@ test("input that has waited for a paused host is not published as current", asyn
   const { camera } = session.frames;
   assert(camera[19].timestamp_us - camera[0].timestamp_us > 19 * 20_000);
 });
+
+test("an encoder without a token gets a track only after the one with a token has stopped", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const [udpUrl, tcpUrl] = await session.enableIngestListeners();
+  const encoder = await startEncoder(session, buildApiUrl(session.publisher, "/v1/ingest"));
+  await session.waitForFrames(FIRST_TRACKS, 10);
+  for (const url of [tcpUrl, udpUrl]) {
+    await startEncoder(session, url);
+    await waitUntil(`url=${url} is refused`, async () =>
+      (await session.listConnections()).some(
+        ({ transport, error }) => transport.startsWith(url.slice(0, 3)) && error,
+      ),
+    );
+    const connections = await session.listConnections();
+    assert(connections.some(({ transport, open }) => transport === "http" && open));
+  }
+  await encoder.stop("SIGKILL");
+  await session.waitForFrames(FIRST_TRACKS, 50);
+});

@@ -62,7 +62,7 @@ function selectWithheldFrames(frames, endsPrediction) {
   });
 }
 
-test("the output withholds frames under blank or gain and their dependents, and says so", async (context) => {
+test("the output withholds frames under blank or mute and their dependents, and says so", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
   // A silent frame of the source would be the same as the output's own silence.
@@ -70,13 +70,13 @@ test("the output withholds frames under blank or gain and their dependents, and 
   await session.startFfmpeg(`${options} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
   await session.waitForFrames(FIRST_TRACKS, 35);
   const blankId = await session.submitEdit("camera", { type: "blank" });
-  const gainId = await session.submitEdit("voice", { type: "gain", gain_db: -20 });
+  const muteId = await session.submitEdit("voice", { type: "mute" });
   await session.waitForFrames(FIRST_TRACKS, 25);
   const [{ streams }] = await session.listConnections(session.subscriber);
   assert.match(streams[0].warning, new RegExp(`withheld while edit_id=${blankId} applies`));
-  assert.match(streams[1].warning, new RegExp(`withheld while edit_id=${gainId} applies`));
+  assert.match(streams[1].warning, new RegExp(`withheld while edit_id=${muteId} applies`));
   await session.submitEdit("camera", { type: "clear", edit_id: blankId });
-  await session.submitEdit("voice", { type: "clear", edit_id: gainId });
+  await session.submitEdit("voice", { type: "clear", edit_id: muteId });
   await session.waitForFrames(FIRST_TRACKS, 60);
 
   const { packets } = probeRecording(recording.stop());

@@ -33,13 +33,14 @@ test("Chromium keeps to the declared bitrate, sends a keyframe for a new reader,
   assert.equal(status, 201, body);
   await session.waitForFrames(["camera", "voice"], 45);
 
-  await retryAssertion(async () => {
+  const assertBitrateLimit = async (expectedBps) => {
     const reports = await page.evaluate(async () => [
       ...(await globalThis.connection.getStats()).values(),
     ]);
     const { availableOutgoingBitrate } = reports.find((report) => report.availableOutgoingBitrate);
-    assert.equal(availableOutgoingBitrate, BITRATES_BPS.video);
-  });
+    assert.equal(availableOutgoingBitrate, expectedBps);
+  };
+  await retryAssertion(() => assertBitrateLimit(BITRATES_BPS.video));
 
   // Chromium sends a further keyframe only on request, and the output starts at one.
   const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
@@ -57,6 +58,11 @@ test("Chromium keeps to the declared bitrate, sends a keyframe for a new reader,
     "",
   );
   Object.values(session.frames).forEach(assertIncreasingTimestamps);
+
+  await session.cluster.submitChange([
+    { op: "update_track", track: "host-00/camera", bitrate_bps: 400_000, renditions: [] },
+  ]);
+  await retryAssertion(() => assertBitrateLimit(400_000));
 
   assert.equal(
     (await fetch(buildApiUrl(session.publisher, location), { method: "DELETE" })).status,

@@ -167,7 +167,7 @@ impl PublishedTrack {
         if !kind.is_h264() {
             return;
         }
-        self.streams[input].gate.close();
+        self.streams[input].gate.refuse_frame(kind);
         if submitted.payload.len() > MAX_FRAME_BYTES {
             self.streams[input].stage.invalidate_references();
         } else if let Some(job) = self.start_job(context, input, submitted, kind, timestamp) {
@@ -287,7 +287,8 @@ impl PublishedTrack {
         }
         lacks_stage |= self.list_outputs(now, input).len() > 1
             && self.streams[input].stage.is_restart_due(now);
-        let awaits_idr = job.is_none() && lacks_stage || !is_unedited && frame.edits.is_empty();
+        let awaits_idr = job.is_none() && lacks_stage
+            || !is_unedited && frame.edits.is_empty() && self.streams[input].gate.may_open_at_idr();
         if awaits_idr {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
         }

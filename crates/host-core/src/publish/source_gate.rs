@@ -9,6 +9,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::edit_ledger::EditLedger;
 use super::video_signature::{has_long_start_code, has_video_signature};
 
+const MAX_REFUSED_IDR_COUNT: u32 = 2;
 const START_CODE: [u8; 3] = [0, 0, 1];
 /// The forbidden bit and the type of a NAL unit header.
 const UNIT_TYPE_MASK: u8 = 0x9f;
@@ -79,6 +80,8 @@ pub(super) struct SourceGate {
     previous_codec: Option<VideoCodec>,
     /// Whether the connection has flagged a keyframe. Until then, each signature counts as one.
     flags_keyframes: bool,
+    /// The consecutive IDR pictures that were refused.
+    refused_idr_count: u32,
 }
 
 impl SourceGate {
@@ -142,12 +145,25 @@ impl SourceGate {
     ) -> bool {
         if !matches!(kind, PayloadKind::Dependent | PayloadKind::Undecodable { keyframe: false }) {
             (self.unedited_since, self.newest_timestamp) = (Some(timestamp), None);
+            self.refused_idr_count = 0;
         }
         let newest = self.newest_timestamp.map_or(timestamp, |newest| newest.max(timestamp));
         self.newest_timestamp = Some(newest);
         // An edit that has ended may have covered a frame that was lost, or a B-frame to come.
         self.unedited_since.take_if(|first| is_edited || ledger.has_clear_between(*first, newest));
         self.unedited_since.is_some()
+    }
+
+    pub fn refuse_frame(&mut self, kind: PayloadKind) {
+        self.refused_idr_count =
+            self.refused_idr_count.saturating_add((kind == PayloadKind::Idr).into());
+        self.close();
+    }
+
+    /// Returns whether another IDR picture is likely to pass. A browser paces a large one beyond
+    /// the delivery deadline, so that each request only freezes the track.
+    pub fn may_open_at_idr(&self) -> bool {
+        self.refused_idr_count < MAX_REFUSED_IDR_COUNT
     }
 
     /// Lets no frame pass until the next IDR picture.

@@ -486,3 +486,27 @@ fn default_timestamps_follow_those_of_an_encoder_that_was_ahead() {
     assert!(timestamps.is_sorted_by(|earlier, later| earlier < later), "{timestamps:?}");
     assert_eq!(timestamps.last(), Some(&network.get_timestamp()));
 }
+
+#[test]
+fn an_encoder_whose_keyframes_always_arrive_late_is_not_asked_for_more() {
+    let mut show = Show::start(false);
+    show.publish_until(GROUP_LENGTH);
+    let has_requests = [(); 3].map(|()| {
+        let metadata =
+            PublishMetadata { keyframe: true, timestamp_us: Some(show.network.get_timestamp()) };
+        show.network.advance_time(1_000);
+        let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+        core.publish_frame(now, "camera", None, metadata, &[0, 0, 1, 0x65]).unwrap_err();
+        show.run_stages();
+        show.network.hosts[0].events.clear();
+        for _ in 0..25 {
+            show.network.publish_frame(None, false, &[0, 0, 1, 0x41]).unwrap();
+            show.network.advance_time(INTERVAL_MS);
+            show.run_stages();
+        }
+        assert_eq!(show.last_job.as_ref().unwrap().outputs.len(), 2);
+        let events = &show.network.hosts[0].events;
+        events.iter().any(|event| matches!(event, HostEvent::KeyframeRequested { .. }))
+    });
+    assert_eq!(has_requests, [true, false, false]);
+}

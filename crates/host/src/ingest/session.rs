@@ -54,7 +54,10 @@ impl IngestSession {
     ) -> Result<Self, Problem> {
         let protocol = transport.split(' ').next().unwrap_or_default().to_owned();
         let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
-        let pipeline = IngestPipeline::default();
+        let pipeline = match protocol.as_str() {
+            "whip" => IngestPipeline::with_independent_streams(),
+            _ => IngestPipeline::default(),
+        };
         Ok(Self {
             host: host.clone(),
             protocol,
@@ -136,11 +139,11 @@ impl IngestSession {
         !self.publishers.is_empty() && self.publishers.iter().all(Option::is_none)
     }
 
-    /// Returns the target of each stream, and the total declared bitrate of the video targets.
+    /// Returns the target of each stream.
     pub async fn assign_tracks(
         &mut self,
         streams: &[StreamDescription],
-    ) -> Result<(Vec<Option<TrackTarget>>, u64), Problem> {
+    ) -> Result<Vec<Option<TrackTarget>>, Problem> {
         let (host_id, manifest) = self.host.get_membership().await?;
         let tracks: Vec<_> =
             manifest.tracks.values().filter(|track| track.publisher == host_id).collect();
@@ -151,14 +154,18 @@ impl IngestSession {
             .assign_tracks(streams, &tracks, &mut order)
             .map_err(convert_ingest_error)?;
         store.store_order(order).await;
-        let video_bitrate_bps = tracks
-            .iter()
-            .filter(|track| track.kind == TrackKind::Video)
+        Ok(targets)
+    }
+
+    /// Returns the total bitrate that the manifest now declares for the video streams, if any.
+    pub async fn find_video_bitrate_bps(&self) -> Option<u64> {
+        let (host_id, manifest) = self.host.get_membership().await.ok()?;
+        (manifest.tracks.values())
+            .filter(|track| track.publisher == host_id && track.kind == TrackKind::Video)
             .flat_map(|track| {
-                targets.iter().flatten().filter_map(|target| target.find_bitrate_bps(track))
+                self.targets.iter().flatten().filter_map(|target| target.find_bitrate_bps(track))
             })
-            .sum();
-        Ok((targets, video_bitrate_bps))
+            .reduce(u64::saturating_add)
     }
 
     /// Fails if another encoder has reserved one of `targets`.
@@ -173,7 +180,8 @@ impl IngestSession {
             if own_streams.iter().all(|stream| stream.track != name) && is_reserved.await? {
                 let detail = format!(
                     "two encoders send track={target}; stop one of them. The encoder that took \
-                     the track over keeps it while it sends"
+                     the track over keeps it while it sends, as does one with a token against \
+                     one without"
                 );
                 return Err(Problem::new(409, "track_in_use", detail));
             }
@@ -191,7 +199,7 @@ impl IngestSession {
 
     /// A stream that keeps its codec and its target keeps its publisher and its status.
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
-        let (targets, _) = self.assign_tracks(streams).await?;
+        let targets = self.assign_tracks(streams).await?;
         self.check_reservations(&targets).await?;
         self.targets.clone_from(&targets);
         let mut statuses = Vec::new();
@@ -207,8 +215,11 @@ impl IngestSession {
             match (unchanged, target) {
                 (Some(unchanged), _) => (status, publisher) = unchanged,
                 (None, Some(TrackTarget { track, rendition })) => {
-                    let opened = Publisher::open(&self.host, track, rendition).await?;
-                    publisher = Some(opened.with_protocol(self.protocol.clone()));
+                    let protocol = self.protocol.clone();
+                    publisher = Some(
+                        Publisher::open_with_protocol(&self.host, track, rendition, protocol)
+                            .await?,
+                    );
                 }
                 (None, None) => {
                     status.record_warning("the stream maps to no track and is not published")
@@ -264,8 +275,9 @@ impl IngestSession {
             self.pipeline.handle_keyframe_request(now, stream_index);
             return Ok(());
         }
-        let publisher = Publisher::open(&self.host, track, rendition).await?;
-        self.publishers[stream_index] = Some(publisher.with_protocol(self.protocol.clone()));
+        let publisher =
+            Publisher::open_with_protocol(&self.host, track, rendition, self.protocol.clone());
+        self.publishers[stream_index] = Some(publisher.await?);
         self.record.set_open(&self.host.media, true);
         Ok(())
     }

@@ -38,12 +38,11 @@ pub async fn start_whip_connection(
     let negotiate = async {
         let sockets = CandidateSockets::bind(local_ip).map_err(convert_socket_error)?;
         let addresses = sockets.list_addresses();
-        let (mut receiver, answer) =
+        let (receiver, answer) =
             WhipReceiver::accept_offer(Instant::now(), offer, &addresses, rand::random())
                 .map_err(convert_whip_error)?;
-        let (targets, video_bitrate_bps) = session.assign_tracks(&receiver.list_streams()).await?;
+        let targets = session.assign_tracks(&receiver.list_streams()).await?;
         session.wait_for_tracks(&targets).await?;
-        receiver.set_bitrate_limit(video_bitrate_bps);
         Ok((sockets, receiver, answer))
     };
     let (sockets, receiver, answer) =
@@ -119,6 +118,11 @@ impl WhipConnection {
                 WhipOutput::Event(SourceEvent::Frame(frame)) => {
                     let stream_index = frame.stream_index;
                     self.session.handle_event(SourceEvent::Frame(frame)).await?;
+                    if self.receiver.poll_bitrate_request(stream_index)
+                        && let Some(limit_bps) = self.session.find_video_bitrate_bps().await
+                    {
+                        self.receiver.announce_bitrate_limit(stream_index, limit_bps);
+                    }
                     if self.session.needs_keyframe(stream_index) {
                         self.receiver.request_keyframe(Instant::now(), stream_index);
                     }

@@ -2,6 +2,7 @@
 
 mod dtls;
 mod offer;
+mod picture_assembler;
 mod repair_window;
 mod synchronizer;
 
@@ -10,26 +11,30 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use str0m::change::SdpOffer;
+use str0m::format::CodecConfig;
 use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid};
 use str0m::net::{Protocol, Receive, Transmit};
+use str0m::rtp::{Extension, ExtensionMap};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::to_microseconds;
 
 use self::dtls::{create_crypto_provider, is_close_notification};
-use self::offer::{OfferedStream, add_offered_h264_formats, list_offered_streams, parse_offer};
+use self::offer::{
+    OfferedStream, list_offered_streams, parse_offer, restore_payload_types, select_formats,
+};
+use self::picture_assembler::PictureAssembler;
 use self::repair_window::{RepairWindow, parse_rtp_header};
 use self::synchronizer::{RtpFrameTime, SenderReport, Synchronizer};
 use crate::codec::Codec;
-use crate::codec::h264::UnitPosition;
-use crate::ingest::{LossCause, SourceEvent, SourceFrame, StreamDescription};
+use crate::ingest::{IngestWarning, LossCause, SourceEvent, SourceFrame, StreamDescription};
 
 /// A lost audio packet delays its successors by this much of their delivery deadline. str0m
 /// sends its NACK within 33 ms.
 const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(70);
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// From the encoder's first frame until a stream without frames is reported.
+const FIRST_FRAME_TIMEOUT: Duration = Duration::from_secs(5);
 const REMB_INTERVAL: Duration = Duration::from_secs(1);
 /// An encoder that sends nothing for this long, not even a consent check, has disconnected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -73,10 +78,12 @@ struct WhipStream {
     mid: Mid,
     description: StreamDescription,
     has_frames: bool,
-    offers_nack: bool,
+    answers_nacks: bool,
     /// With the SSRC. Present once the stream is known to retransmit without RTX.
     repair_window: Option<(u32, RepairWindow<WhipDatagram>)>,
     next_keyframe_request_at: Instant,
+    /// Audio uses only its queue.
+    assembler: PictureAssembler,
 }
 
 /// After each other call, drain `poll_output` up to its `Timeout`.
@@ -85,8 +92,8 @@ pub struct WhipReceiver {
     streams: Vec<WhipStream>,
     synchronizer: Synchronizer,
     events: VecDeque<SourceEvent>,
-    bitrate_limit_bps: Option<u64>,
     next_remb_at: Instant,
+    first_frames_due_at: Option<Instant>,
     now: Instant,
     created_at: Instant,
     expires_at: Instant,
@@ -97,19 +104,22 @@ impl WhipReceiver {
     /// preferred one first. `ice_secrets` must be unpredictable.
     pub fn accept_offer(
         now: Instant,
-        offer: &str,
+        offer_text: &str,
         local_addresses: &[SocketAddr],
         ice_secrets: (u64, u128),
     ) -> Result<(Self, String), WhipError> {
-        let offer = parse_offer(offer).map_err(WhipError::InvalidOffer)?;
+        let read_offer = || parse_offer(offer_text).map_err(WhipError::InvalidOffer);
+        let offer = read_offer()?;
         let offered_streams = list_offered_streams(&offer);
-        let mut rtc = build_rtc(now, &offer, ice_secrets);
+        let codecs = select_formats(&offer).map_err(WhipError::InvalidOffer)?;
+        let mut rtc = build_rtc(now, codecs, ice_secrets);
         for address in local_addresses {
             rtc.add_local_candidate(Candidate::host(*address, "udp").map_err(RtcError::from)?);
         }
-        let answer = rtc.sdp_api().accept_offer(offer);
+        let answer = rtc.sdp_api().accept_offer(read_offer()?);
         let answer = answer.map_err(|error| WhipError::InvalidOffer(error.to_string()))?;
-        let build_stream = |OfferedStream { mid, codec_names, offers_nack }| {
+        let answer = restore_payload_types(&answer.to_sdp_string(), &offer, rtc.codec_config());
+        let build_stream = |OfferedStream { mid, codec_names, answers_nacks }| {
             let media = rtc.media(mid)?;
             let codec = if media.kind() == MediaKind::Video { Codec::H264 } else { Codec::Opus };
             let description = StreamDescription {
@@ -120,9 +130,10 @@ impl WhipReceiver {
                 mid,
                 description,
                 has_frames: false,
-                offers_nack,
+                answers_nacks,
                 repair_window: None,
                 next_keyframe_request_at: now,
+                assembler: PictureAssembler::default(),
             })
         };
         let receiver = Self {
@@ -130,13 +141,13 @@ impl WhipReceiver {
             rtc,
             synchronizer: Synchronizer::default(),
             events: VecDeque::new(),
-            bitrate_limit_bps: None,
             next_remb_at: now,
+            first_frames_due_at: None,
             now,
             created_at: now,
             expires_at: now + IDLE_TIMEOUT,
         };
-        Ok((receiver, answer.to_sdp_string()))
+        Ok((receiver, answer))
     }
 
     /// Returns the streams that the encoder offers to send, in the order of its media lines.
@@ -144,9 +155,22 @@ impl WhipReceiver {
         self.streams.iter().map(|stream| stream.description.clone()).collect()
     }
 
+    /// Returns whether `announce_bitrate_limit` is due, after a frame of the stream.
+    pub fn poll_bitrate_request(&mut self, stream_index: usize) -> bool {
+        let is_due = self.now >= self.next_remb_at
+            && self.streams[stream_index].description.kind == TrackKind::Video;
+        if is_due {
+            self.next_remb_at = self.now + REMB_INTERVAL;
+        }
+        is_due
+    }
+
     /// Caps an adaptive encoder through REMB. It would otherwise fill the local network.
-    pub fn set_bitrate_limit(&mut self, limit_bps: u64) {
-        self.bitrate_limit_bps = Some(limit_bps);
+    pub fn announce_bitrate_limit(&mut self, stream_index: usize, limit_bps: u64) {
+        let mid = self.streams[stream_index].mid;
+        if let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(mid, None) {
+            rtp_stream.request_remb(limit_bps.into());
+        }
     }
 
     /// Ignores a datagram that is malformed or does not come from the encoder.
@@ -176,11 +200,10 @@ impl WhipReceiver {
         Ok(())
     }
 
-    /// str0m sends NACKs only to a stream with RTX. OBS has none, and resends the original packet,
-    /// also for audio, for which it offers no NACKs.
+    /// str0m sends NACKs only to a stream with RTX. OBS has none, and resends the original packet.
     fn enable_nacks_without_rtx(&mut self) {
         for stream in self.streams.iter_mut().filter(|stream| stream.repair_window.is_none()) {
-            if (stream.offers_nack || stream.description.kind == TrackKind::Audio)
+            if stream.answers_nacks
                 && let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(stream.mid, None)
                 && rtp_stream.rtx().is_none()
             {
@@ -205,7 +228,8 @@ impl WhipReceiver {
     fn find_earliest_timeout(&self, rtc_timeout: Instant) -> Instant {
         let windows = self.streams.iter().flat_map(|stream| &stream.repair_window);
         let timeouts = windows.filter_map(|(_, window)| window.poll_timeout());
-        timeouts.fold(rtc_timeout.min(self.expires_at), Instant::min)
+        let probe_timeouts = self.streams.iter().filter_map(|it| it.assembler.poll_timeout());
+        timeouts.chain(probe_timeouts).fold(rtc_timeout.min(self.expires_at), Instant::min)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) -> Result<(), WhipError> {
@@ -213,6 +237,7 @@ impl WhipReceiver {
             return Err(WhipError::IdleTimeout);
         }
         self.now = now;
+        self.streams.iter_mut().for_each(|stream| stream.assembler.handle_timeout(now));
         Ok(self.rtc.handle_input(Input::Timeout(now))?)
     }
 
@@ -229,6 +254,7 @@ impl WhipReceiver {
 
     pub fn poll_output(&mut self) -> Result<WhipOutput, WhipError> {
         while self.rtc.is_alive() {
+            self.queue_events();
             if let Some(event) = self.events.pop_front() {
                 return Ok(WhipOutput::Event(event));
             }
@@ -257,9 +283,23 @@ impl WhipReceiver {
     }
 
     fn report_data_loss(&mut self, mid: Mid) {
-        let index = self.streams.iter().position(|stream| stream.mid == mid && stream.has_frames);
-        let cause = LossCause::MissingPackets;
-        self.events.extend(index.map(|stream_index| SourceEvent::DataLoss { stream_index, cause }));
+        for stream in self.streams.iter_mut().filter(|it| it.mid == mid && it.has_frames) {
+            stream.assembler.handle_loss(LossCause::MissingPackets);
+        }
+    }
+
+    fn queue_events(&mut self) {
+        for (stream_index, stream) in self.streams.iter_mut().enumerate() {
+            self.events.extend(stream.assembler.frames.drain(..).map(|result| match result {
+                Ok((time_us, payload)) => SourceEvent::Frame(SourceFrame {
+                    stream_index,
+                    presentation_time_us: time_us,
+                    decode_time_us: time_us,
+                    payload: payload.into(),
+                }),
+                Err(cause) => SourceEvent::DataLoss { stream_index, cause },
+            }));
+        }
     }
 
     fn handle_media(&mut self, data: MediaData) {
@@ -270,34 +310,28 @@ impl WhipReceiver {
         // An encoder replaces the previous one only once its media arrives.
         if !self.streams.iter().any(|stream| stream.has_frames) {
             self.events.push_back(SourceEvent::Streams(self.list_streams()));
+            self.first_frames_due_at = Some(self.now + FIRST_FRAME_TIMEOUT);
         }
-        let is_video = self.streams[stream_index].description.kind == TrackKind::Video;
-        let is_truncated = is_video && lacks_first_slice(&data.data);
-        self.streams[stream_index].has_frames |= is_truncated;
-        if !data.contiguous || is_truncated {
+        if self.first_frames_due_at.take_if(|due_at| self.now >= *due_at).is_some()
+            && let Some(stream_index) =
+                self.streams.iter().position(|it| it.description.codec.is_ok() && !it.has_frames)
+        {
+            let warning = IngestWarning::StreamWithoutFrames { stream_index };
+            self.events.push_back(SourceEvent::Warning(warning));
+        }
+        if !data.contiguous {
             self.report_data_loss(data.mid);
         }
         self.streams[stream_index].has_frames = true;
-        if is_video {
-            self.announce_bitrate_limit(data.network_time, data.mid);
-        }
         // Chromium probes its bandwidth with padding packets, which str0m emits as empty frames.
-        if !data.data.is_empty() && !is_truncated {
+        if !data.data.is_empty() {
             self.emit_frame(stream_index, data);
-        }
-    }
-
-    fn announce_bitrate_limit(&mut self, now: Instant, mid: Mid) {
-        if let Some(limit_bps) = self.bitrate_limit_bps.filter(|_| now >= self.next_remb_at)
-            && let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(mid, None)
-        {
-            self.next_remb_at = now + REMB_INTERVAL;
-            rtp_stream.request_remb(limit_bps.into());
         }
     }
 
     fn emit_frame(&mut self, stream_index: usize, data: MediaData) {
         let frame_time = RtpFrameTime {
+            is_audio: self.streams[stream_index].description.kind == TrackKind::Audio,
             arrival_us: to_microseconds(data.network_time - self.created_at),
             rtp_timestamp: data.time.numer() as u32,
             clock_rate: data.time.denom(),
@@ -310,35 +344,31 @@ impl WhipReceiver {
             }),
         };
         let time_us = self.synchronizer.map_frame(stream_index, frame_time);
-        self.events.push_back(SourceEvent::Frame(SourceFrame {
-            stream_index,
-            presentation_time_us: time_us,
-            decode_time_us: time_us,
-            payload: Bytes::from_owner(data.data),
-        }));
+        let assembler = &mut self.streams[stream_index].assembler;
+        if frame_time.is_audio {
+            assembler.frames.push(Ok((time_us, data.data.to_vec())));
+        } else {
+            assembler.handle_part(self.now, frame_time.rtp_timestamp, time_us, &data.data);
+        }
     }
 }
 
-/// str0m takes any NAL unit for the start of a frame, so it emits the rest of a damaged picture.
-fn lacks_first_slice(annex_b: &[u8]) -> bool {
-    let units = annex_b.windows(5).filter_map(|bytes| bytes.strip_prefix(&[0, 0, 1]));
-    let mut positions = units.map(UnitPosition::from_unit);
-    positions
-        .find(|position| [UnitPosition::FirstSlice, UnitPosition::LaterSlice].contains(position))
-        == Some(UnitPosition::LaterSlice)
-}
-
-fn build_rtc(now: Instant, offer: &SdpOffer, (username, password): (u64, u128)) -> Rtc {
+fn build_rtc(now: Instant, codecs: CodecConfig, (username, password): (u64, u128)) -> Rtc {
     let credentials =
         IceCreds { ufrag: format!("{username:016x}"), pass: format!("{password:032x}") };
     let mut config = Rtc::builder()
         .set_crypto_provider(Arc::new(create_crypto_provider()))
         .set_ice_lite(true)
         .set_local_ice_credentials(credentials)
-        .clear_codecs()
-        .enable_opus(true, false)
+        .clear_extension_map()
         .set_reordering_timeout_audio(Some(AUDIO_REORDERING_TIMEOUT));
-    add_offered_h264_formats(config.codec_config(), offer);
+    *config.codec_config() = codecs;
+    // Frames carry no rotation, so the encoder must rotate the pixels.
+    for (id, extension) in ExtensionMap::standard().iter() {
+        if *extension != Extension::VideoOrientation {
+            config.extension_map().set(id, extension.clone());
+        }
+    }
     config.build(now)
 }
 

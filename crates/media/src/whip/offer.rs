@@ -1,7 +1,9 @@
 //! Checks an encoder's SDP offer and lists what it sends.
 
+use std::collections::BTreeMap;
+
 use str0m::change::SdpOffer;
-use str0m::format::{Codec, CodecConfig, CodecSpec};
+use str0m::format::{Codec, CodecConfig, CodecSpec, PayloadParams};
 use str0m::media::Mid;
 use trackmesh_protocol::limits::MAX_TRACKS_PER_HOST;
 
@@ -28,11 +30,14 @@ pub(super) fn parse_offer(text: &str) -> Result<SdpOffer, String> {
 pub(super) struct OfferedStream {
     pub mid: Mid,
     pub codec_names: String,
-    pub offers_nack: bool,
+    pub answers_nacks: bool,
 }
 
 pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
     let lines = offer.media_lines.iter().filter(|line| line.typ.is_media());
+    // OBS, which has no RTX, also resends audio without offering that. ffmpeg has RTX, and ignores
+    // the NACK for its video if the datagram also has one for its audio.
+    let has_rtx = lines.clone().flat_map(|line| line.rtp_params()).any(|it| it.resend().is_some());
     lines
         .filter(|line| line.direction().is_sending())
         .map(|line| {
@@ -40,24 +45,86 @@ pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
             let mut names: Vec<_> =
                 parameters.iter().map(|entry| describe_codec(entry.spec())).collect();
             names.dedup();
-            let offers_nack = parameters.iter().any(|entry| entry.fb_nack());
-            OfferedStream { mid: line.mid(), codec_names: names.join(", "), offers_nack }
+            let answers_nacks = parameters
+                .iter()
+                .any(|entry| entry.fb_nack() || entry.spec().codec == Codec::Opus && !has_rtx);
+            OfferedStream { mid: line.mid(), codec_names: names.join(", "), answers_nacks }
         })
         .collect()
 }
 
-/// Accepts each offered H.264 format, whatever its profile and level, because the host does not
+/// Accepts Opus and each H.264 format, whatever its profile and level, because the host does not
 /// decode. The exception is the interleaved packetization mode, which str0m cannot reassemble.
-pub(super) fn add_offered_h264_formats(codecs: &mut CodecConfig, offer: &SdpOffer) {
+fn is_supported(entry: &PayloadParams) -> bool {
     const INTERLEAVED_MODE: u8 = 2;
-    for entry in offer.media_lines.iter().flat_map(|line| line.rtp_params()) {
-        let CodecSpec { codec, clock_rate, channels, format } = entry.spec();
-        let is_known = codecs.params().iter().any(|known| known.spec() == entry.spec());
-        if codec == Codec::H264 && format.packetization_mode != Some(INTERLEAVED_MODE) && !is_known
-        {
-            codecs.add_config(entry.pt(), entry.resend(), codec, clock_rate, channels, format);
+    let CodecSpec { codec, format, .. } = entry.spec();
+    codec == Codec::Opus
+        || codec == Codec::H264 && format.packetization_mode != Some(INTERLEAVED_MODE)
+}
+
+/// Returns the supported formats, once for each payload type under which a media line offers them.
+pub(super) fn select_formats(offer: &SdpOffer) -> Result<CodecConfig, String> {
+    let (mut codecs, mut opus) = (CodecConfig::empty(), CodecConfig::empty());
+    opus.enable_opus(true, false);
+    for line in offer.media_lines.iter().filter(|line| line.direction().is_sending()) {
+        let mut line_formats = Vec::new();
+        for entry in line.rtp_params().into_iter().filter(is_supported) {
+            let known = codecs.find(|known| known.pt() == entry.pt());
+            if known.is_some_and(|known| known.spec().codec != entry.spec().codec) {
+                return Err(format!(
+                    "audio and video both have payload_type={}; give each its own (GStreamer: rtpopuspay pt=111)",
+                    entry.pt()
+                ));
+            }
+            if known.is_none() && !line_formats.contains(&entry.spec()) {
+                let CodecSpec { codec, clock_rate, channels, format } =
+                    opus.match_params(entry).unwrap_or(&entry).spec();
+                codecs.add_config(entry.pt(), entry.resend(), codec, clock_rate, channels, format);
+            }
+            line_formats.push(entry.spec());
         }
     }
+    Ok(codecs)
+}
+
+/// Gives each media line of `answer` the payload types that it has in `offer`. str0m receives all
+/// types of `codecs`, but answers equal formats with the same one.
+pub(super) fn restore_payload_types(
+    answer: &str,
+    offer: &SdpOffer,
+    codecs: &CodecConfig,
+) -> String {
+    let mut offered_lines = offer.media_lines.iter();
+    let mut replacements = BTreeMap::new();
+    let restore_line = |line: &str| {
+        if line.starts_with("m=") {
+            replacements.clear();
+            let offered = offered_lines.next().map(|line| line.rtp_params()).unwrap_or_default();
+            for entry in &offered {
+                let answered = codecs.match_params(*entry);
+                if let Some(answered) =
+                    answered.filter(|it| offered.iter().all(|own| own.pt() != it.pt()))
+                {
+                    let pairs =
+                        [Some((answered.pt(), entry.pt())), answered.resend().zip(entry.resend())];
+                    for (old, new) in pairs.into_iter().flatten() {
+                        replacements.entry(old.to_string()).or_insert(new.to_string());
+                    }
+                }
+            }
+        }
+        let restore_word = |(index, word): (usize, &str)| {
+            let is_format_list = line.starts_with("m=") && index > 2;
+            let prefixes = ["a=rtpmap:", "a=rtcp-fb:", "a=fmtp:", "apt="];
+            let restored =
+                prefixes.into_iter().chain(is_format_list.then_some("")).find_map(|prefix| {
+                    Some(format!("{prefix}{}", replacements.get(word.strip_prefix(prefix)?)?))
+                });
+            restored.unwrap_or_else(|| word.to_owned())
+        };
+        Vec::from_iter(line.split(' ').enumerate().map(restore_word)).join(" ") + "\r\n"
+    };
+    answer.lines().map(restore_line).collect()
 }
 
 fn describe_codec(specification: CodecSpec) -> String {

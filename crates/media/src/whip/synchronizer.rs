@@ -1,7 +1,8 @@
 //! Puts RTP streams, whose timestamps have unrelated origins, on one timeline.
 //!
 //! A stream starts at its arrival time. RTCP sender reports then relate each stream to the
-//! encoder's wall clock, which aligns the streams and follows their drift.
+//! encoder's wall clock, which aligns it to the first audio stream. An error that all streams
+//! share, such as a step of that clock, therefore changes nothing.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,16 @@ use std::collections::BTreeMap;
 const SLEW_DIVISOR: i64 = 10;
 /// Smaller errors are the jitter of the reports.
 const TOLERANCE_US: i64 = 5_000;
+/// Replaces `SLEW_DIVISOR` for errors of up to twice `TOLERANCE_US`.
+const DRIFT_SLEW_DIVISOR: i64 = 500;
+/// A greater difference between two reports of a stream is a jump of one of its clocks.
+const MAX_REPORT_DRIFT_US: i64 = 50_000;
+/// A report whose RTP time is further ahead of the stream's frames is wrong.
+const MAX_REPORT_LEAD_US: i64 = 1_000_000;
+/// A stream that is further behind the others steps forward.
+const MIN_STEP_US: i64 = 200_000;
+/// Audio that gains less than half of this on real time during it has no backlog.
+const PAUSE_CONFIRMATION_US: i64 = 100_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct SenderReport {
@@ -18,6 +29,7 @@ pub(super) struct SenderReport {
 
 #[derive(Clone, Copy)]
 pub(super) struct RtpFrameTime {
+    pub is_audio: bool,
     pub arrival_us: i64,
     pub rtp_timestamp: u32,
     pub clock_rate: u32,
@@ -35,45 +47,168 @@ impl RtpFrameTime {
     }
 }
 
+/// What the latest report of a stream says.
+#[derive(Clone, Copy)]
+struct ReportedOrigin {
+    report_wall_clock_us: i64,
+    /// The encoder's wall clock at the stream's mapped time 0.
+    origin_us: i64,
+    is_plausible: bool,
+    /// Whether the report of another stream has jumped since, so that the two cannot be compared.
+    is_outdated: bool,
+    /// The consecutive reports that have jumped.
+    jump_count: u32,
+}
+
+/// Audio has resumed late after other streams had continued without it. Either a backlog follows,
+/// or its RTP time has paused, as when a browser changes its microphone.
+#[derive(Clone, Copy)]
+struct Resumption {
+    arrival_us: i64,
+    age_us: i64,
+    previous_age_us: i64,
+}
+
+#[derive(Clone, Copy, Default)]
 struct StreamClock {
+    is_audio: bool,
     newest_rtp_timestamp: u32,
     /// From the stream's first frame to `newest_rtp_timestamp`.
     newest_ticks: i64,
     offset_us: i64,
+    /// The part of `offset_us` that slewing has added.
+    slewed_us: i64,
+    /// Arrival time minus mapped time of the latest frame.
+    age_us: i64,
+    /// The longest time without a frame of any stream, since the latest frame of this one.
+    max_idle_us: i64,
+    resumption: Option<Resumption>,
+    reported: Option<ReportedOrigin>,
+}
+
+impl StreamClock {
+    fn find_origin_us(&self) -> Option<i64> {
+        let reported = self.reported.filter(|it| it.is_plausible && !it.is_outdated)?;
+        (!self.has_erratic_reports()).then_some(reported.origin_us)
+    }
+
+    fn has_erratic_reports(&self) -> bool {
+        self.reported.is_some_and(|reported| reported.jump_count > 1)
+    }
+
+    fn detect_pause(&mut self, arrival_us: i64, stream_time_us: i64) {
+        let age_us = arrival_us - stream_time_us - self.offset_us;
+        let previous_age_us = std::mem::replace(&mut self.age_us, age_us);
+        let max_idle_us = std::mem::take(&mut self.max_idle_us);
+        if self.is_audio && age_us - previous_age_us > MIN_STEP_US.max(2 * max_idle_us) {
+            self.resumption = Some(Resumption { arrival_us, age_us, previous_age_us });
+        }
+        self.resumption.take_if(|it| it.age_us - age_us > PAUSE_CONFIRMATION_US / 2);
+        if let Some(resumption) =
+            self.resumption.take_if(|it| arrival_us - it.arrival_us >= PAUSE_CONFIRMATION_US)
+        {
+            let pause_us = age_us.min(resumption.age_us) - resumption.previous_age_us;
+            self.offset_us += pause_us;
+            self.age_us -= pause_us;
+        }
+    }
+
+    /// Returns whether a new report shows a jump that no other stream has shown.
+    fn record_report(&mut self, frame: RtpFrameTime, stream_time_us: i64) -> bool {
+        let previous = self.reported;
+        // An encoder without a wall clock reports 0. A report that follows a resumption waits
+        // until the pause is part of `offset_us`.
+        let Some(report) = frame.report.filter(|report| {
+            report.wall_clock_us > 0
+                && self.resumption.is_none_or(|it| it.arrival_us == frame.arrival_us)
+                && previous.is_none_or(|it| it.report_wall_clock_us != report.wall_clock_us)
+        }) else {
+            return false;
+        };
+        let since_report_us =
+            frame.convert_to_microseconds(frame.count_ticks_since(report.rtp_timestamp));
+        let origin_us = report.wall_clock_us + since_report_us - stream_time_us - self.offset_us;
+        let jumped = previous.filter(|it| (origin_us - it.origin_us).abs() > MAX_REPORT_DRIFT_US);
+        self.reported = Some(ReportedOrigin {
+            report_wall_clock_us: report.wall_clock_us,
+            origin_us,
+            // Two reports that agree prove a long delay inside the encoder.
+            is_plausible: since_report_us > -MAX_REPORT_LEAD_US
+                || previous.is_some() && jumped.is_none(),
+            is_outdated: false,
+            jump_count: jumped.map_or(0, |it| it.jump_count.saturating_add(1)),
+        });
+        jumped.is_some_and(|it| !it.is_outdated)
+    }
+
+    fn apply_correction(&mut self, correction_us: i64) {
+        self.offset_us += correction_us;
+        self.age_us -= correction_us;
+        self.reported.iter_mut().for_each(|reported| reported.origin_us -= correction_us);
+    }
+
+    /// Returns how far the stream is behind `other`, if that is much and arrival times confirm it.
+    fn find_step_us(&self, other: &Self) -> Option<i64> {
+        let error_us = self.find_origin_us()? - other.find_origin_us()?;
+        (error_us > MIN_STEP_US && self.age_us - other.age_us > error_us / 2).then_some(error_us)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Synchronizer {
     streams: BTreeMap<usize, StreamClock>,
-    /// The wall clock at time 0. The first report sets it, so that its stream needs no correction.
-    wall_clock_origin_us: Option<i64>,
+    last_arrival_us: i64,
 }
 
 impl Synchronizer {
     pub fn map_frame(&mut self, stream_index: usize, frame: RtpFrameTime) -> i64 {
-        let mut max_correction_us = 0;
-        let stream = self.streams.entry(stream_index).or_insert_with(|| {
-            max_correction_us = i64::MAX;
-            let (newest_rtp_timestamp, offset_us) = (frame.rtp_timestamp, frame.arrival_us);
-            StreamClock { newest_rtp_timestamp, newest_ticks: 0, offset_us }
+        let idle_us = frame.arrival_us - self.last_arrival_us;
+        self.last_arrival_us += idle_us.max(0);
+        self.streams.values_mut().for_each(|it| it.max_idle_us = it.max_idle_us.max(idle_us));
+        let mut stream = self.streams.get(&stream_index).copied().unwrap_or(StreamClock {
+            is_audio: frame.is_audio,
+            newest_rtp_timestamp: frame.rtp_timestamp,
+            offset_us: frame.arrival_us,
+            ..StreamClock::default()
         });
         let advance_ticks = frame.count_ticks_since(stream.newest_rtp_timestamp);
         let stream_time_us = frame.convert_to_microseconds(stream.newest_ticks + advance_ticks);
         if advance_ticks > 0 {
             stream.newest_rtp_timestamp = frame.rtp_timestamp;
             stream.newest_ticks += advance_ticks;
-            max_correction_us = frame.convert_to_microseconds(advance_ticks) / SLEW_DIVISOR;
+            stream.detect_pause(frame.arrival_us, stream_time_us);
+            if stream.record_report(frame, stream_time_us) {
+                let reports = self.streams.values_mut().flat_map(|other| &mut other.reported);
+                reports.for_each(|reported| reported.is_outdated = true);
+            }
+            self.streams.insert(stream_index, stream);
+            self.align_stream(&mut stream, frame.convert_to_microseconds(advance_ticks));
         }
-        // An encoder without a wall clock reports 0.
-        if let Some(report) = frame.report.filter(|report| report.wall_clock_us > 0) {
-            let since_report_us =
-                frame.convert_to_microseconds(frame.count_ticks_since(report.rtp_timestamp));
-            let origin_us =
-                report.wall_clock_us + since_report_us - stream_time_us - stream.offset_us;
-            let error_us = origin_us - *self.wall_clock_origin_us.get_or_insert(origin_us);
-            let excess_us = error_us - error_us.clamp(-TOLERANCE_US, TOLERANCE_US);
-            stream.offset_us += excess_us.clamp(-max_correction_us, max_correction_us);
-        }
+        self.streams.insert(stream_index, stream);
         stream_time_us + stream.offset_us
+    }
+
+    fn align_stream(&self, stream: &mut StreamClock, advance_us: i64) {
+        let streams = self.streams.values();
+        if let Some(step_us) = streams.clone().filter_map(|it| stream.find_step_us(it)).max() {
+            return stream.apply_correction(step_us);
+        }
+        let reference = streams.clone().filter(|it| it.reported.is_some());
+        let Some(reference) = reference.min_by_key(|it| !it.is_audio) else { return };
+        let excess_us = match (stream.find_origin_us(), reference.find_origin_us()) {
+            (Some(origin_us), Some(reference_us)) => {
+                let error_us = origin_us - reference_us;
+                error_us - error_us.clamp(-TOLERANCE_US, TOLERANCE_US)
+            }
+            _ if stream.has_erratic_reports() || reference.has_erratic_reports() => {
+                -stream.slewed_us
+            }
+            _ => 0,
+        };
+        let divisor =
+            if excess_us.abs() > TOLERANCE_US { SLEW_DIVISOR } else { DRIFT_SLEW_DIVISOR };
+        let correction_us = excess_us.clamp(-advance_us / divisor, advance_us / divisor);
+        stream.slewed_us += correction_us;
+        stream.apply_correction(correction_us);
     }
 }

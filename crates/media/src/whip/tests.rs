@@ -4,6 +4,7 @@ use str0m::RtcConfig;
 use str0m::media::Direction;
 
 use super::*;
+use crate::test_frames::{IDR_SLICE, PPS, PREDICTED_SLICE, RECOVERY_POINT, SPS, join_units};
 
 fn create_offer(config: RtcConfig) -> String {
     let mut encoder = config.build(Instant::now());
@@ -89,8 +90,16 @@ fn sender_reports_restore_lip_sync_through_drift_and_the_32_bit_wrap() {
                 rtp_timestamp: read_clock(report_us),
             });
             let (arrival_us, rtp_timestamp) = (capture_us + delay_us, read_clock(capture_us));
-            synchronizer
-                .map_frame(index, RtpFrameTime { arrival_us, rtp_timestamp, clock_rate, report })
+            synchronizer.map_frame(
+                index,
+                RtpFrameTime {
+                    is_audio: index == 0,
+                    arrival_us,
+                    rtp_timestamp,
+                    clock_rate,
+                    report,
+                },
+            )
         });
         assert!(times_us[0] > previous_times_us[0] && times_us[1] > previous_times_us[1]);
         previous_times_us = times_us;
@@ -153,5 +162,139 @@ fn a_missing_packet_holds_those_beyond_the_window_until_its_repair_or_its_timeou
         }
         assert!(std::iter::from_fn(|| window.poll_packet(now)).eq(110..300));
         assert_eq!(window.poll_timeout(), None);
+    }
+}
+
+/// Sends audio and video every 20 ms for 60 s, with reports every 5 s and 1 s. No audio is sent
+/// during `pause_ms`, and its RTP time pauses. `distort_report` maps the time of a report to the
+/// errors of its wall clock and RTP time in ms. Returns the capture time and both errors in us.
+fn measure_time_errors(
+    pause_ms: std::ops::Range<i64>,
+    distort_report: impl Fn(i64) -> (i64, i64),
+) -> Vec<(i64, [i64; 2])> {
+    let (mut synchronizer, mut reports) = (Synchronizer::default(), [None; 2]);
+    let mut map_frame = |time_ms: i64, index: usize| {
+        let is_audio = index == 0;
+        let (ticks_per_ms, report_interval_ms) = [(48, 5_000), (90, 1_000)][index];
+        let paused_ms = if time_ms < pause_ms.end { 0 } else { pause_ms.end - pause_ms.start };
+        let rtp_ms = time_ms - paused_ms * i64::from(is_audio);
+        if time_ms % report_interval_ms == report_interval_ms * 2 / 5 {
+            let (wall_error_ms, rtp_error_ms) = distort_report(time_ms);
+            reports[index] = Some(SenderReport {
+                wall_clock_us: (1_800_000_000_000 + time_ms + wall_error_ms) * 1000,
+                rtp_timestamp: ((rtp_ms + rtp_error_ms) * ticks_per_ms) as u32,
+            });
+        }
+        if is_audio && pause_ms.contains(&time_ms) {
+            return 0;
+        }
+        let frame = RtpFrameTime {
+            is_audio,
+            arrival_us: time_ms * 1000,
+            rtp_timestamp: (rtp_ms * ticks_per_ms) as u32,
+            clock_rate: ticks_per_ms as u32 * 1000,
+            report: reports[index],
+        };
+        synchronizer.map_frame(index, frame) - time_ms * 1000
+    };
+    let times_ms = (0..60_000).step_by(20);
+    times_ms.map(|time_ms| (time_ms, [0, 1].map(|index| map_frame(time_ms, index)))).collect()
+}
+
+#[test]
+fn a_step_of_the_wall_clock_of_the_encoder_changes_no_time() {
+    for step_ms in [-3_000, -500, 3_000] {
+        let errors = measure_time_errors(0..0, |time_ms| (step_ms * i64::from(time_ms > 8_000), 0));
+        assert_eq!(errors.iter().find(|(_, errors_us)| *errors_us != [0, 0]), None);
+    }
+}
+
+#[test]
+fn reports_whose_rtp_time_runs_at_twice_the_speed_are_ignored() {
+    for (time_ms, errors_us) in measure_time_errors(0..0, |time_ms| (0, time_ms)) {
+        assert_eq!(errors_us, [0, 0], "time_ms={time_ms}");
+    }
+}
+
+#[test]
+fn lip_sync_returns_soon_after_a_pause_of_the_audio_clock() {
+    for end_ms in [8_500, 9_500, 11_900, 13_000, 33_000] {
+        for (time_ms, errors_us) in measure_time_errors(8_000..end_ms, |_| (0, 0)) {
+            let is_detecting = (end_ms..end_ms + 600).contains(&time_ms);
+            assert!(is_detecting || errors_us == [0, 0], "{errors_us:?} at time_ms={time_ms}");
+        }
+    }
+}
+
+/// Each of `formats` is a kind, a payload type and its `rtpmap` value.
+fn build_offer(formats: &[(&str, u8, &str)]) -> String {
+    let mids = Vec::from_iter((0..formats.len()).map(|mid| mid.to_string())).join(" ");
+    let fingerprint = ["AB"; 32].join(":");
+    let mut offer = format!("v=0\no=- 1 0 IN IP4 0.0.0.0\ns=-\nt=0 0\na=group:BUNDLE {mids}\n");
+    for (mid, (kind, payload_type, codec)) in formats.iter().enumerate() {
+        offer += &format!(
+            "m={kind} 9 UDP/TLS/RTP/SAVPF {payload_type}\nc=IN IP4 0.0.0.0\na=mid:{mid}\n\
+             a=setup:actpass\na=ice-ufrag:user\na=ice-pwd:passwordpasswordpassword\na=sendonly\n\
+             a=fingerprint:sha-256 {fingerprint}\na=rtcp-mux\na=rtpmap:{payload_type} {codec}\n"
+        );
+    }
+    offer.replace('\n', "\r\n")
+}
+
+fn create_answer(offer: &str) -> (WhipReceiver, String) {
+    let address = "127.0.0.1:5000".parse().unwrap();
+    WhipReceiver::accept_offer(Instant::now(), offer, &[address], (1, 2)).unwrap()
+}
+
+#[test]
+fn each_media_line_is_answered_with_its_own_payload_type() {
+    let (h264, opus) = ("H264/90000", "opus/48000/2");
+    let formats =
+        [("video", 96, h264), ("video", 97, h264), ("audio", 111, opus), ("audio", 112, opus)];
+    let (receiver, answer) = create_answer(&build_offer(&formats));
+    for ((kind, payload_type, codec), section) in formats.iter().zip(answer.split("\nm=").skip(1)) {
+        let first_line = format!("{kind} 9 UDP/TLS/RTP/SAVPF {payload_type}\r");
+        assert!(section.starts_with(&first_line), "{answer}");
+        assert!(section.contains(&format!("a=rtpmap:{payload_type} {codec}")), "{answer}");
+        assert!(receiver.rtc.codec_config().iter().any(|entry| *entry.pt() == *payload_type));
+    }
+    let ambiguous_offer = build_offer(&[("video", 96, h264), ("audio", 96, opus)]);
+    assert!(matches!(accept_offer(&ambiguous_offer), Err(WhipError::InvalidOffer(_))));
+}
+
+#[test]
+fn the_answer_leaves_the_rotation_of_pictures_to_the_encoder() {
+    let offer = create_offer(Rtc::builder());
+    assert!(offer.contains("video-orientation"));
+    assert!(!create_answer(&offer).1.contains("video-orientation"));
+}
+
+#[test]
+fn audio_without_offered_nacks_gets_them_only_from_an_encoder_without_rtx() {
+    let answers_nacks =
+        |offer: &str| list_offered_streams(&parse_offer(offer).unwrap())[0].answers_nacks;
+    assert!(answers_nacks(&build_offer(&[("audio", 111, "opus/48000/2")])));
+    assert!(!answers_nacks(&create_offer(Rtc::builder())));
+}
+
+#[test]
+fn nal_units_with_their_own_markers_are_joined_into_whole_pictures() {
+    const LATER_SLICE: &[u8] = b"\x41\x40\x21";
+    let (keyframe, predicted) = ([SPS, PPS, IDR_SLICE], [RECOVERY_POINT, PREDICTED_SLICE]);
+    for later_slices in [&[][..], &[LATER_SLICE; 2]] {
+        let (mut assembler, now) = (PictureAssembler::default(), Instant::now());
+        let mut expected = Vec::new();
+        for (index, units) in [&keyframe[..], &predicted, &predicted].into_iter().enumerate() {
+            let units = [units, later_slices].concat();
+            for unit in &units {
+                assembler.handle_part(now, index as u32, index as i64, &join_units(&[unit]));
+            }
+            expected.push(Ok((index as i64, join_units(&units).to_vec())));
+        }
+        // Only a picture that may lack slices is still pending.
+        assembler.handle_loss(LossCause::MissingPackets);
+        expected.truncate(if later_slices.is_empty() { 3 } else { 2 });
+        expected.push(Err(LossCause::MissingPackets));
+        assert_eq!(assembler.frames, expected);
     }
 }
