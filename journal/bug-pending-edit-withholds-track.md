@@ -9,6 +9,9 @@ was up.
 **Fix:** The publisher's peers keep its renewal, sealed, and hand it over on request. The leader waits 5 s for a host, and then
 names it in `exposed_hosts`.
 
+**Failed attempts:** With that alone, `cutWithEditBeforeOutage` failed, because the directors died in the 400 ms between the
+renewal and the verdict. That wait is now one round trip. Committing both together would need answers that precede the fence.
+
 **Cost and limits:** The publisher still waits for a director if the outage began between the renewal and the verdict, if one of
 its tracks was removed meanwhile, or if its edits exceed 63 KiB.
 

@@ -52,7 +52,11 @@ fn build_templates(sender: u32) -> Vec<HostMessage> {
             query_revision: 1,
             verdict: Verdict::Pending,
         }]),
-        HostReport::FencesApplied(FenceConfirmation { revision: 1, delivered_through: None, ..Default::default() }),
+        HostReport::FencesApplied(FenceConfirmation {
+            revision: 1,
+            delivered_through: None,
+            ..Default::default()
+        }),
         HostReport::EditsDecided(vec![(EditId(1), verdict)]),
         HostReport::AddressesChanged(vec![([127, 0, 0, 1], 1000).into()]),
         HostReport::Left(Default::default()),

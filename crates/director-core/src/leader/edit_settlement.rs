@@ -112,13 +112,15 @@ impl EditSettlement {
             deferred_refusal: None,
             ambiguous_witnesses: list_ambiguous_witnesses(session, record),
         });
-        let is_orphaned = (session.members.get(&record.publisher))
+        let publisher = session.members.get(&record.publisher);
+        let is_orphaned = publisher
             .is_none_or(|member| record.edit.incarnation <= member.get_ended_incarnation());
         if is_orphaned && pending.orphaned_revision.is_none() {
             pending.orphaned_revision = Some(session.revision);
             pending.waiting_since = now;
-            // Relays may still be forwarding the last frames.
-            pending.query_at = now + DELIVERY_DEADLINE;
+            // Relays may still be forwarding the last frames, unless the publisher has long been down.
+            let is_renewed = publisher.is_some_and(|member| member.is_publisher_unavailable);
+            pending.query_at = if is_renewed { now } else { now + DELIVERY_DEADLINE };
         }
         let due_at = pending.due_at.min(pending.query_at);
         self.set_timer(record.edit.id, due_at);
@@ -215,21 +217,25 @@ impl EditSettlement {
         {
             let pending = self.pending.get_mut(&id).expect("each timer has a pending edit");
             let record = self.edits.get(id).expect("each pending edit has a record");
+            let mut expires_at = MonotonicTime::MAX;
             if pending.orphaned_revision.is_none()
                 && let Some(publisher) = hosts.get(&record.publisher)
                 && !publisher.is_up
-                && publisher.status_since + EXPIRY_TIMEOUT <= now
             {
-                expired_publishers
-                    .insert(record.publisher, (publisher.incarnation, record.edit.incarnation));
+                if now < publisher.status_since + EXPIRY_TIMEOUT {
+                    expires_at = publisher.status_since + EXPIRY_TIMEOUT;
+                } else {
+                    expired_publishers
+                        .insert(record.publisher, (publisher.incarnation, record.edit.incarnation));
+                }
             }
             let output = pending.advance_settlement(now, session, hosts, record);
             outputs.extend(output.filter(|_| {
                 pending.orphaned_revision.is_some()
                     || self.early_query_limit.try_consume_units(now, 1)
             }));
-            let query_at = pending.query_at;
-            self.set_timer(id, query_at);
+            let due_at = pending.query_at.min(expires_at);
+            self.set_timer(id, due_at);
         }
         for (host, (incarnation, ended)) in expired_publishers {
             let change = MemberChange::RenewPublisher { ended };

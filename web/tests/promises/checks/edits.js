@@ -19,6 +19,14 @@ export function listVerdicts(record) {
   );
 }
 
+/**
+ * Removes the fields of an edit that describe the session's current state, not the verdict.
+ * @param {object} view
+ */
+function omitCurrentState(view) {
+  return { ...view, track_removed: undefined, unconfirmed_hosts: undefined };
+}
+
 export function* checkVerdictsAreFinal(record) {
   for (const edit of record.edits) {
     const views = listResponses(edit).map(({ body }) => body);
@@ -26,7 +34,9 @@ export function* checkVerdictsAreFinal(record) {
     if (!last) continue;
     views.push(...record.finalEdits.filter(({ id }) => id === last.id));
     const isConsistent = (view) =>
-      view.verdict === "pending" ? view.id === last.id : isDeepStrictEqual(view, last);
+      view.verdict === "pending"
+        ? view.id === last.id
+        : isDeepStrictEqual(omitCurrentState(view), omitCurrentState(last));
     const { target_timestamp_us: targetUs = last.target_timestamp_us } = edit.request;
     const isFinal = views.at(-1).verdict !== "pending" && views.every(isConsistent);
     if (!isFinal || targetUs !== last.target_timestamp_us) {

@@ -201,3 +201,26 @@ fn the_publisher_of_a_removed_track_gets_its_pending_edit_and_the_verdict() {
     cluster.advance_ms(STEP_MS);
     assert!(cluster.replica.drain_messages(&mut connection).iter().any(has_edit));
 }
+
+/// Returns the time for which a publisher is renewed while its edit is still pending. If a director
+/// outage begins then, the publisher withholds the edit's track until the directors return.
+fn measure_pending_renewal_ms() -> u64 {
+    let (mut cluster, _) = create_cluster_with_edit();
+    cluster.crash_host(0);
+    let pending_steps = (0..400).filter(|_| {
+        read_verdict_after(&mut cluster, STEP_MS) == Verdict::Pending
+            && cluster.replica.get_session().members[&HostId(0)].is_publisher_unavailable
+    });
+    pending_steps.count() as u64 * STEP_MS
+}
+
+#[test]
+fn the_verdict_follows_a_renewal_after_one_round_trip() {
+    assert!(measure_pending_renewal_ms() <= 3 * STEP_MS);
+}
+
+#[test]
+#[should_panic(expected = "the edit outlasts the renewal")]
+fn known_issue_a_director_outage_can_begin_between_a_renewal_and_its_verdict() {
+    assert_eq!(measure_pending_renewal_ms(), 0, "the edit outlasts the renewal");
+}
