@@ -367,7 +367,15 @@ impl Draft<'_> {
     /// Returns `None` if no chain of moves makes room for `request`.
     fn admit_by_lookahead(&mut self, request: &Request) -> Option<Result<(), DegradationCause>> {
         let remaining_lookaheads = self.remaining_lookaheads.checked_sub(1)?;
-        if !self.prepare_insertion(request.renditions.end - 1, request.host) {
+        // The subscribers of one full stream must not use up the lookaheads of all others.
+        let stream = request.renditions.end - 1;
+        let publisher = self.streams[stream].tree.nodes()[0].host;
+        let has_direct_link = self.network.get_link(request.host, publisher).is_usable;
+        if has_direct_link && self.failed_lookaheads.contains(&stream) {
+            return None;
+        }
+        if !self.prepare_insertion(stream, request.host) {
+            self.failed_lookaheads.extend(has_direct_link.then_some(stream));
             self.remaining_lookaheads = remaining_lookaheads;
             return None;
         }

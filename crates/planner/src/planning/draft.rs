@@ -85,6 +85,8 @@ pub struct Draft<'a> {
     pub lowest_rank: Option<Rank>,
     /// How many more calls of `prepare_insertion` may fail.
     pub remaining_lookaheads: u8,
+    /// The streams for which one has failed although the subscriber has a link to the publisher.
+    pub failed_lookaheads: BTreeSet<StreamIndex>,
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
     pub min_relayed_subscriber_count: usize,
     /// The host, target load and mode of each failed `release_capacity`; none is tried twice.
@@ -118,6 +120,7 @@ impl<'a> Draft<'a> {
             may_fit: false,
             lowest_rank: ranks.min(),
             remaining_lookaheads: 0,
+            failed_lookaheads: BTreeSet::new(),
             min_relayed_subscriber_count: 0,
             streams: Vec::with_capacity(input.manifest.tracks.len()),
             failed_releases: BTreeSet::new(),

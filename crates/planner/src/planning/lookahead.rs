@@ -1,8 +1,10 @@
 //! Prepares for a subscription or a backup that fits only after moves and their retirements.
 
-use super::draft::{Draft, StreamIndex};
+use super::draft::{Draft, Stream, StreamIndex};
 use super::network::HostIndex;
-use super::release::Release;
+use super::optimization::InsertionOrder;
+use super::placement::Constraints;
+use super::release::{MAX_RELEASE_ATTEMPTS, Release};
 use super::tree::Node;
 
 impl Draft<'_> {
@@ -15,6 +17,8 @@ impl Draft<'_> {
             releases.any(|release| draft.insert_by_moving_edges(stream, node, release))
                 || draft.insert_without_rationing(stream, node)
                 || draft.insert_by_rebuilding_other_tree(stream, node)
+                || draft.insert_by_sharing_reserve(stream, node)
+                || draft.insert_by_relieving_publisher(stream, node)
         };
         // The tree with `host` may fit although another tree of the search does not.
         self.prepare_edit(search, |draft| {
@@ -78,6 +82,69 @@ impl Draft<'_> {
         }
         self.has_prepared_edit = true;
         true
+    }
+
+    /// Makes room at the publisher by rebuilding the other trees in which it is a supplier. It becomes
+    /// a leaf of those that it relays, and then its own ones leave one more copy free.
+    fn insert_by_relieving_publisher(&mut self, stream: StreamIndex, node: Node) -> bool {
+        let Stream { kind, tree, usage, .. } = &self.streams[stream];
+        let publisher = tree.nodes()[0].host;
+        let budget_bps = self.network.hosts[publisher].budget_bps;
+        let mut rebuilds = Vec::new();
+        for (other, state) in self.streams.iter().enumerate() {
+            let nodes = state.tree.nodes();
+            if other != stream
+                && state.kind == *kind
+                && nodes.iter().any(|node| node.depends_on(publisher))
+            {
+                let is_own = nodes[0].host == publisher;
+                rebuilds.push((is_own, other, if is_own { usage.copy_bps } else { budget_bps }));
+            }
+        }
+        rebuilds.sort_unstable();
+        let insert = |draft: &mut Self| {
+            draft.failed_releases.clear();
+            draft.insert_by_moving_edges(stream, node, Release::STAGED)
+        };
+        rebuilds.len() <= MAX_RELEASE_ATTEMPTS
+            && self.run_transaction(|draft| {
+                rebuilds.into_iter().any(|(_, other, withheld_bps)| {
+                    let old_headroom_bps = draft.get_headroom_bps(publisher);
+                    draft.change_budgets(&[publisher], -withheld_bps);
+                    draft.run_transaction(|draft| {
+                        draft.rebuild_tree(other, &[], InsertionOrder::MostHeadroom)
+                    });
+                    draft.change_budgets(&[publisher], withheld_bps);
+                    draft.get_headroom_bps(publisher) > old_headroom_bps && insert(draft)
+                })
+            })
+    }
+
+    /// Turns a further copy of another of the publisher's tracks into a reserve, which the backup of
+    /// `node` shares.
+    fn insert_by_sharing_reserve(&mut self, stream: StreamIndex, node: Node) -> bool {
+        let (publisher, kind) =
+            (self.streams[stream].tree.nodes()[0].host, self.streams[stream].kind);
+        let mut children = self.list_children(publisher);
+        children.retain(|(other, _)| {
+            let state = &self.streams[*other];
+            *other != stream
+                && (state.tree.nodes()[0].host, state.kind) == (publisher, kind)
+                && state.usage.count_children(publisher) > 1
+        });
+        let other_parent =
+            Constraints { excluded_parent: Some(publisher), ..Constraints::PROTECTED };
+        children.into_iter().take(MAX_RELEASE_ATTEMPTS).any(|(other, child)| {
+            self.failed_releases.clear();
+            self.run_transaction(|draft| {
+                draft.move_child(
+                    other,
+                    child,
+                    other_parent,
+                    Release { depth: 1, ..Release::STAGED },
+                ) && draft.insert_by_moving_edges(stream, node, Release::STAGED)
+            })
+        })
     }
 
     fn insert_without_rationing(&mut self, stream: StreamIndex, node: Node) -> bool {

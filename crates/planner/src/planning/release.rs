@@ -79,7 +79,7 @@ impl Draft<'_> {
     }
 
     /// Moves `child` away from `constraints.excluded_parent`.
-    fn move_child(
+    pub fn move_child(
         &mut self,
         stream: StreamIndex,
         child: HostIndex,

@@ -331,3 +331,28 @@ fn only_supplier_beside_a_broken_link_releases_capacity_for_a_new_subscriber() {
     session.settle_plan();
     assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(1));
 }
+
+/// Host 1 gets the only copy that host 0 can send, and has room for one copy itself.
+#[test]
+fn weak_publisher_stops_relaying_to_send_its_own_track() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 1, Some(0))]);
+    [0, 1].into_iter().for_each(|host| limit_uplink(&mut session, HostId(host), 1));
+    session.add_subscription(HostId(3), TrackId(4), 0);
+    session.run_planner();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
+
+/// Host 0 has room for one copy of each track, and one reserve for both.
+#[test]
+fn second_copy_of_a_track_becomes_a_reserve_that_another_track_shares() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 0, None)]);
+    add_route(&mut session, TrackId(1), &[(3, 0, None)]);
+    limit_uplink(&mut session, HostId(0), 3);
+    session.add_subscription(HostId(4), TrackId(1), 0);
+    session.run_planner();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
