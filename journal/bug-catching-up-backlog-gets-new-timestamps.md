@@ -10,7 +10,10 @@ which added delay.
 counts only if it ends in real time.
 
 **Cost:** frames are dropped until the backlog is gone. A paused clock is followed after 1.5 s instead of 1 s. **Remains:**
-lateness that is steady, or rises for 10 s, cannot be told from a paused or slow clock, and still moves the mapping. The delay of
-up to 2 s for a buffering encoder also still makes timestamps later than capture.
+lateness that is steady, or rises for 10 s, cannot be told from a paused or slow clock, and still moves the mapping.
 
-**Test:** `backlog_that_grows_or_catches_up_keeps_its_capture_time`.
+Two stalls in a row look like a buffering encoder, whose timestamps are delayed by up to 2 s. Each frame states that delay. If it
+exceeds the deadline, the publisher withholds a frame with a `clear` between its capture and its timestamp. A smaller delay, such as
+that of ffmpeg's default batching, is treated like the encoder's own, which the host cannot see.
+
+**Test:** `backlog_that_grows_or_catches_up_keeps_its_capture_time`, `a_delayed_timestamp_moves_no_frame_past_the_clear_of_its_edit`.

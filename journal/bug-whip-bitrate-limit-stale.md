@@ -8,4 +8,7 @@
 
 **Remains:** REMB is one limit for the connection, which Chromium divides equally between video tracks of different bitrates.
 
+**Failed attempt:** `b=AS` on each media line. Chromium applies it to the whole connection: tracks of 1.5 Mbps and 300 kbps got 88 and
+77 kbps.
+
 **Test:** "Chromium keeps to the declared bitrate" in `web/tests/encoders/whip.test.js`.

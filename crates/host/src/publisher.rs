@@ -213,6 +213,10 @@ impl Publisher {
         Ok(self.backlog.insert(backlog).clone())
     }
 
+    pub(crate) fn set_added_delay(&mut self, added_delay: Duration) {
+        self.annotations.get_mut().added_delay = added_delay;
+    }
+
     /// Makes the next frame carry `gap`.
     pub(crate) fn record_loss(&mut self) {
         self.annotations.get_mut().follows_loss = true;

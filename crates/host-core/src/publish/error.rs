@@ -28,7 +28,9 @@ pub enum PublishError {
         oldest: SessionTimestamp,
         newest: SessionTimestamp,
     },
-    #[error("frame withheld, because it may have waited over 400 ms while the host was paused")]
+    #[error(
+        "frame withheld, because it may have waited over 400 ms while the host was paused, or in the encoder while an edit ended"
+    )]
     UnknownFrameAge,
     #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
     EditUnsettled { edit: EditId },

@@ -405,6 +405,12 @@ fn validate_frame(
     if !(oldest..=newest).contains(&timestamp) {
         return Err(PublishError::TimestampOutOfRange { timestamp, oldest, newest });
     }
+    // The frame would be past its deadline, and may have been captured under the edit.
+    let added_delay = frame.annotations.added_delay;
+    let captured_at = SessionTimestamp(timestamp.0.saturating_sub(added_delay.as_micros() as u64));
+    if added_delay > FRAME_LIFETIME && edits.has_clear_between(captured_at, timestamp) {
+        return Err(PublishError::UnknownFrameAge);
+    }
     if let Some(edit) = edits.find_unsettled_edit(timestamp) {
         return Err(PublishError::EditUnsettled { edit });
     }

@@ -72,6 +72,8 @@ pub struct FrameAnnotations {
     /// The frame may have waited this long to be read. That counts as its age, unless it has a
     /// timestamp in the past.
     pub max_wait: Duration,
+    /// How far ingest has moved the frame's timestamp past its capture time.
+    pub added_delay: Duration,
     /// What the source's frames have proven, also before the host joined or the track was added.
     pub codec: Option<VideoCodec>,
 }

@@ -510,3 +510,20 @@ fn an_encoder_whose_keyframes_always_arrive_late_is_not_asked_for_more() {
     });
     assert_eq!(has_requests, [true, false, false]);
 }
+
+#[test]
+fn a_delayed_timestamp_moves_no_frame_past_the_clear_of_its_edit() {
+    let mut show = Show::start(false);
+    show.schedule_edit(EditOperation::Blank, 1, 10);
+    let added_delay = Duration::from_millis(45 * INTERVAL_MS);
+    let annotations = FrameAnnotations { added_delay, ..Default::default() };
+    for index in 0..70 {
+        let metadata =
+            PublishMetadata { keyframe: true, timestamp_us: Some(show.get_timestamp(index)) };
+        let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+        let result =
+            core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
+        assert_eq!(result.is_err(), (10..55).contains(&index), "index={index}");
+        show.network.advance_time(INTERVAL_MS);
+    }
+}

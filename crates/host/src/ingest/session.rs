@@ -324,7 +324,7 @@ impl IngestSession {
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
         }
         let Some(publisher) = &mut self.publishers[stream_index] else { return Ok(Ok(())) };
-        let Some(TrackFrame { timestamp, keyframe, payload }) = frame else {
+        let Some(TrackFrame { timestamp, added_delay, keyframe, payload }) = frame else {
             publisher.record_loss();
             return Ok(publisher.record_withheld_frame().await);
         };
@@ -332,6 +332,7 @@ impl IngestSession {
         self.record.update_stream(stream_index, |stream| stream.record_timestamp(timestamp));
         let metadata = PublishMetadata { keyframe, timestamp_us: Some(timestamp) };
         let payload_bytes = payload.len();
+        publisher.set_added_delay(added_delay);
         let result = publisher.publish_frame(metadata, payload).await;
         Ok(result.map(|receipt| {
             self.record.update_stream(stream_index, |stream| {

@@ -4,6 +4,7 @@
 //! another timeline or starts one, and never disturbs the others.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -153,6 +154,19 @@ impl EncoderClock {
     pub fn get_delay_us(&self, stream_index: usize) -> i64 {
         let timeline = self.find_timeline_id(stream_index).and_then(|id| self.timelines.get(&id));
         timeline.map_or(0, Timeline::compute_delay_us)
+    }
+
+    /// Returns how far `timestamp` is past the earliest time at which `frame` could have arrived.
+    pub fn compute_added_delay(
+        &self,
+        frame: &SourceFrame,
+        timestamp: SessionTimestamp,
+    ) -> Duration {
+        let timeline =
+            self.find_timeline_id(frame.stream_index).and_then(|id| self.timelines.get(&id));
+        let offset_us = timestamp.0.cast_signed() - frame.presentation_time_us;
+        let delay_us = timeline.map_or(0, |timeline| offset_us - timeline.find_min_transit_us());
+        Duration::from_micros(delay_us.max(0).cast_unsigned())
     }
 
     /// Returns whether two timelines are in use, and have been for longer than a restart takes.

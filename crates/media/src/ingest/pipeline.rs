@@ -23,6 +23,8 @@ const MAX_SLEW_DIVISOR: i64 = 10;
 #[derive(Clone, Debug, PartialEq)]
 pub struct TrackFrame {
     pub timestamp: SessionTimestamp,
+    /// How far `timestamp` is past the frame's capture, because the encoder sends late or in bursts.
+    pub added_delay: Duration,
     pub keyframe: bool,
     pub payload: Bytes,
 }
@@ -153,7 +155,8 @@ impl IngestPipeline {
         let timestamp = self.clock.map_frame(now, &frame, order)?;
         self.warning =
             self.warning.take().or_else(|| self.check_timing(now, frame.stream_index, timestamp));
-        Ok(payload.map(|payload| TrackFrame { timestamp, keyframe, payload }))
+        let added_delay = self.clock.compute_added_delay(&frame, timestamp);
+        Ok(payload.map(|payload| TrackFrame { timestamp, added_delay, keyframe, payload }))
     }
 
     fn check_timing(

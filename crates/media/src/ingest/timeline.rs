@@ -202,7 +202,7 @@ impl Timeline {
         self.windows.len() <= STARTUP_WINDOW_COUNT
     }
 
-    fn find_min_transit_us(&self) -> i64 {
+    pub fn find_min_transit_us(&self) -> i64 {
         let windows = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1);
         windows.map(|window| window.min_us).fold(self.steady_transit_us, i64::min)
     }

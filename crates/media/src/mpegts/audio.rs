@@ -15,6 +15,8 @@ use crate::ingest::LossCause;
 const MAX_FRAME_BYTES: usize = 64 << 10;
 /// Enough to validate the header of either codec.
 const MAX_HEADER_BYTES: usize = 9;
+/// Input may start inside a frame, which has at most this length in ADTS.
+const MAX_LEADING_BYTES: usize = 8 << 10;
 
 enum Parsed<'a> {
     Frame { payload: &'a [u8], duration_us: i64, remainder: &'a [u8] },
@@ -71,7 +73,8 @@ impl AudioAssembler {
             let consumed_bytes = match self.parse_verified_frame(chunk.may_be_end) {
                 Parsed::Incomplete => return,
                 Parsed::Invalid => {
-                    if std::mem::take(&mut self.is_synchronized) {
+                    if std::mem::take(&mut self.is_synchronized) || self.offset == MAX_LEADING_BYTES
+                    {
                         queue.push_loss(LossCause::MalformedFrame);
                     }
                     1

@@ -212,3 +212,11 @@ fn packet_without_payload_may_announce_a_counter_discontinuity() {
     let events = demux_input(Framing::ByteStream, &[first, announcement, second].concat());
     assert_eq!(events[1..], frames.map(SourceEvent::Frame));
 }
+
+#[test]
+fn audio_without_any_valid_frame_is_reported() {
+    let frames = vec![build_frame(0, 0, vec![1; 500].into()); 40];
+    let events = demux_input(Framing::ByteStream, &mux_frames(&[Codec::Aac], &frames));
+    let expected = SourceEvent::DataLoss { stream_index: 0, cause: LossCause::MalformedFrame };
+    assert_eq!(events[1..], [expected]);
+}

@@ -426,3 +426,21 @@ fn one_reordered_frame_does_not_separate_its_stream_from_the_others() {
     }
     assert_eq!(pipeline.take_warning(), None);
 }
+
+#[test]
+fn frames_behind_repeated_stalls_state_the_delay_of_their_timestamps() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    let mut max_delay_us = 0;
+    for time_us in (0..30 * SECOND_US).step_by(20_000) {
+        let is_stalled = (6 * SECOND_US..9 * SECOND_US).contains(&time_us);
+        let now_us = time_us + i64::from(is_stalled) * (-time_us).rem_euclid(1_500_000);
+        let now = SessionTimestamp((SESSION_START_US + now_us).cast_unsigned());
+        let frame = build_frame(0, time_us, build_payload(Codec::Opus, 1));
+        let frame = pipeline.handle_frame(now, frame).unwrap().unwrap();
+        let delay_us = frame.timestamp.0.cast_signed() - SESSION_START_US - time_us;
+        assert_eq!(frame.added_delay.as_micros() as i64, delay_us);
+        max_delay_us = max_delay_us.max(delay_us);
+    }
+    assert!(max_delay_us > SECOND_US);
+}
