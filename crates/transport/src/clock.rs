@@ -5,10 +5,13 @@
 //! tracked separately, so the offset needs no round trip that met no queue in both directions.
 //! All values are microseconds.
 
+mod asymmetry;
+
 use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::asymmetry::{AsymmetryTracker, INBOUND, OUTBOUND};
 use crate::frame::TIMESTAMP_BITS;
 use crate::packet::expand_truncated;
 
@@ -94,6 +97,7 @@ impl StandingDelay {
 pub struct LinkClock {
     inbound: MinimumTransit,
     outbound: MinimumTransit,
+    asymmetry: AsymmetryTracker,
     latest_inbound_transit: i64,
     /// The queueing delay of the latest packet that the peer reported.
     pub outbound_queue_delay: Duration,
@@ -108,6 +112,7 @@ impl LinkClock {
         Self {
             inbound: MinimumTransit::new(now, inbound_transit),
             outbound: MinimumTransit::new(now, round_trip - inbound_transit),
+            asymmetry: AsymmetryTracker::new([inbound_transit, round_trip - inbound_transit]),
             latest_inbound_transit: inbound_transit,
             outbound_queue_delay: Duration::ZERO,
             smoothed_round_trip: None,
@@ -123,7 +128,8 @@ impl LinkClock {
 
     /// Returns the part of the minimum round trip that both directions share equally.
     pub fn get_symmetric_round_trip(&self) -> i64 {
-        self.inherited_round_trip.map_or(i64::MAX, |(value, _)| value).min(self.sum_minimums())
+        let round_trip = self.sum_minimums() - self.get_asymmetry().abs();
+        self.inherited_round_trip.map_or(i64::MAX, |(value, _)| value).min(round_trip)
     }
 
     /// Returns the time on the peer's clock that the truncated `timestamp` denotes.
@@ -135,7 +141,10 @@ impl LinkClock {
     /// Records a packet that arrived at `now` and returns its queueing delay.
     pub fn record_inbound(&mut self, now: MonotonicTime, peer_send_time: i64) -> Duration {
         self.latest_inbound_transit = now.0 - peer_send_time;
-        self.inbound.record_sample(now, self.latest_inbound_transit, &mut self.outbound)
+        let queue_delay =
+            self.inbound.record_sample(now, self.latest_inbound_transit, &mut self.outbound);
+        self.update_asymmetry(INBOUND, self.latest_inbound_transit);
+        queue_delay
     }
 
     /// Records the `transit` that the latest inbound packet reported; returns its queueing delay.
@@ -151,6 +160,7 @@ impl LinkClock {
             return Duration::ZERO;
         }
         let queue_delay = self.outbound.record_sample(now, transit, &mut self.inbound);
+        self.update_asymmetry(OUTBOUND, transit);
         let smoothed = self.smoothed_round_trip.unwrap_or(self.sum_minimums());
         // The clamp bounds the effect of a sample that spans a pause of either process.
         let max_sample = smoothed + MAX_ROUND_TRIP_INCREASE;
@@ -158,6 +168,7 @@ impl LinkClock {
         if (self.inbound.inferred || self.outbound.inferred) && (1..max_sample).contains(&sample) {
             self.inbound = MinimumTransit::new(now, self.latest_inbound_transit);
             self.outbound = MinimumTransit::new(now, transit);
+            self.asymmetry.handle_step([self.inbound.value, self.outbound.value]);
         }
         self.smoothed_round_trip = Some(smoothed + (sample - smoothed) / 8);
         self.outbound_queue_delay = queue_delay;
@@ -170,8 +181,9 @@ impl LinkClock {
         let transit = self.inbound.value.min(self.latest_inbound_transit);
         // A handshake can span a pause of this process, so until the first feedback its whole
         // round trip counts as inbound delay.
-        let outbound_delay =
-            self.smoothed_round_trip.map_or(0, |_| self.get_symmetric_round_trip() / 2);
+        let outbound_delay = self
+            .smoothed_round_trip
+            .map_or(0, |_| self.get_symmetric_round_trip() / 2 + (-self.get_asymmetry()).max(0));
         MonotonicTime(peer_time + transit - (self.sum_minimums() - outbound_delay))
     }
 
@@ -190,6 +202,19 @@ impl LinkClock {
 
     pub fn get_inbound_queue_delay(&self) -> Duration {
         to_duration(self.latest_inbound_transit - self.inbound.value)
+    }
+
+    fn update_asymmetry(&mut self, direction: usize, transit: i64) {
+        let minimums = [self.inbound.value, self.outbound.value];
+        if self.inbound.inferred || self.outbound.inferred {
+            self.asymmetry.handle_step(minimums);
+        } else {
+            self.asymmetry.record_sample(direction, transit, minimums);
+        }
+    }
+
+    fn get_asymmetry(&self) -> i64 {
+        self.asymmetry.get_asymmetry().clamp(-self.sum_minimums(), self.sum_minimums())
     }
 
     fn sum_minimums(&self) -> i64 {

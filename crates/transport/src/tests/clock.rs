@@ -78,3 +78,24 @@ fn longer_path_of_a_restarted_peer_counts_as_symmetric_after_ten_seconds() {
     network.advance_ms(11_000);
     assert_origin_time(&mut network, 0, 2000);
 }
+
+#[test]
+fn standing_queue_does_not_move_the_offset() {
+    for delays_us in [[200_000, 0], [0, 200_000], [60_000, 60_000], [200_000, 50_000]] {
+        // Drift cannot be measured while both minimums rise.
+        let max_drift_ppm = if delays_us.contains(&0) { 200 } else { 20 };
+        for drift_ppm in [-max_drift_ppm, max_drift_ppm] {
+            println!("delays_us={delays_us:?} drift_ppm={drift_ppm}");
+            let mut network = Network::new(2);
+            (network.nodes[0].drift_ppm, network.jitter_us) = (drift_ppm, 1000.0);
+            network.advance_ms(5000);
+            for (delays_us, check_count) in [(delays_us, 20), ([0, 0], 2)] {
+                [network.nodes[0].extra_delay_us, network.nodes[1].extra_delay_us] = delays_us;
+                for _ in 0..check_count {
+                    network.advance_ms(20_000);
+                    assert_origin_time(&mut network, 0, 6000);
+                }
+            }
+        }
+    }
+}
