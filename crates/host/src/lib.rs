@@ -93,11 +93,14 @@ impl Host {
             MIN_UPLINK_LIMIT_BPS..=MAX_UPLINK_LIMIT_BPS,
         )?;
         let control_urls = director_link::parse_control_urls(&invitation.director_urls)?;
-        let socket = MediaSocket::bind(listen_address)
+        let mut socket = MediaSocket::bind(listen_address)
             .with_context(|| format!("cannot listen on UDP address {listen_address}"))?;
         let (addresses, discovery) =
             match resolve_static_addresses(options.advertised_addresses, socket.local_address)? {
-                Some(addresses) => (addresses, None),
+                Some(addresses) => {
+                    socket.enable_reply_sources();
+                    (addresses, None)
+                }
                 None => {
                     let discovery =
                         Discovery::start(socket.local_address, &control_urls.urls).await;

@@ -1,10 +1,12 @@
 //! The media socket, and every socket option that depends on the platform.
 
+mod reply_sources;
 mod segmentation;
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::{Mutex, MutexGuard};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::SockRef;
@@ -12,6 +14,7 @@ use tokio::io::Interest;
 use tokio::time::Instant;
 use trackmesh_support::bind_udp_socket;
 
+use self::reply_sources::ReplySources;
 use self::segmentation::Segmentation;
 
 /// The most that the kernel coalesces into one received message.
@@ -32,6 +35,8 @@ pub struct MediaSocket {
     notifier: Option<tokio::net::UdpSocket>,
     state: UdpSocketState,
     segmentation: Segmentation,
+    /// `None` if the system selects every source address.
+    reply_sources: Option<Mutex<ReplySources>>,
     pub local_address: SocketAddr,
 }
 
@@ -40,7 +45,16 @@ impl MediaSocket {
         let socket = bind_udp_socket(address)?;
         let state = UdpSocketState::new((&socket).into())?;
         let (local_address, segmentation) = (socket.local_addr()?, Segmentation::default());
-        Ok(Self { local_address, socket, notifier: None, state, segmentation })
+        Ok(Self { local_address, socket, notifier: None, state, segmentation, reply_sources: None })
+    }
+
+    /// Sends to each peer from the local address at which its datagrams arrive.
+    pub fn enable_reply_sources(&mut self) {
+        self.reply_sources = self.local_address.ip().is_unspecified().then(Mutex::default);
+    }
+
+    fn lock_reply_sources(&self) -> Option<MutexGuard<'_, ReplySources>> {
+        self.reply_sources.as_ref()?.lock().ok()
     }
 
     fn map_address(&self, address: SocketAddr) -> SocketAddr {
@@ -129,6 +143,9 @@ impl MediaSocket {
         for (message, slot) in messages[..count].iter().zip(&slots) {
             let mut source = message.addr;
             source.set_ip(source.ip().to_canonical());
+            if let Some((mut sources, local_ip)) = self.lock_reply_sources().zip(message.dst_ip) {
+                sources.record_datagram(received_at, source, local_ip);
+            }
             for datagram in slot[..message.len].chunks(message.stride.max(1)) {
                 handle_datagram(received_at, source, datagram);
             }
@@ -140,13 +157,16 @@ impl MediaSocket {
     /// as on the network, so that no queue forms below the scheduler.
     pub fn send_datagrams(&self, destination: SocketAddr, contents: &[u8], segment_size: usize) {
         let segment_count = self.state.max_gso_segments().min(MAX_SEND_BYTES / segment_size);
+        let src_ip = self
+            .lock_reply_sources()
+            .and_then(|sources| sources.get_source_ip(Instant::now(), destination));
         let try_send = |contents: &[u8]| {
             let transmit = Transmit {
                 destination: self.map_address(destination),
                 ecn: None,
                 contents,
                 segment_size: Some(segment_size),
-                src_ip: None,
+                src_ip,
             };
             (self.state.try_send((&self.socket).into(), &transmit))
                 .inspect_err(|error| tracing::debug!(%destination, %error, "UDP send failed"))

@@ -85,11 +85,28 @@ pub fn list_local_addresses(
     let other_ips = (interfaces.iter())
         .filter(|interface| routed_names.contains(&&interface.name) && !interface.is_link_local())
         .map(|interface| interface.ip());
+    let other_ips = sort_source_ips_first(other_ips.collect(), find_source_ip);
     (source_ips.iter().copied().chain(other_ips).unique())
         .filter(|ip| ip.is_ipv4() || bound_address.is_ipv6())
         .take(MAX_LOCAL_ADDRESSES)
         .map(|ip| SocketAddr::new(ip, bound_address.port()))
         .collect()
+}
+
+/// Moves to the front those of `ips` from which the system sends to the Internet or to one of
+/// their IPv6 subnets. A peer's firewall admits only an address that the peer has checked.
+fn sort_source_ips_first(
+    mut ips: Vec<IpAddr>,
+    find_source_ip: impl Fn(SocketAddr) -> Option<IpAddr>,
+) -> Vec<IpAddr> {
+    let subnet_ips = ips.iter().filter_map(|ip| match ip {
+        IpAddr::V4(_) => None,
+        IpAddr::V6(ip) => Some(Ipv6Addr::from_bits(ip.to_bits() | u128::from(u64::MAX)).into()),
+    });
+    let destinations = DEFAULT_ROUTE_IPS.into_iter().chain(subnet_ips).unique();
+    let source_ips = destinations.filter_map(|ip| find_source_ip((ip, 1).into())).collect_vec();
+    ips.sort_by_key(|ip| !source_ips.contains(ip));
+    ips
 }
 
 /// Returns whether `address` works only within one site.
@@ -109,4 +126,22 @@ fn find_source_ip(destination: SocketAddr) -> Option<IpAddr> {
     let socket = UdpSocket::bind((unspecified, 0)).ok()?;
     socket.connect(destination).ok()?;
     Some(socket.local_addr().ok()?.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ipv6_source_address_precedes_deprecated_addresses() {
+        let ips =
+            (1..=8).map(|index| IpAddr::from([0xfd00, 0, 0, 0, 0, 0, 0, index])).collect_vec();
+        for has_default_route in [false, true] {
+            let sorted_ips = sort_source_ips_first(ips.clone(), |destination| {
+                (destination.is_ipv6() && is_site_local(destination) != has_default_route)
+                    .then_some(ips[7])
+            });
+            assert_eq!(sorted_ips, [&ips[7..], &ips[..7]].concat());
+        }
+    }
 }
