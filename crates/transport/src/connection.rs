@@ -37,11 +37,19 @@ pub const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(30);
 pub const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
 /// Further NACKs stay unacknowledged, so the peer repeats them.
 const MAX_PENDING_NACK_ACKS: usize = 128;
+/// A peer with a longer round trip is not on the LAN, even if it shares a carrier's NAT.
+const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// After a connection has left a black hole, the peer may still use that path for this long.
+const PATH_CHANGE_DURATION: Duration = Duration::from_secs(2);
 
 pub struct Connection {
     peer: HostId,
     pub identity: Identity,
     pub address: SocketAddr,
+    /// The address that the connection left because of a black hole, and when.
+    abandoned_address: Option<(SocketAddr, MonotonicTime)>,
+    /// Whether the peer's addresses suggest that it is behind this host's router.
+    pub shares_router: bool,
     pub clock: LinkClock,
     pub liveness: Liveness,
     pub black_hole: BlackHoleDetector,
@@ -76,6 +84,8 @@ impl Connection {
             peer,
             identity,
             address,
+            abandoned_address: None,
+            shares_router: false,
             clock,
             liveness: Liveness::new(now),
             black_hole: BlackHoleDetector::new(),
@@ -111,6 +121,34 @@ impl Connection {
             loss_permille: self.sent.get_loss_permille(),
             inbound_loss: self.received.losses.get_loss(),
         }
+    }
+
+    /// Returns whether the link bypasses the uplink and the downlink, and so shows nothing of them.
+    pub fn is_on_lan(&self) -> bool {
+        self.shares_router && self.clock.get_min_round_trip() <= MAX_LAN_ROUND_TRIP
+    }
+
+    /// Sends to `source` from now on, unless that returns to a black hole that was just left.
+    pub fn try_change_address(&mut self, now: MonotonicTime, source: SocketAddr) -> bool {
+        if source == self.address || self.get_abandoned_address(now) == Some(source) {
+            return false;
+        }
+        let previous = std::mem::replace(&mut self.address, source);
+        if self.liveness.has_black_hole {
+            self.abandoned_address = Some((previous, now));
+        }
+        true
+    }
+
+    fn get_abandoned_address(&self, now: MonotonicTime) -> Option<SocketAddr> {
+        let (address, abandoned_at) = self.abandoned_address?;
+        (now - abandoned_at < PATH_CHANGE_DURATION).then_some(address)
+    }
+
+    pub fn get_black_hole_address(&self, now: MonotonicTime) -> Option<SocketAddr> {
+        (self.liveness.has_black_hole
+            && now - self.liveness.last_received_at < PATH_CHANGE_DURATION)
+            .then(|| self.get_abandoned_address(now).unwrap_or(self.address))
     }
 
     pub fn enqueue_message(&mut self, mut message: OutboundMessage, next_sequence: &mut u64) {
@@ -202,8 +240,11 @@ impl Connection {
             queue_delay,
             lost_count: (number - expected_number).max(-1),
             is_requested_padding: is_padding_response(plaintext),
+            is_from_sole_link: context.downlink.sole_link.is_sole_sender(now, self.peer),
         };
-        context.downlink.record_packet(now, &packet, &context.stalls);
+        if !self.is_on_lan() {
+            context.downlink.record_packet(now, &packet, &context.stalls);
+        }
         // The peer would attribute either delay to its uplink.
         if context.stalls.explains_delay(now - queue_delay, queue_delay)
             || (context.downlink.is_queue_occupied() && queue_delay >= QUEUE_THRESHOLD)
@@ -317,7 +358,9 @@ impl Connection {
                 self.clock.record_outbound(now, interval.last_packet.sent_at, transit);
             let delay_increase = self.outbound_standing_delay.record_sample(now, queue_delay);
             let report = DelayReport { peer: self.peer, queue_delay, delay_increase, interval };
-            context.estimator.handle_report(now, report, &context.stalls);
+            if !self.is_on_lan() {
+                context.estimator.handle_report(now, report, &context.stalls);
+            }
         }
         if feedback.hold_ticks == u16::MAX {
             // The packet waited at the peer, so further copies would only add to its backlog.

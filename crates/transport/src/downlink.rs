@@ -13,6 +13,7 @@ mod probe;
 mod reserve;
 mod sample;
 mod shared_queue;
+mod sole_link;
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use self::reserve::Reserve;
 pub use self::sample::InboundPacket;
 use self::sample::Sample;
 use self::shared_queue::SharedQueueDetector;
+use self::sole_link::SoleLinkDetector;
 use crate::stall_history::StallHistory;
 
 /// A rate within this share of the estimate does not contradict it.
@@ -74,6 +76,7 @@ pub struct DownlinkEstimator {
     /// The IP rate of all the host's subscriptions, whether or not they are served.
     pub demand_bps: u64,
     pub decrease_count: u64,
+    pub sole_link: SoleLinkDetector,
     estimate: Option<Estimate>,
     history: SampleHistory,
     probe: Option<Probe>,
@@ -90,6 +93,7 @@ impl DownlinkEstimator {
         Self {
             demand_bps: 0,
             decrease_count: 0,
+            sole_link: SoleLinkDetector::default(),
             estimate: None,
             history: SampleHistory::new(now),
             probe: None,
@@ -138,6 +142,7 @@ impl DownlinkEstimator {
         if self.history.try_finish_sample(now) {
             self.evaluate_history(now, stalls);
         }
+        self.sole_link.record_packet(now, packet.peer);
         self.shared_queue.record_packet(now, packet);
         self.history.record_packet(now, packet);
         if let Some(probe) = &mut self.probe {

@@ -402,7 +402,7 @@ impl Endpoint {
 
     fn run_estimator(&mut self, now: MonotonicTime) {
         let mut reachable: Vec<(Duration, usize)> = (0..self.links.len())
-            .filter_map(|index| Some((self.find_connection(index)?.get_status(), index)))
+            .filter_map(|index| Some((self.find_remote_connection(index)?.get_status(), index)))
             .filter(|(status, _)| !status.suspected)
             .map(|(status, index)| (status.round_trip, index))
             .collect();
@@ -424,6 +424,10 @@ impl Endpoint {
 
     fn find_connection(&self, index: usize) -> Option<&Connection> {
         self.links[index].as_ref()?.connection.as_ref()
+    }
+
+    fn find_remote_connection(&self, index: usize) -> Option<&Connection> {
+        self.find_connection(index).filter(|connection| !connection.is_on_lan())
     }
 
     fn modify_link<T>(

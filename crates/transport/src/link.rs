@@ -109,7 +109,7 @@ impl Link {
     ) -> Result<(), DatagramError> {
         self.keys.accept_response(now, link_id, body)?;
         self.complete_handshake(now, source, link_id, context);
-        self.update_address(source, context);
+        self.update_address(now, source, context);
         Ok(())
     }
 
@@ -138,7 +138,7 @@ impl Link {
         let connection = self.connection.as_mut().expect("a confirmed key has a connection");
         if connection.handle_plaintext(now, number, &plaintext, context)? {
             self.keys.set_receive_key(link_id);
-            self.update_address(source, context);
+            self.update_address(now, source, context);
         }
         self.report_suspicion(now, context);
         Ok(())
@@ -242,11 +242,10 @@ impl Link {
         self.schedule_handshake(now);
     }
 
-    fn update_address(&mut self, source: SocketAddr, context: &mut Context) {
+    fn update_address(&mut self, now: MonotonicTime, source: SocketAddr, context: &mut Context) {
         if let Some(connection) = &mut self.connection
-            && connection.address != source
+            && connection.try_change_address(now, source)
         {
-            connection.address = source;
             context.counters.address_changes += 1;
         }
     }

@@ -31,6 +31,18 @@ impl HostCore {
         self.member.as_ref()?.endpoint.get_reachable_address(peer)
     }
 
+    /// Returns the address of `peer` while its path passes small datagrams and drops full ones.
+    pub fn get_black_hole_address(&self, peer: HostId) -> Option<SocketAddr> {
+        self.member.as_ref()?.endpoint.get_black_hole_address(peer)
+    }
+
+    /// Names the peers behind this host's router. Call it again after each change of a link.
+    pub fn set_lan_peers(&mut self, peers: &[HostId]) {
+        if let Some(member) = &mut self.member {
+            member.endpoint.set_lan_peers(peers);
+        }
+    }
+
     /// Returns the names of the hosts that have not joined, or have left, expired or been revoked.
     /// A host knows this only of those to which it may link.
     pub fn list_absent_hosts(&self) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! Keeps this host's addresses current by asking the directors from the media socket.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use is::stun::{StunMessage, TransId};
@@ -73,6 +73,21 @@ impl Discovery {
         let mapped = self.mappings.iter().map(|(_, mapped)| *mapped).unique_by(SocketAddr::ip);
         let mapped = mapped.take(MAX_MAPPED_ADDRESSES);
         self.local_addresses.iter().copied().chain(mapped).unique().collect()
+    }
+
+    /// Returns whether a peer that advertises `address` has this host's NAT or IPv6 subnet.
+    pub fn is_behind_same_router(&self, address: SocketAddr) -> bool {
+        let mut local_ips = self.local_addresses.iter().map(SocketAddr::ip);
+        match address.ip() {
+            ip if ip.is_loopback() => false,
+            IpAddr::V6(ip) => local_ips.any(|local_ip| {
+                matches!(local_ip, IpAddr::V6(local_ip) if local_ip.segments()[..4] == ip.segments()[..4])
+            }),
+            ip => {
+                self.mappings.iter().any(|(_, mapped)| mapped.ip() == ip)
+                    && local_ips.all(|local_ip| local_ip != ip)
+            }
+        }
     }
 
     /// Queries soon, because a lost link can mean that this host's address has changed.

@@ -27,6 +27,9 @@ const CHECK_DELAY: Duration = Duration::from_millis(200);
 const FORCED_CHECK_DURATION: Duration = Duration::from_millis(200);
 /// How long a link to a relay node lacks a UDP path before this host opens a tunnel.
 const TUNNEL_DELAY: Duration = Duration::from_millis(600);
+/// How long a link with another path avoids an address that dropped full-size datagrams. Checks
+/// are small and cannot test it, so each return to it may interrupt the link.
+const BLACK_HOLE_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 
 struct PeerState {
     neighbor: Neighbor,
@@ -36,17 +39,44 @@ struct PeerState {
     /// When `session` expires, and the next one may start.
     next_session_at: MonotonicTime,
     forced_until: MonotonicTime,
+    /// The addresses whose checks are ignored, and until when.
+    black_holes: BTreeMap<SocketAddr, MonotonicTime>,
 }
 
 impl PeerState {
     fn new(now: MonotonicTime, neighbor: Neighbor) -> Self {
         let outage_started_at = Some(now);
-        Self { neighbor, outage_started_at, session: None, next_session_at: now, forced_until: now }
+        Self {
+            neighbor,
+            outage_started_at,
+            session: None,
+            next_session_at: now,
+            forced_until: now,
+            black_holes: BTreeMap::new(),
+        }
     }
 
     fn restart_checks(&mut self, now: MonotonicTime) {
         self.next_session_at = now;
         self.forced_until = now + FORCED_CHECK_DURATION;
+    }
+
+    /// Excludes `black_hole_address` from the checks. A link without any path may use every address.
+    fn update_black_holes(
+        &mut self,
+        now: MonotonicTime,
+        reachable_address: Option<SocketAddr>,
+        black_hole_address: Option<SocketAddr>,
+    ) {
+        self.black_holes
+            .retain(|address, expires_at| now < *expires_at && Some(*address) != reachable_address);
+        if let Some(address) = black_hole_address {
+            if self.black_holes.insert(address, now + BLACK_HOLE_RETRY_INTERVAL).is_none() {
+                (self.session, self.next_session_at) = (None, now + CHECK_DELAY);
+            }
+        } else if reachable_address.is_none() && now >= self.next_session_at {
+            self.black_holes.clear();
+        }
     }
 
     /// Returns true if an outage starts.
@@ -106,7 +136,11 @@ impl Traversal {
     pub fn handle_stun_datagram(&mut self, now: MonotonicTime, source: SocketAddr, bytes: &[u8]) {
         let Ok(message) = StunMessage::parse(bytes) else { return };
         let instant = self.clock.to_instant(now).into_std();
-        let mut sessions = self.peers.values_mut().filter_map(|peer| peer.session.as_mut());
+        let mut sessions = self
+            .peers
+            .values_mut()
+            .filter(|peer| !peer.black_holes.contains_key(&source))
+            .filter_map(|peer| peer.session.as_mut());
         if self.discovery.as_mut().is_some_and(|state| state.handle_message(source, &message))
             || sessions.any(|session| session.handle_message(instant, source, message))
             || self.accept_session(now, source, message).is_some()
@@ -155,9 +189,11 @@ impl Traversal {
         }
         self.timeout = MonotonicTime::MAX;
         for (id, peer) in &mut self.peers {
-            if peer.update_outage(now, core.get_reachable_address(*id)) {
+            let address = core.get_reachable_address(*id);
+            if peer.update_outage(now, address) {
                 self.discovery.iter_mut().for_each(Discovery::request_refresh);
             }
+            peer.update_black_holes(now, address, core.get_black_hole_address(*id));
         }
         self.run_discovery(now, core, director);
         for id in Vec::from_iter(self.peers.keys().copied()) {
@@ -204,6 +240,15 @@ impl Traversal {
         let Some(discovery) = &mut self.discovery else { return };
         self.outgoing.extend(discovery.handle_timeout(now));
         self.timeout = self.timeout.min(discovery.poll_timeout());
+        let lan_peers = self.peers.iter().filter(|(_, state)| {
+            state
+                .neighbor
+                .peer
+                .addresses
+                .iter()
+                .any(|address| discovery.is_behind_same_router(*address))
+        });
+        core.set_lan_peers(&Vec::from_iter(lan_peers.map(|(id, _)| *id)));
         let addresses = discovery.list_addresses();
         if addresses == self.addresses {
             return;
@@ -232,7 +277,8 @@ impl Traversal {
     ) -> Option<()> {
         let id = parse_sender(&message)?;
         (self.peers.get(&id))
-            .filter(|peer| peer.outage_started_at.is_some() && peer.session.is_none())?;
+            .filter(|peer| peer.outage_started_at.is_some() && peer.session.is_none())
+            .filter(|peer| !peer.black_holes.contains_key(&source))?;
         let mut session = self.create_session(id)?;
         let peer = self.peers.get_mut(&id)?;
         session.handle_message(self.clock.to_instant(now).into_std(), source, message).then(|| {

@@ -24,6 +24,8 @@ pub struct InboundPacket {
     pub lost_count: i64,
     /// Whether the packet answers a padding request of this host.
     pub is_requested_padding: bool,
+    /// Whether the packet's link stands for the whole downlink.
+    pub is_from_sole_link: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +41,7 @@ pub struct Sample {
     packet_count: i64,
     lost_count: i64,
     peers: PeerSet,
+    is_from_sole_link: bool,
     padding_peers: PeerSet,
     pub lossy_peers: PeerSet,
 }
@@ -55,6 +58,7 @@ impl Sample {
         packet_count: 0,
         lost_count: 0,
         peers: 0,
+        is_from_sole_link: false,
         padding_peers: 0,
         lossy_peers: 0,
     };
@@ -74,6 +78,7 @@ impl Sample {
             packet_count: 1,
             lost_count: packet.lost_count,
             peers: peer_bit,
+            is_from_sole_link: packet.is_from_sole_link,
             padding_peers: if packet.is_requested_padding { peer_bit } else { 0 },
             lossy_peers: if packet.lost_count > 0 { peer_bit } else { 0 },
         });
@@ -91,6 +96,7 @@ impl Sample {
             packet_count: self.packet_count + other.packet_count,
             lost_count: self.lost_count + other.lost_count,
             peers: self.peers | other.peers,
+            is_from_sole_link: self.is_from_sole_link || other.is_from_sole_link,
             padding_peers: self.padding_peers | other.padding_peers,
             lossy_peers: self.lossy_peers | other.lossy_peers,
         }
@@ -121,9 +127,9 @@ impl Sample {
         self.lost_count > 0
     }
 
-    /// Returns whether the packets came from several peers, and all of them waited.
+    /// Returns whether the packets came from several links or the only one, and all of them waited.
     pub fn has_shared_queue(&self) -> bool {
-        self.peers.count_ones() > 1 && self.min_queue_delay >= BOTTLENECK_DELAY
+        self.represents_downlink(self.peers) && self.min_queue_delay >= BOTTLENECK_DELAY
     }
 
     /// Without this, a constant rate is no evidence: audio has one on any link.
@@ -135,10 +141,15 @@ impl Sample {
         2 * self.lossy_link_bytes > self.ip_bytes
     }
 
-    /// Returns whether several links, and most of those with padding, lost packets.
+    /// Returns whether several links or the only one, and most of those with padding, lost packets.
     pub fn has_shared_loss(&self) -> bool {
         let lossy_count = (self.lossy_peers & self.padding_peers).count_ones();
-        self.lossy_peers.count_ones() > 1 && 2 * lossy_count > self.padding_peers.count_ones()
+        self.represents_downlink(self.lossy_peers)
+            && 2 * lossy_count > self.padding_peers.count_ones()
+    }
+
+    fn represents_downlink(&self, peers: PeerSet) -> bool {
+        peers.count_ones() > 1 || self.is_from_sole_link
     }
 
     /// `now` is the end of the sample.

@@ -18,6 +18,7 @@ struct Downlink {
     path_delay_us: i64,
     loss_probability: f64,
     sends_padding: bool,
+    peer_count: usize,
     now_ms: i64,
     idle_at_us: i64,
     lost_counts: [i64; TRACK_COUNT],
@@ -37,6 +38,7 @@ impl Downlink {
             path_delay_us: 0,
             loss_probability: 0.0,
             sends_padding: true,
+            peer_count: TRACK_COUNT,
             now_ms: 0,
             idle_at_us: 0,
             lost_counts: [0; TRACK_COUNT],
@@ -88,18 +90,21 @@ impl Downlink {
 
     fn send_packet(&mut self, track: usize, is_requested_padding: bool) {
         let now_us = self.now_ms * 1000;
+        let peer_index = track % self.peer_count;
+        let peer = HostId(peer_index as u32);
         if self.rng.random_bool(self.loss_probability) || self.idle_at_us - now_us > self.queue_us {
-            self.lost_counts[track] += 1;
+            self.lost_counts[peer_index] += 1;
             return;
         }
         let packet_us = (PACKET_BYTES as u64 * 8_000_000 / self.capacity_bps) as i64;
         self.idle_at_us = self.idle_at_us.max(now_us) + packet_us;
         let arrived_at = MonotonicTime(self.idle_at_us + self.path_delay_us);
         let packet = InboundPacket {
-            peer: HostId(track as u32),
+            peer,
+            is_from_sole_link: self.estimator.sole_link.is_sole_sender(arrived_at, peer),
             ip_bytes: PACKET_BYTES,
             queue_delay: arrived_at - MonotonicTime(now_us),
-            lost_count: std::mem::take(&mut self.lost_counts[track]),
+            lost_count: std::mem::take(&mut self.lost_counts[peer_index]),
             is_requested_padding,
         };
         self.estimator.record_packet(arrived_at, &packet, &StallHistory::default());
@@ -145,6 +150,7 @@ fn capacity_between_the_traffic_and_the_demand_is_measured() {
 fn probe_that_displaces_traffic_in_a_full_queue_tolerates_a_higher_rate() {
     let build_packet = |index: u32, lost_count, is_requested_padding| InboundPacket {
         peer: HostId(index % 2),
+        is_from_sole_link: false,
         ip_bytes: PACKET_BYTES,
         queue_delay: Duration::from_millis(100),
         lost_count,
@@ -201,5 +207,19 @@ fn estimate_follows_the_capacity_despite_random_loss() {
                 "loss_probability={loss_probability} capacity_bps={capacity_bps} percent={percent}"
             );
         }
+    }
+}
+
+#[test]
+fn bottleneck_behind_the_only_link_is_measured() {
+    for queue_us in [20_000, 100_000, 600_000] {
+        let mut downlink = Downlink { peer_count: 1, ..Downlink::new(100_000_000, queue_us) };
+        downlink.estimator.sole_link.session_host_count = 5;
+        downlink.loss_probability = 0.1;
+        assert_eq!(downlink.advance_ms(5000), 5000, "random loss is no bottleneck");
+        (downlink.capacity_bps, downlink.loss_probability) = (10_000_000, 0.0);
+        downlink.advance_ms(2000);
+        let percent = downlink.estimator.get_capacity_bps().unwrap_or(0) / 100_000;
+        assert!((90..=100).contains(&percent), "queue_us={queue_us} percent={percent}");
     }
 }

@@ -32,13 +32,19 @@ impl Endpoint {
         self.context.downlink.demand_bps = demand_bps;
     }
 
+    /// Sets the number of hosts in the session, including those to which this host has no link.
+    pub fn set_session_host_count(&mut self, host_count: usize) {
+        self.context.downlink.sole_link.session_host_count = host_count;
+    }
+
     /// Divides `padding` among random peers. Nearer ones wait, so that it all arrives together.
     pub(crate) fn request_padding(&mut self, padding: Padding) {
         let peer_count = (padding.rate_bps / MIN_PADDING_BPS_PER_PEER)
             .clamp(MIN_PROBE_PEER_COUNT, MAX_PROBE_PEER_COUNT);
         let round_trips = (self.links.iter().enumerate())
             .filter_map(|(index, link)| {
-                Some((index, link.as_ref()?.connection.as_ref()?.get_status()))
+                let connection = link.as_ref()?.connection.as_ref()?;
+                (!connection.is_on_lan()).then(|| (index, connection.get_status()))
             })
             .filter(|(_, status)| self.now - status.last_received_at < MAX_PEER_SILENCE)
             .map(|(index, status)| (index, status.min_round_trip))

@@ -22,6 +22,25 @@ impl Endpoint {
         (!connection.liveness.is_suspected()).then_some(connection.address)
     }
 
+    /// Returns the address of `peer` while its path passes small datagrams and drops full ones.
+    pub fn get_black_hole_address(&self, peer: HostId) -> Option<SocketAddr> {
+        self.find_connection(*self.link_indexes.get(&peer)?)?.get_black_hole_address(self.now)
+    }
+
+    /// Excludes the current connections with `peers`, which are behind this host's router, from
+    /// both capacity estimates. If no other peer is reachable, the estimates describe the LAN.
+    pub fn set_lan_peers(&mut self, peers: &[HostId]) {
+        let has_remote_peer = (self.iter_peers())
+            .any(|peer| !peers.contains(&peer) && self.get_reachable_address(peer).is_some());
+        for (peer, index) in self.link_indexes.iter() {
+            if let Some(connection) =
+                self.links[*index].as_mut().and_then(|link| link.connection.as_mut())
+            {
+                connection.shares_router = has_remote_peer && peers.contains(peer);
+            }
+        }
+    }
+
     /// Queues a datagram of another protocol, so that it counts toward the uplink limit.
     pub fn send_raw_datagram(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
         self.context.enqueue_handshake(destination, datagram);

@@ -134,3 +134,17 @@ fn overflowing_queue_is_no_black_hole() {
         assert_load_meets_no_black_hole(&mut network);
     }
 }
+
+#[test]
+fn connection_does_not_return_to_the_address_of_a_black_hole() {
+    let mut network = super::estimator::create_loaded_network(2, 0);
+    let (peer, blocked_address) = (network.nodes[1].config.host, network.nodes[1].address);
+    network.black_holes.insert((0, 1));
+    super::workload::run_load(&mut network, 2000, |_| {});
+    for address in [([192, 0, 2, 99], 5000).into(), blocked_address] {
+        network.nodes[1].address = address;
+        network.advance_ms(400);
+        assert_eq!(network.nodes[0].endpoint.get_black_hole_address(peer), Some(blocked_address));
+        assert_eq!(network.get_counters(0).address_changes, 1);
+    }
+}

@@ -1,4 +1,5 @@
 use rand::{RngExt, SeedableRng};
+use trackmesh_protocol::ids::HostId;
 
 use super::network::{LIMIT_BPS, Network};
 use super::workload::run_load;
@@ -304,5 +305,22 @@ fn low_limit_is_restored_only_after_the_bottleneck_ends() {
         let recovery_ms = estimates.iter().position(|&estimate_bps| estimate_bps == limit_bps);
         println!("limit_bps={limit_bps} max_bps={max_bps:?} recovery_ms={recovery_ms:?}");
         assert!(max_bps < Some(limit_bps) && recovery_ms.is_some(), "seed={seed}");
+    }
+}
+
+#[test]
+fn lan_peer_does_not_hide_a_capacity_drop() {
+    for router_queue_us in [100_000, 600_000] {
+        let mut network = Network::new(12);
+        network.lan_nodes = [0, 11].into();
+        network.advance_ms(1000);
+        network.nodes[0].endpoint.set_lan_peers(&[HostId(11)]);
+        run_load(&mut network, 1000, |_| {});
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.router_queue_us) = (14_000_000, router_queue_us);
+        run_load(&mut network, 1000, |_| {});
+        let (median_ms, max_ms) = measure_router_queue(&mut network, 8000, 0);
+        assert!(median_ms <= 10 && max_ms <= 60, "median_ms={median_ms} max_ms={max_ms}");
+        assert!((11_000_000..=14_000_000).contains(&get_estimate(&network)));
     }
 }

@@ -98,6 +98,9 @@ pub struct Network {
     pub delay_us: i64,
     /// Mean of an exponential delay per datagram, which reorders them.
     pub jitter_us: f64,
+    /// Whether a datagram waits for the earlier ones on its path instead.
+    pub keeps_order: bool,
+    last_arrivals_us: BTreeMap<(usize, usize), i64>,
     pub loss_probability: f64,
     /// Datagrams from the first node to the second are dropped.
     pub cuts: BTreeSet<(usize, usize)>,
@@ -105,6 +108,8 @@ pub struct Network {
     pub black_holes: BTreeSet<(usize, usize)>,
     /// The number of further datagrams to drop from the first node to the second.
     pub loss_bursts: BTreeMap<(usize, usize), u32>,
+    /// Datagrams between these nodes bypass the uplink and the path.
+    pub lan_nodes: BTreeSet<usize>,
     pub drops_handshakes: bool,
     /// Datagrams that would arrive earlier arrive at this time.
     pub delivery_resumes_at_us: i64,
@@ -123,10 +128,13 @@ impl Network {
             step_us: 500,
             delay_us: 20_000,
             jitter_us: 0.0,
+            keeps_order: false,
+            last_arrivals_us: BTreeMap::new(),
             loss_probability: 0.0,
             cuts: BTreeSet::new(),
             black_holes: BTreeSet::new(),
             loss_bursts: BTreeMap::new(),
+            lan_nodes: BTreeSet::new(),
             drops_handshakes: false,
             delivery_resumes_at_us: 0,
             capture: None,
@@ -302,7 +310,14 @@ impl Network {
         if let Some(capture) = &mut self.capture {
             capture.push(datagram.clone());
         }
-        if let Some(departure_us) =
+        if self.lan_nodes.contains(&sender)
+            && let Some(&receiver) = self
+                .lan_nodes
+                .iter()
+                .find(|index| self.nodes[**index].address == datagram.destination)
+        {
+            self.in_flight.entry(self.now_us).or_default().push((receiver, datagram));
+        } else if let Some(departure_us) =
             self.nodes[sender].enqueue_on_uplink(self.now_us, datagram.payload.len() + 28)
             && let Some(receiver) =
                 self.nodes.iter().position(|node| node.address == datagram.destination)
@@ -318,7 +333,13 @@ impl Network {
                 + self.nodes[sender].extra_delay_us
                 + self.nodes[receiver].downlink_delay_us
                 + jitter_us;
-            self.in_flight.entry(departure_us + delay_us).or_default().push((receiver, datagram));
+            let mut arrival_us = departure_us + delay_us;
+            if self.keeps_order {
+                let last_arrival_us = self.last_arrivals_us.entry((sender, receiver)).or_default();
+                arrival_us = arrival_us.max(*last_arrival_us);
+                *last_arrival_us = arrival_us;
+            }
+            self.in_flight.entry(arrival_us).or_default().push((receiver, datagram));
         }
     }
 }

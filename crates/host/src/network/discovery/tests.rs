@@ -69,3 +69,15 @@ async fn start_keeps_retrying_while_no_director_has_an_address() {
     let start = Discovery::start("127.0.0.1:5000".parse().unwrap(), &[]);
     assert!(tokio::time::timeout(RESOLUTION_INTERVAL, start).await.is_err());
 }
+
+#[test]
+fn only_the_public_address_of_the_nat_identifies_a_shared_router() {
+    let mut discovery = create_discovery();
+    let requests = discovery.handle_timeout(START);
+    assert!(deliver_response(&mut discovery, &requests[0], "203.0.113.1:61000"));
+    for (address, expected) in
+        [("203.0.113.1:7", true), ("203.0.113.2:7", false), ("10.0.0.2:7", false)]
+    {
+        assert_eq!(discovery.is_behind_same_router(address.parse().unwrap()), expected);
+    }
+}

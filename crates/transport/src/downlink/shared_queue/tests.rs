@@ -6,6 +6,7 @@ fn detect_queue(duration_ms: u64, get_delay_ms: impl Fn(u64, u64) -> u64) -> boo
     let mut detector = SharedQueueDetector::new(MonotonicTime(0));
     for time_ms in 0..duration_ms {
         let packet = InboundPacket {
+            is_from_sole_link: false,
             peer: HostId(time_ms as u32 % 3),
             ip_bytes: 1250,
             queue_delay: Duration::from_millis(get_delay_ms(time_ms % 3, time_ms)),
