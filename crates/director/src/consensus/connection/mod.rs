@@ -29,7 +29,7 @@ use super::rpc::{Reply, Request};
 
 const REPLICA_PATH: &str = "/v1/replica";
 /// The value of the `Upgrade` header, which carries the version of the wire format.
-const UPGRADE_PROTOCOL: &str = "trackmesh-replica/1";
+const UPGRADE_PROTOCOL: &str = "trackmesh-replica/2";
 /// A snapshot travels in one frame.
 const MAX_FRAME_BYTES: usize = 2 << 30;
 /// Limit on the queued frames of a connection, and on its requests in flight.
