@@ -204,10 +204,8 @@ export class Session {
     for (let attempt = 1; attempt <= MAX_SAVE_ATTEMPTS; attempt++) {
       const { operations, question, questionSubject } = await buildChange(manifest);
       const questionKey = JSON.stringify([question, questionSubject]);
-      const isNewQuestion = question && questionKey !== acceptedQuestion;
-      if (isNewQuestion && !confirm(question)) return false;
+      if (question && questionKey !== acceptedQuestion && !confirm(question)) return false;
       acceptedQuestion = questionKey;
-      if (attempt === 1 || isNewQuestion) await this.#checkIdentity(this.#writeCreatedAtUs);
       if (operations.length === 0) {
         // That nothing needs saving follows only from the newest version.
         const { version } = manifest;
@@ -220,6 +218,7 @@ export class Session {
         return true;
       } catch (error) {
         if (!(error instanceof ApiError)) throw error;
+        if (error.status === 409) await this.#checkIdentity(this.#writeCreatedAtUs);
         if (error.code !== "version_conflict") throw new Error(`Not saved: ${error.message}`);
       }
       manifest = await readBeforeWrite(`${this.#path}/manifest`);
@@ -235,6 +234,7 @@ export class Session {
     const { version } = await callApi(`${this.#path}/changes`, {
       operations,
       expected_version: expectedVersion,
+      expected_created_at_us: this.#writeCreatedAtUs,
     });
     this.#ownVersions = [...this.#ownVersions, version].slice(-HISTORY_LENGTH);
     showNotice(`Saved as version ${version}`, "good");
