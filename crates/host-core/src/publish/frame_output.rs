@@ -126,7 +126,7 @@ impl PublishedTrack {
         };
         let bitrate_bps = self.get_bitrate_bps(index);
         let stream = &mut self.streams[index];
-        let is_excess = stream.meter.record_frame(now, payload.len(), bitrate_bps);
+        let is_excess = stream.meter.record_frame(now, payload.len(), bitrate_bps, keyframe);
         if Some(sequence) <= stream.last_sent_sequence {
             return is_excess;
         }
