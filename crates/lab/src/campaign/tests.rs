@@ -85,6 +85,13 @@ fn schedules_of_the_former_generator_pass() {
     assert_schedules_pass(table.iter().map(read_schedule).collect());
 }
 
+#[test]
+#[should_panic(expected = "froze for")]
+fn known_issue_track_added_while_its_publisher_is_down_waits_for_a_director() {
+    let schedule = include_str!("track-added-while-down.toml");
+    assert_schedules_pass(vec![("track-added-while-down".into(), 7004061, schedule.into())]);
+}
+
 fn assert_schedules_pass(schedules: Vec<(String, u64, String)>) {
     let (schedules, failures) = (Mutex::new(schedules), Mutex::new(Vec::new()));
     let take_schedule = || schedules.lock().pop();
