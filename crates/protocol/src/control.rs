@@ -267,6 +267,8 @@ pub struct HostSnapshot {
     pub manifest: Arc<Manifest>,
     /// This host, and each joined host to which it may link.
     pub peers: BTreeMap<HostId, Peer>,
+    /// The other joined hosts.
+    pub hidden_peers: Vec<HostId>,
     /// The latest incarnation of each host that has ended. The receiver publishes under the one
     /// after its own entry, which is later than that of its `Welcome` after a renewal.
     pub ended_incarnations: BTreeMap<HostId, Incarnation>,
@@ -296,7 +298,7 @@ pub enum SessionUpdate {
     /// A host joined, changed its addresses or ended an incarnation. Sent to all hosts.
     PeerChanged {
         host: HostId,
-        /// `None` if `host` has not joined since its incarnation ended, or if the receiver may not link to it.
+        /// `None` if `host` has not joined since its incarnation ended.
         peer: Option<Peer>,
         /// No frame of this incarnation or an earlier one may be delivered; 0 if none has ended.
         ended_incarnation: Incarnation,
@@ -308,4 +310,6 @@ pub enum SessionUpdate {
     /// Consecutive `EditChanged` updates in one message, which has the revision of the last. Each
     /// keeps its own, because another connection may have delivered the first ones.
     EditsChanged(Vec<(u64, Edit)>),
+    /// Replaces `PeerChanged` for a joined host to which the receiver may not link.
+    HiddenPeerChanged { host: HostId, ended_incarnation: Incarnation },
 }

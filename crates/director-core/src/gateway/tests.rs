@@ -223,14 +223,30 @@ fn a_private_host_learns_that_an_incarnation_ended_but_no_address() {
     let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
     replica.drain_messages(&mut connection);
     replica.connect_host(&create_join(0, 2)).unwrap();
-    let expected = SessionUpdate::PeerChanged {
-        host: HostId(0),
-        peer: None,
-        ended_incarnation: Incarnation(1),
-    };
+    let expected =
+        SessionUpdate::HiddenPeerChanged { host: HostId(0), ended_incarnation: Incarnation(1) };
     let messages = replica.drain_messages(&mut connection);
     assert!(
         matches!(&messages[..], [Update { update, .. }] if *update == expected),
+        "{messages:?}"
+    );
+}
+
+#[test]
+fn a_private_host_learns_which_other_hosts_have_joined() {
+    let mut replica = Replica::new(2);
+    replica.change_manifest(json!([{"op": "add_host", "host": "h2", "private": true}]));
+    replica.invite_host(2);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    let mut connection = replica.connect_host(&create_join(2, 1)).unwrap();
+    let messages = replica.drain_messages(&mut connection);
+    let Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
+    assert_eq!((&snapshot.hidden_peers[..], snapshot.peers.len()), (&[HostId(0)][..], 1));
+    let action = Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h0".into() };
+    replica.apply_action(action).unwrap();
+    let messages = replica.drain_messages(&mut connection);
+    assert!(
+        matches!(messages[0], Update { update: SessionUpdate::PeerChanged { peer: None, .. }, .. }),
         "{messages:?}"
     );
 }

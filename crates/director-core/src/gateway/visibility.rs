@@ -15,13 +15,14 @@ pub(super) fn select_update(
     if ![Audience::All, Audience::Host(host)].contains(&logged.audience) {
         return None;
     }
-    let mut update = logged.update.clone();
-    if let SessionUpdate::PeerChanged { host: other, peer, .. } = &mut update
-        && !may_see_peer(session, host, *other)
-    {
-        *peer = None;
-    }
-    Some(update)
+    Some(match logged.update {
+        SessionUpdate::PeerChanged { host: other, peer: Some(_), ended_incarnation }
+            if !may_see_peer(session, host, other) =>
+        {
+            SessionUpdate::HiddenPeerChanged { host: other, ended_incarnation }
+        }
+        _ => logged.update.clone(),
+    })
 }
 
 fn may_see_peer(session: &Session, host: HostId, other: HostId) -> bool {
@@ -29,17 +30,19 @@ fn may_see_peer(session: &Session, host: HostId, other: HostId) -> bool {
 }
 
 pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
-    let peers = session
+    let (peers, hidden_peers): (Vec<_>, Vec<_>) = session
         .members
         .iter()
-        .filter(|(id, member)| member.status.is_joined() && may_see_peer(session, host, **id));
+        .filter(|(_, member)| member.status.is_joined())
+        .partition(|(id, _)| may_see_peer(session, host, **id));
     let routes = session.plan.streams.values().map(|routes| &routes.current);
     HostSnapshot {
         revision: session.revision,
         timestamp: session.updated_at,
         proof: Default::default(),
         manifest: session.manifest.clone(),
-        peers: peers.map(|(id, member)| (*id, member.peer.clone())).collect(),
+        peers: peers.into_iter().map(|(id, member)| (*id, member.peer.clone())).collect(),
+        hidden_peers: hidden_peers.into_iter().map(|(id, _)| *id).collect(),
         ended_incarnations: (session.members.iter())
             .map(|(id, member)| (*id, member.get_ended_incarnation()))
             .collect(),

@@ -188,7 +188,9 @@ impl Session {
             | SessionUpdate::ManifestChangedAfterGap { operations, .. } => operations.len(),
             SessionUpdate::RoutesChanged { routes, .. } => routes.len(),
             SessionUpdate::EditsChanged(edits) => edits.len(),
-            SessionUpdate::PeerChanged { .. } | SessionUpdate::EditChanged(_) => 0,
+            SessionUpdate::PeerChanged { .. }
+            | SessionUpdate::HiddenPeerChanged { .. }
+            | SessionUpdate::EditChanged(_) => 0,
         };
         self.revision += 1;
         let logged_at = self.updated_at;

@@ -1,6 +1,6 @@
 //! One incarnation of a host in its session: connects transport, relay, publisher and reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub(super) struct Member {
     pub checkpoint: Option<Checkpoint>,
     pub manifest: Arc<Manifest>,
     pub peers: BTreeMap<HostId, Peer>,
+    /// The joined hosts to which this host may not link.
+    pub hidden_peers: BTreeSet<HostId>,
     /// Whether a peer or a link has changed since `HostCore::take_topology`.
     pub has_topology_change: bool,
     pub endpoint: Endpoint,
@@ -104,6 +106,7 @@ impl Member {
             checkpoint: None,
             manifest: Arc::default(),
             peers: BTreeMap::new(),
+            hidden_peers: BTreeSet::new(),
             has_topology_change: false,
             endpoint: Endpoint::new(endpoint_config, now),
             relay: Relay::new(now),

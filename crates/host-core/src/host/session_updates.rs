@@ -174,6 +174,7 @@ impl Member {
             self.apply_manifest(outputs, now, snapshot.manifest.clone());
         }
         self.retain_peers(outputs, now, |host| snapshot.peers.contains_key(&host));
+        self.hidden_peers = snapshot.hidden_peers.iter().copied().collect();
         for (host, peer) in &snapshot.peers {
             self.upsert_peer(now, *host, peer);
         }
@@ -222,10 +223,18 @@ impl Member {
                     outputs.director.direct.schedule_ping(now + ROUTE_PING_DELAY);
                 }
             }
-            SessionUpdate::PeerChanged { host, peer, ended_incarnation } => {
-                match peer {
-                    Some(peer) => self.upsert_peer(now, host, &peer),
-                    None => self.retain_peers(outputs, now, |other| other != host),
+            SessionUpdate::PeerChanged { host, ended_incarnation, .. }
+            | SessionUpdate::HiddenPeerChanged { host, ended_incarnation } => {
+                match &update {
+                    SessionUpdate::PeerChanged { peer: Some(peer), .. } => {
+                        self.upsert_peer(now, host, peer)
+                    }
+                    _ => self.retain_peers(outputs, now, |other| other != host),
+                }
+                if matches!(update, SessionUpdate::HiddenPeerChanged { .. }) {
+                    self.hidden_peers.insert(host);
+                } else {
+                    self.hidden_peers.remove(&host);
                 }
                 self.fence_incarnation(host, ended_incarnation);
                 if self.has_unreported_fence {
@@ -257,6 +266,7 @@ impl Member {
                 self.return_paths.remove(host);
             }
         }
+        self.hidden_peers.retain(|host| manifest.hosts.contains_key(host));
         self.publisher.apply_manifest(&manifest);
         self.relay.delivery.apply_manifest(now, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));

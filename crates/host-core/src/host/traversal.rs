@@ -44,13 +44,14 @@ impl HostCore {
     }
 
     /// Returns the names of the hosts that have not joined, or have left, expired or been revoked.
-    /// A host knows this only of those to which it may link.
     pub fn list_absent_hosts(&self) -> Vec<String> {
-        let Some(Member { host, manifest, peers, .. }) = &self.member else { return vec![] };
-        let Some(own_entry) = manifest.hosts.get(host) else { return vec![] };
-        let absent_hosts = manifest.hosts.iter().filter(|(id, entry)| {
-            *id != host && !peers.contains_key(id) && own_entry.may_link_to(entry)
-        });
+        let Some(Member { host, manifest, peers, hidden_peers, .. }) = &self.member else {
+            return vec![];
+        };
+        let absent_hosts = manifest
+            .hosts
+            .iter()
+            .filter(|(id, _)| *id != host && !peers.contains_key(id) && !hidden_peers.contains(id));
         absent_hosts.map(|(_, entry)| entry.name.clone()).collect()
     }
 

@@ -185,3 +185,20 @@ fn known_issue_a_clock_jump_under_500_ms_moves_the_session_clock() {
     let lead_us = timestamp.0.saturating_sub(network.get_timestamp().0);
     assert!(lead_us <= 50_000, "the session clock leads by lead_us={lead_us}");
 }
+
+#[test]
+fn a_private_host_is_absent_unless_it_has_joined() {
+    let mut network = Network::new(1);
+    let role = trackmesh_protocol::manifest::HostRole::Performer;
+    let operations = Arc::from([Operation::AddHost { host: "guest".into(), role, private: true }]);
+    let host = network.manifest.apply_operations(&operations).unwrap().find_host("guest").unwrap();
+    network.send_update(0, SessionUpdate::ManifestChanged { version: 2, operations });
+    for incarnation in 1..3 {
+        let ended_incarnation = trackmesh_protocol::ids::Incarnation(incarnation - 1);
+        network.send_update(0, SessionUpdate::HiddenPeerChanged { host, ended_incarnation });
+        assert!(network.hosts[0].core.list_absent_hosts().is_empty());
+        let ended_incarnation = trackmesh_protocol::ids::Incarnation(incarnation);
+        network.send_update(0, SessionUpdate::PeerChanged { host, peer: None, ended_incarnation });
+        assert_eq!(network.hosts[0].core.list_absent_hosts(), ["guest"]);
+    }
+}
