@@ -7,5 +7,8 @@
 **Fix:** An answer holds only for the saved value that it was about, for layouts, scenes and takes. A take is also previewed
 again if the demand has changed.
 
+**Failed attempt:** at first any change of the demand voided "Take anyway". Another tester (a model) could then never take a scene
+while a colleague edited. Only a preview that sheds or downgrades more does so now.
+
 **Test:** "a value that changes again while its question is open causes a new question" in
 `web/tests/console/stale-input.test.js`.

@@ -94,7 +94,12 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
             edit: Edit { target: Some(timestamp), ..edit },
         }]),
     ];
-    templates.extend(updates.map(|update| DirectorMessage::Update { revision, timestamp, update, proof: Default::default() }));
+    templates.extend(updates.map(|update| DirectorMessage::Update {
+        revision,
+        timestamp,
+        update,
+        proof: Default::default(),
+    }));
     templates
 }
 

@@ -42,6 +42,9 @@ export class Session {
   #lastWrite = Promise.resolve();
   /** The `created_at_us` of the session that was shown at the click of the running write. */
   #writeCreatedAtUs = 0;
+  /** Set, and `#queueTimeout` resolved, while the running write is overdue. */
+  #isQueueBlocked = false;
+  #queueTimeout = Promise.withResolvers();
 
   /** @param {string} name */
   constructor(name) {
@@ -162,19 +165,28 @@ export class Session {
   }
 
   /**
-   * Runs `write` after the writes of earlier clicks, or fails if those take too long.
+   * Runs `write` after the writes of earlier clicks, or fails if one of those takes too long.
    *
    * @template Result
    * @param {() => Promise<Result>} write
    */
   enqueueWrite(write) {
     const { created_at_us: createdAtUs } = this.state.status;
-    const timeout = sleep(QUEUE_TIMEOUT_MS).then(() => {
-      throw new Error(`Not saved: an earlier change was unfinished after ${QUEUE_TIMEOUT_MS} ms`);
-    });
-    const result = Promise.race([this.#lastWrite, timeout]).then(() => {
+    const result = Promise.race([this.#lastWrite, this.#queueTimeout.promise]).then(async () => {
+      if (this.#isQueueBlocked)
+        throw new Error(`Not saved: an earlier change was unfinished after ${QUEUE_TIMEOUT_MS} ms`);
       this.#writeCreatedAtUs = createdAtUs;
-      return write();
+      const timer = setTimeout(() => {
+        this.#isQueueBlocked = true;
+        this.#queueTimeout.resolve(null);
+      }, QUEUE_TIMEOUT_MS);
+      try {
+        return await write();
+      } finally {
+        clearTimeout(timer);
+        if (this.#isQueueBlocked) this.#queueTimeout = Promise.withResolvers();
+        this.#isQueueBlocked = false;
+      }
     });
     this.#lastWrite = Promise.allSettled([this.#lastWrite, result]).then(() => {});
     return result;

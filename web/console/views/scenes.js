@@ -4,6 +4,7 @@ import { createElement } from "../../common/dom.js";
 import { createButton, createForm, createWriteButton } from "../buttons.js";
 import { createBadge, createBox, createField, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList, formatMbps } from "../format.js";
+import { showNotice } from "../notice.js";
 import { trackDisplacements } from "../pointer-guard.js";
 import { createDegradationTable } from "./degradations.js";
 
@@ -49,6 +50,8 @@ export function createScenesPanel(session) {
     const isPreempted = session.watchValue((manifest) => manifest.current_scene);
     /** The demand that fits, or that the user has accepted. */
     let approvedDemand = "";
+    /** @type {Preview | undefined} */
+    let acceptedPreview;
 
     /** @param {Manifest} manifest */
     const buildChange = async (manifest) => {
@@ -57,9 +60,12 @@ export function createScenesPanel(session) {
         const preview = await session.previewChange(operations).catch((error) => {
           throw new Error(`"${name}" was not taken: ${error.cause ?? error.message}`);
         });
-        if (!preview.fits) {
+        const isWorse = (/** @type {"shed" | "downgraded"} */ state) =>
+          preview.plan[state].length > (acceptedPreview?.plan[state].length ?? 0);
+        if (isWorse("shed") || isWorse("downgraded")) {
+          if (acceptedPreview) showNotice(`"${name}" now fits even less. Check it again.`, "bad");
           showWarning(name, preview, () => {
-            approvedDemand = demand;
+            [approvedDemand, acceptedPreview] = [demand, preview];
             return saveTake();
           });
           return { operations: [] };

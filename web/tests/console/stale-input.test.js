@@ -150,6 +150,12 @@ test("a take is checked again if a change of the demand is saved first", async (
   await tab.collectQuestions("Take game");
   assert.notEqual((await getManifest()).current_scene, "game");
   assert(await page.getByText("does not fit the uplinks").isVisible());
+
+  // A change that sheds nothing more does not void the second click.
+  await cluster.submitChange([{ op: "update_track", track: CAMERA, bitrate_bps: 400_000 }]);
+  await tab.getButton("Take anyway").press("Enter");
+  await retryAssertion(async () => assert.equal((await getManifest()).current_scene, "game"));
+  await cluster.submitChange([{ op: "unsubscribe", host: "host-00", track: GAME }]);
 });
 
 test("a source click goes to no other slot if the selected one was removed", async () => {
@@ -219,6 +225,16 @@ test("a click that cannot be saved soon is dropped, and its notice names the cel
   await tab.getButton(`${GAME} to host-00`, { disabled: false }).waitFor();
   const manifest = await getManifest();
   assert.deepEqual([manifest.version, manifest.subscriptions[0].track], [version + 1, CAMERA]);
+});
+
+test("slow saves that advance drop no click", async () => {
+  await tab.openView("Layouts");
+  await page.route("**/changes", (route) => page.waitForTimeout(2800).then(() => route.continue()));
+  await tab.getButton(GAME).click();
+  await tab.getButton(CAMERA).click();
+  await page.getByLabel("Label").fill("last");
+  await tab.collectQuestions("Save layout");
+  assert.equal((await getSlots())[0].label, "last");
 });
 
 test('"Blanked" is shown only from the target on, and while no restore may apply', async () => {
