@@ -11,7 +11,7 @@ use crate::black_hole::BlackHoleDetector;
 use crate::clock::{LinkClock, StandingDelay, TICK_MICROSECONDS, to_ticks};
 use crate::downlink::InboundPacket;
 use crate::endpoint::Context;
-use crate::estimator::{DelayReport, QUEUE_THRESHOLD};
+use crate::estimator::{DelayReport, JitterMeter, QUEUE_THRESHOLD};
 use crate::frame::{
     FEEDBACK_BYTES, Feedback, Fragment, Frame, MAX_FRAGMENT_BYTES, MessageFrame, NACK_ACK_BYTES,
     PaddingRequest, Preamble, decode_plaintext, get_free_bytes, is_padding_response,
@@ -64,6 +64,7 @@ pub struct Connection {
     cache: RetransmissionCache,
     received: ReceiveHistory,
     outbound_standing_delay: StandingDelay,
+    outbound_jitter: JitterMeter,
     loss_detector: LossDetector,
     reassembler: Reassembler,
     pending_nack_acks: Vec<u32>,
@@ -97,6 +98,7 @@ impl Connection {
             cache: RetransmissionCache::default(),
             received: ReceiveHistory::new(now),
             outbound_standing_delay: StandingDelay::new(now),
+            outbound_jitter: JitterMeter::default(),
             loss_detector: LossDetector::default(),
             reassembler: Reassembler::default(),
             pending_nack_acks: Vec::new(),
@@ -356,8 +358,19 @@ impl Connection {
             let transit = arrival_time - interval.last_packet.sent_at.0;
             let queue_delay =
                 self.clock.record_outbound(now, interval.last_packet.sent_at, transit);
+            let limit_bps = context.estimator.estimate.limit_bps;
+            let jitter_delay = self.outbound_jitter.record_sample(queue_delay, limit_bps);
+            let jitter_delay =
+                if context.estimator.has_peer_quorum() { Duration::ZERO } else { jitter_delay };
+            let queue_delay = queue_delay.saturating_sub(jitter_delay);
             let delay_increase = self.outbound_standing_delay.record_sample(now, queue_delay);
-            let report = DelayReport { peer: self.peer, queue_delay, delay_increase, interval };
+            let report = DelayReport {
+                peer: self.peer,
+                queue_delay,
+                delay_increase,
+                jitter_delay,
+                interval,
+            };
             if !self.is_on_lan() {
                 context.estimator.handle_report(now, report, &context.stalls);
             }

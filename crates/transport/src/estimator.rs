@@ -8,6 +8,7 @@
 mod drain;
 mod episode;
 mod estimate;
+mod jitter;
 mod loss_monitor;
 mod probe;
 mod prober;
@@ -24,6 +25,7 @@ use self::episode::{
     select_measurable_reports,
 };
 use self::estimate::Estimate;
+pub use self::jitter::JitterMeter;
 use self::loss_monitor::{LossMonitor, LossVerdict};
 use self::prober::Prober;
 use crate::send_history::DeliveryInterval;
@@ -59,6 +61,8 @@ pub struct DelayReport {
     pub queue_delay: Duration,
     /// The part of `queue_delay` that the link did not have throughout the last seconds.
     pub delay_increase: Duration,
+    /// The part of a delay that jitter on the link can explain.
+    pub jitter_delay: Duration,
     pub interval: DeliveryInterval,
 }
 
@@ -104,6 +108,8 @@ pub struct UplinkEstimator {
     drain_until: MonotonicTime,
     /// Measures the queue that the last decrease or probe met, until it is empty.
     drain_meter: Option<DrainMeter>,
+    /// The reachable peers at the last timeout.
+    peer_count: usize,
     prober: Prober,
     loss_monitor: LossMonitor,
 }
@@ -119,6 +125,7 @@ impl UplinkEstimator {
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
             drain_meter: None,
+            peer_count: PEER_QUORUM,
             prober: Prober::new(),
             loss_monitor: LossMonitor::new(),
         }
@@ -129,6 +136,12 @@ impl UplinkEstimator {
         let drain_bps =
             if now < self.drain_until { estimate_bps / u64::from(DRAIN_DIVISOR) } else { 0 };
         self.prober.get_sending_rate_bps().unwrap_or(estimate_bps - drain_bps)
+    }
+
+    /// Returns whether comparing the links tells jitter from a queue. Unlike [`JitterMeter`], that
+    /// does not mistake the queues of frequent bursts for jitter.
+    pub fn has_peer_quorum(&self) -> bool {
+        self.peer_count >= PEER_QUORUM
     }
 
     pub fn needs_padding(&self) -> bool {
@@ -208,6 +221,7 @@ impl UplinkEstimator {
         uplink_bytes: u64,
         peer_count: usize,
     ) -> Evaluation {
+        self.peer_count = peer_count;
         if now >= self.evaluate_at {
             self.evaluate_at = MonotonicTime::MAX;
             return self.evaluate_episode(now, peer_count);
@@ -262,8 +276,10 @@ impl UplinkEstimator {
         let Some(measurement) = measure_episode(reports) else {
             return Evaluation::Unchanged;
         };
+        let jitter_delay =
+            reports.iter().map(|report| report.jitter_delay).min().unwrap_or_default();
         // A longer episode has less noise, so a smaller deficit is significant.
-        let min_deficit = (0.012 / duration.as_secs_f64()).max(0.03);
+        let min_deficit = ((0.012 + jitter_delay.as_secs_f64()) / duration.as_secs_f64()).max(0.03);
         let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
         let is_overflowing =
             measurement.loss_ratio >= OVERFLOW_LOSS_RATIO && self.is_queue_occupied();

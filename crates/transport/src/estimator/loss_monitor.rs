@@ -14,7 +14,7 @@ const LOSS_THRESHOLD: f64 = 0.15;
 const MIN_INTERVAL_BYTES: i64 = 600;
 /// An outage appears in one report per link; a bottleneck appears in most.
 const MIN_LOSSY_REPORTS: u32 = 3;
-/// Loss that no report shows in this last part of the window has ended.
+/// Loss that affects no packet sent in this last part of the window has ended.
 const MAX_LOSS_AGE: Duration = Duration::from_millis(200);
 /// After a decrease that did not reduce the loss, loss is ignored for this long.
 const SUSPENSION: Duration = Duration::from_secs(30);
@@ -103,7 +103,13 @@ impl LossMonitor {
             link.lost_bytes += interval.lost_bytes.min(interval.sent_bytes);
             link.duration += report.get_send_time() - interval.started_at;
             link.lossy_report_count += u32::from(is_lossy);
-            link.has_recent_loss |= is_lossy && self.evaluate_at - now <= MAX_LOSS_AGE;
+            let is_recent = if self.trial.is_some() {
+                self.evaluate_at - now <= MAX_LOSS_AGE
+            } else {
+                // The loss may be as old as the interval. The window's packets follow `ignore_until`.
+                interval.started_at - self.ignore_until >= WINDOW - MAX_LOSS_AGE
+            };
+            link.has_recent_loss |= is_lossy && is_recent;
         }
     }
 

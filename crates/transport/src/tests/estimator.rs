@@ -324,3 +324,51 @@ fn lan_peer_does_not_hide_a_capacity_drop() {
         assert!((11_000_000..=14_000_000).contains(&get_estimate(&network)));
     }
 }
+
+#[test]
+fn heavy_jitter_on_a_single_link_is_no_bottleneck() {
+    for seed in 0..4 {
+        let mut network = create_loaded_network(2, seed);
+        (network.jitter_us, network.keeps_order) = (20_000.0, true);
+        // A sudden start of the jitter lowers the estimate before the jitter is measured.
+        run_load(&mut network, 10_000, |_| {});
+        let estimates = sample_estimates(&mut network, 20_000);
+        let reduced_ms = estimates.partition_point(|&estimate_bps| estimate_bps < LIMIT_BPS / 2);
+        assert!(reduced_ms <= 1000, "seed={seed} reduced_ms={reduced_ms}");
+        network.nodes[0].capacity_bps = LIMIT_BPS / 3;
+        let median_bps = sample_estimates(&mut network, 6000)[3000];
+        assert!(
+            (LIMIT_BPS / 5..LIMIT_BPS * 2 / 5).contains(&median_bps),
+            "seed={seed} median_bps={median_bps}"
+        );
+    }
+}
+
+#[test]
+fn loss_that_ends_before_the_verdict_leaves_the_estimate_unchanged() {
+    let mut network = create_loaded_network(7, 0);
+    for _ in 0..20 {
+        for (loss_probability, duration_ms) in [(0.45, 430), (0.0, 2013)] {
+            network.loss_probability = loss_probability;
+            run_load(&mut network, duration_ms, |_| {});
+        }
+    }
+    assert_eq!(network.get_counters(0).uplink_estimate_decreases, 0);
+}
+
+#[test]
+#[should_panic(expected = "cross traffic met a queue")]
+fn known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds() {
+    let failures = Vec::from_iter((0..30).filter_map(|seed| {
+        let mut network = create_loaded_network(16, seed);
+        network.nodes[0].capacity_bps = 18_000_000;
+        let (median_ms, max_ms) = measure_router_queue(&mut network, 10_000, 750);
+        let estimate_bps = get_estimate(&network);
+        assert!(max_ms < 90 && (9_000_000..=12_500_000).contains(&estimate_bps), "seed={seed}");
+        (median_ms > 20).then_some((seed, median_ms, max_ms, estimate_bps))
+    }));
+    assert!(
+        failures.is_empty(),
+        "cross traffic met a queue: (seed, median_ms, max_ms, estimate_bps)={failures:?}"
+    );
+}
