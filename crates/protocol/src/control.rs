@@ -24,7 +24,7 @@ use crate::route::Route;
 use crate::time::{MonotonicTime, SessionTimestamp};
 
 /// The path contains the version of this protocol.
-pub const CONTROL_PATH: &str = "/v2/control";
+pub const CONTROL_PATH: &str = "/v3/control";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HostMessage {
