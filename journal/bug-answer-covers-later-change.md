@@ -8,7 +8,8 @@
 again if the demand has changed.
 
 **Failed attempt:** at first any change of the demand voided "Take anyway". Another tester (a model) could then never take a scene
-while a colleague edited. Only a preview that sheds or downgrades more does so now.
+while a colleague edited. Only a preview that sheds or downgrades more does so now. Unlimited previews also starved a take
+under frequent changes, so a click has at most two.
 
 **Test:** "a value that changes again while its question is open causes a new question" in
 `web/tests/console/stale-input.test.js`.

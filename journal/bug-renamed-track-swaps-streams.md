@@ -12,5 +12,8 @@ manifest would leave the first stream without a track after a removal, even if n
 that takes a stream out of its encoder after such a removal must name its tracks. A removal and an addition between two
 connections cannot be told from a rename.
 
+Another tester (a model) added the new track, reconnected, and only then removed the old one. That stream stays unpublished, and
+its warning names `video=`: a track that existed beside the removed one may belong to another source.
+
 **Test:** "a renamed or removed track moves no other stream, also after a restart" in
 `web/tests/encoders/mpegts-recovery.test.js`.

@@ -34,7 +34,7 @@ export class Session {
   #handleState = () => {};
   /** @type {Manifest | undefined} The manifest that the user has had time to see. */
   #seenManifest;
-  /** @type {number[]} The latest versions that this tab saved. */
+  /** @type {[number, number][]} The versions before and after this tab's latest changes. */
   #ownVersions = [];
   /** @type {Promise<unknown>} */
   #lastRefresh = Promise.resolve();
@@ -154,11 +154,13 @@ export class Session {
     const earlier = this.#seenManifest;
     const seen = earlier && selectValue(earlier) !== undefined ? earlier : this.state.manifest;
     return (/** @type {Manifest} */ manifest) => {
-      const isNew = (/** @type {number} */ version) =>
-        version > seen.version && version <= manifest.version;
-      const ownCount = this.#ownVersions.filter(isNew).length;
+      const ownVersion = this.#ownVersions.reduce(
+        (version, [before, after]) =>
+          version === before && after <= manifest.version ? after : version,
+        seen.version,
+      );
       return (
-        (ownCount === 0 || ownCount !== manifest.version - seen.version) &&
+        (ownVersion === seen.version || ownVersion !== manifest.version) &&
         JSON.stringify(selectValue(manifest)) !== JSON.stringify(selectValue(seen))
       );
     };
@@ -248,7 +250,7 @@ export class Session {
       expected_version: expectedVersion,
       expected_created_at_us: this.#writeCreatedAtUs,
     });
-    this.#ownVersions = [...this.#ownVersions, version].slice(-HISTORY_LENGTH);
+    this.#ownVersions = [...this.#ownVersions.slice(-HISTORY_LENGTH), [expectedVersion, version]];
     showNotice(`Saved as version ${version}`, "good");
   }
 

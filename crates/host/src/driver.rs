@@ -185,6 +185,9 @@ impl Driver {
     fn handle_input(&mut self, input: Input, wake_time: MonotonicTime) {
         let now = self.clock.now();
         self.state.stalls.record_run(now, wake_time);
+        if self.state.stalls.has_just_resumed(now) {
+            self.state.publishers.record_pause(now);
+        }
         let core = &mut self.state.core;
         match input {
             Input::Director(LinkEvent::Connected(duration)) => {

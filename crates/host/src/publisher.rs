@@ -121,6 +121,11 @@ impl PublisherRegistry {
         }
     }
 
+    /// A pause of the host is no silence of its publishers.
+    pub fn record_pause(&mut self, now: MonotonicTime) {
+        self.registrations.values_mut().for_each(|registration| registration.last_frame_at = now);
+    }
+
     fn find_active_registration(
         &self,
         now: MonotonicTime,

@@ -10,6 +10,9 @@ import { createDegradationTable } from "./degradations.js";
 
 /** @import { Manifest, Preview } from "../types.js" */
 
+/** For each click. During each preview another change can come first, without end. */
+const MAX_PREVIEW_COUNT = 2;
+
 /**
  * @param {import("../session.js").Session} session
  * @returns {import("../types.js").View}
@@ -52,11 +55,12 @@ export function createScenesPanel(session) {
     let approvedDemand = "";
     /** @type {Preview | undefined} */
     let acceptedPreview;
+    let previewCount = 0;
 
     /** @param {Manifest} manifest */
     const buildChange = async (manifest) => {
       const demand = serializeDemand(manifest, name);
-      if (demand !== approvedDemand) {
+      if (demand !== approvedDemand && previewCount++ < MAX_PREVIEW_COUNT) {
         const preview = await session.previewChange(operations).catch((error) => {
           throw new Error(`"${name}" was not taken: ${error.cause ?? error.message}`);
         });
@@ -65,7 +69,7 @@ export function createScenesPanel(session) {
         if (isWorse("shed") || isWorse("downgraded")) {
           if (acceptedPreview) showNotice(`"${name}" now fits even less. Check it again.`, "bad");
           showWarning(name, preview, () => {
-            [approvedDemand, acceptedPreview] = [demand, preview];
+            [approvedDemand, acceptedPreview, previewCount] = [demand, preview, 0];
             return saveTake();
           });
           return { operations: [] };

@@ -158,6 +158,18 @@ test("a take is checked again if a change of the demand is saved first", async (
   await cluster.submitChange([{ op: "unsubscribe", host: "host-00", track: GAME }]);
 });
 
+test("a take is saved although another change follows each of its previews", async () => {
+  await saveScene("busy");
+  await tab.openView("Show");
+  let bitrateBps = 300_000;
+  await page.route("**/changes?dry_run=true", async (route) => {
+    await cluster.submitChange([{ op: "update_track", track: CAMERA, bitrate_bps: bitrateBps++ }]);
+    await route.continue();
+  });
+  await tab.collectQuestions("Take busy");
+  assert.equal((await getManifest()).current_scene, "busy");
+});
+
 test("a source click goes to no other slot if the selected one was removed", async () => {
   await saveLayout(MAIN, GUEST);
   await tab.openView("Layouts");

@@ -1,8 +1,10 @@
 // An encoder keeps its tracks, and returns to them without an operator.
 import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
+import { startPublisher } from "../console/publisher.js";
 import { waitUntil } from "../support/wait.js";
 import {
   H264_OPTIONS,
@@ -55,6 +57,24 @@ for (const query of ["", "audio="]) {
     Object.values(session.frames).forEach(assertIncreasingTimestamps);
   });
 }
+
+test("a pause of the host returns no track to a replaced encoder", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const [udpUrl] = await session.enableIngestListeners();
+  await startEncoder(session, udpUrl);
+  await session.waitForFrames(["voice"], 10);
+  const publisher = await startPublisher(session.publisher, "voice");
+  session.addCleanup(publisher.stop);
+  const getStream = async () =>
+    (await session.listConnections()).find(({ transport }) => /^udp/.test(transport)).streams[1];
+  await waitUntil("the encoder is replaced", async () => /newer/.test((await getStream()).warning));
+  const { passed_frames: frameCount } = await getStream();
+  // This thread sends no frame meanwhile, so the host reads those of the replaced encoder first.
+  const { pid } = session.publisher;
+  execSync(`kill -STOP ${pid}; sleep 1.8; kill -CONT ${pid}; sleep 0.4`);
+  await session.waitForFrames(["voice"], 10);
+  assert.equal((await getStream()).passed_frames, frameCount);
+});
 
 test("a refused pipe is published once its track exists", async (context) => {
   const session = await EncoderSession.startForTest(context);

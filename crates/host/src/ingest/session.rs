@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use trackmesh_host_core::PublishError;
 use trackmesh_media::ingest::{
     BacklogDetector, IngestError, IngestPipeline, IngestWarning, SourceEvent, SourceFrame,
     StreamDescription, TrackFrame, TrackMapping, TrackTarget,
@@ -358,7 +359,14 @@ impl IngestSession {
         }
         self.record.update_stream(stream_index, |stream| {
             stream.withheld_frames += 1;
-            stream.record_warning(&error);
+            match &error {
+                HostError::Publish(PublishError::UnknownTrack { .. }) => {
+                    stream.record_warning(format_args!(
+                        "{error}; add it again, or name another track with video= or audio="
+                    ))
+                }
+                _ => stream.record_warning(&error),
+            }
         });
         if matches!(error, HostError::PublisherReplaced { .. }) {
             self.publishers[stream_index] = None;
