@@ -216,7 +216,7 @@ pub enum MemberChange {
     Status(crate::state::MemberStatus),
     Addresses(Vec<SocketAddr>),
     FencesApplied(FenceConfirmation),
-    /// A replaced process with this incarnation has reached a replica, which rejects it.
+    /// A replaced process has shown a replica that it has ended this incarnation.
     PredecessorFenced(Incarnation),
     /// The process exits. Unlike the other changes, it also applies to an incarnation that has ended.
     Left(FinalTimestamps),

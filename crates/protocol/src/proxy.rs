@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode_wire};
-use crate::control::HostMessage;
+use crate::control::{Checkpoint, HostMessage};
 use crate::edit::Edit;
 use crate::ids::{HostId, Incarnation, TrackId};
 use crate::keys::SecretHash;
@@ -74,6 +74,16 @@ pub struct Renewal {
     pub edits: Vec<Edit>,
     /// The host's current routes, or none unless they have such a subscriber.
     pub routes: Vec<Arc<Route>>,
+    /// The first revision after each recent start of the group, with that start's ID, in order.
+    pub start_ids: Vec<(u64, u32)>,
+}
+
+impl Renewal {
+    /// Returns whether the renewal's history is known to contain the update of `checkpoint`.
+    pub fn follows_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let start = self.start_ids.iter().rfind(|(revision, _)| *revision <= checkpoint.revision);
+        start.map_or(0, |(_, start_id)| *start_id) == checkpoint.proof.start_id
+    }
 }
 
 /// With its envelope, a sealed renewal of this size fits one message between peers.

@@ -59,22 +59,35 @@ impl HostChannel {
             ),
         };
         let channel = Self {
-            session: session.id,
-            host,
-            incarnation,
             revision,
             manifest_version,
             signer,
             reply: Some(DirectorMessage::Welcome { host, incarnation, timestamp }),
             is_report_requested: revision.is_some(),
+            is_closed: false,
+            ..Self::create_closed(session.id, host, incarnation)
+        };
+        channel.check_membership(Some(session))?;
+        Ok(channel)
+    }
+
+    /// Creates a channel that sends nothing, and forwards only `HostReport::Left`.
+    pub fn create_closed(session: SessionId, host: HostId, incarnation: Incarnation) -> Self {
+        Self {
+            session,
+            host,
+            incarnation,
+            revision: None,
+            manifest_version: 0,
+            signer: None,
+            reply: None,
+            is_report_requested: false,
             edit_batch: EditBatch::default(),
             query_batch: QueryBatch::default(),
             renewals: RenewalSender::default(),
             earlier_timestamp: None,
-            is_closed: false,
-        };
-        channel.check_membership(Some(session))?;
-        Ok(channel)
+            is_closed: true,
+        }
     }
 
     /// Returns the report to forward to the leader, if `message` is one.

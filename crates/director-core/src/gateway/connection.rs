@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, Rejection};
+use trackmesh_protocol::control::{
+    Checkpoint, DirectorMessage, Hello, HelloIntent, HostMessage, Rejection,
+};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -33,6 +35,21 @@ impl HostConnection {
         let channel = HostChannel::open(session, host, &hello.intent, timestamp)?;
         let incarnation = channel.incarnation;
         Ok(Self { session: session.id, host, incarnation, channel, proxied: BTreeMap::new() })
+    }
+
+    /// Returns a closed connection on which a process can report its exit after the rejection of its
+    /// `Resume`, if a fence awaits that report.
+    pub fn open_for_exit_report(
+        state: &DirectorState,
+        hello: &Hello,
+        timestamp: SessionTimestamp,
+    ) -> Option<Self> {
+        let HelloIntent::Resume(Checkpoint { incarnation, .. }) = hello.intent else { return None };
+        let (session, host) = authenticate_hello(state, hello, timestamp).ok()?;
+        session.awaits_exit(host, incarnation).then(|| {
+            let channel = HostChannel::create_closed(session.id, host, incarnation);
+            Self { session: session.id, host, incarnation, channel, proxied: BTreeMap::new() }
+        })
     }
 
     /// Returns the report to forward to the leader, if `message` holds one.

@@ -20,16 +20,6 @@ pub fn prepare_hello(
     let (session, host) = authenticate_hello(state, hello, timestamp)?;
     let (nonce, instance, addresses) = match hello.intent {
         HelloIntent::Join { nonce, instance, ref addresses } => (nonce, instance, addresses),
-        HelloIntent::Resume(Checkpoint { incarnation: ended, .. })
-            if let Some(member) = session.members.get(&host)
-                && ended < member.peer.incarnation
-                && session.awaits_exit(host, ended) =>
-        {
-            let (incarnation, change) =
-                (member.peer.incarnation, MemberChange::PredecessorFenced(ended));
-            let updates = vec![MemberUpdate { host, incarnation, change }];
-            return Ok(Some(Action::UpdateMembers { session: session.id, updates }));
-        }
         HelloIntent::Resume(checkpoint) => {
             let has_conflicting_update = session.has_conflicting_update(&checkpoint);
             let is_behind = session.is_behind_host(host, &checkpoint, has_conflicting_update);
@@ -50,6 +40,17 @@ pub fn prepare_hello(
     validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
         .map_err(|error| Rejection::Unauthorized(error.to_string()))?;
     let retained = hello.retained.as_ref().zip(find_proven_checkpoint(session, hello));
+    // The join will be rejected, but shows that the process has ended its incarnation.
+    if let Some((_, Checkpoint { incarnation: ended, .. })) = retained
+        && let Some(member) = session.members.get(&host)
+        && member.supersedes_process(hello.started_at)
+        && session.awaits_exit(host, ended)
+    {
+        let (incarnation, change) =
+            (member.peer.incarnation, MemberChange::PredecessorFenced(ended));
+        let updates = vec![MemberUpdate { host, incarnation, change }];
+        return Ok(Some(Action::UpdateMembers { session: session.id, updates }));
+    }
     Ok(Some(Action::Join {
         session: hello.session.clone(),
         credentials: derive_credentials(hello),

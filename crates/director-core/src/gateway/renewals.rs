@@ -85,6 +85,7 @@ fn seal_renewal(
             .filter(|envelope| envelope.ciphertext.len() <= MAX_RENEWAL_BYTES)
     };
     let is_renewed = session.members[&host].is_publisher_unavailable;
-    let renewal = Renewal { is_renewed, ended_incarnation, tracks, edits, routes };
+    let start_ids = session.list_start_ids();
+    let renewal = Renewal { is_renewed, ended_incarnation, tracks, edits, routes, start_ids };
     seal_envelope(&renewal).or_else(|| seal_envelope(&Renewal { routes: Vec::new(), ..renewal }))
 }

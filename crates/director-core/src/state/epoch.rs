@@ -90,6 +90,11 @@ impl Session {
         self.recovery.start_ids.get_prev(&revision).map(|(_, start_id)| *start_id)
     }
 
+    /// Lists the first revision after each retained start of the group, with that start's ID.
+    pub(crate) fn list_start_ids(&self) -> Vec<(u64, u32)> {
+        self.recovery.start_ids.iter().map(|(revision, start_id)| (*revision, *start_id)).collect()
+    }
+
     /// Returns whether the update with the revision of `checkpoint` is not the one that the host
     /// applied. Replicas retain different updates, so a command must not call this.
     pub(crate) fn has_conflicting_update(&self, checkpoint: &Checkpoint) -> bool {
@@ -135,7 +140,8 @@ impl Session {
             self.skip_counters(self.updated_at);
         }
         self.epoch_incarnation = self.epoch_incarnation.max(checkpoint.incarnation);
-        self.recovery.retained_edits.insert(host, OrdMap::from_iter(retained.tracks.clone()));
+        self.recovery.retained_edits.entry(host).or_default().extend(retained.tracks.clone());
+        self.reinstate_cleared_edits(host, retained);
         self.reinstate_edits();
         self.refuse_missed_edits(host, checkpoint);
         if retained.is_private && !self.manifest.hosts[&host].private {

@@ -538,7 +538,8 @@ impl Session {
     }
 
     /// Call it once `host` has joined. Earlier processes of its instance have then stopped.
-    pub(super) fn record_join(&mut self, host: HostId) {
+    /// `is_rejoin` tells whether the process has proved an earlier join.
+    pub(super) fn record_join(&mut self, host: HostId, is_rejoin: bool) {
         if self.fences.is_none() {
             return self.release_legacy_fences(host);
         }
@@ -548,6 +549,13 @@ impl Session {
             |fence| fence.successor != host && fold_name(&fence.process.name) == folded_name,
             |fence| fence.successor = host,
         );
+        if !is_rejoin {
+            // A publisher of the lost commands may still run on another machine with the same key.
+            self.update_fences(
+                |fence| fence.process.id == Some((host, Incarnation(0))),
+                |fence| fence.process.id = None,
+            );
+        }
         let has_stopped = |process: &Process| match process.instance {
             Some(_) => process.instance == instance && fold_name(&process.name) == folded_name,
             None => process.id.is_some_and(|(other, _)| other == host),
@@ -556,7 +564,7 @@ impl Session {
     }
 
     /// Records that the ended process of `host` with `link_incarnation` exits. It has reported
-    /// `timestamps`, or is being told that it is fenced.
+    /// `timestamps`, or has tried to join again.
     pub(super) fn record_exit(
         &mut self,
         host: HostId,

@@ -65,6 +65,11 @@ impl Member {
         Incarnation(self.peer.incarnation.0 + self.renewal_count)
     }
 
+    /// Returns whether the join of a process that started at `started_at` is rejected.
+    pub(crate) fn supersedes_process(&self, started_at: Option<SessionTimestamp>) -> bool {
+        self.status.is_joined() && started_at.is_some() && started_at < self.started_at
+    }
+
     /// Returns the latest incarnation that has ended, or 0.
     pub(crate) fn get_ended_incarnation(&self) -> Incarnation {
         Incarnation(self.get_publisher_incarnation().0 - u32::from(self.status.is_joined()))
@@ -209,10 +214,7 @@ impl Session {
         if join_nonces.contains(&nonce) {
             return Ok(Response::Done);
         }
-        if let Some(member) = previous.filter(|member| member.status.is_joined())
-            && started_at.is_some()
-            && started_at < member.started_at
-        {
+        if let Some(member) = previous.filter(|member| member.supersedes_process(started_at)) {
             return Err(Rejection::Superseded(member.peer.incarnation).into());
         }
         if let Some(retained) = retained {
@@ -249,7 +251,7 @@ impl Session {
             forgotten_through: None,
         };
         Arc::make_mut(&mut self.members).insert(host, member);
-        self.record_join(host);
+        self.record_join(host, retained.is_some());
         Arc::make_mut(&mut self.invitations)
             .entry(host)
             .and_modify(|invitation| invitation.bound_to = Some(*credentials));

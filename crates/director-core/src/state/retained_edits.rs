@@ -1,8 +1,12 @@
 //! Reinstates the edits that the log has lost and that a running publisher still applies.
 
-use trackmesh_protocol::control::{MAX_RETAINED_EDITS, RetainedEdits, SessionUpdate};
+use std::collections::BTreeMap;
+
+use trackmesh_protocol::control::{
+    MAX_RETAINED_EDITS, RetainedEdits, RetainedState, SessionUpdate,
+};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
-use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::manifest::TrackKind;
 
@@ -27,6 +31,27 @@ impl Session {
         self.recovery.retained_edits = (by_host.into_iter())
             .filter(|(host, tracks)| manifest.hosts.contains_key(host) && !tracks.is_empty())
             .collect();
+    }
+
+    /// Repeats each edit that `publisher` still applies although an `indeterminate` clear from before
+    /// its checkpoint has ended it. The lost commands may have refused that clear.
+    pub(super) fn reinstate_cleared_edits(&mut self, publisher: HostId, retained: &RetainedState) {
+        let cleared_tracks = BTreeMap::from_iter(self.edits.list_records().filter_map(|record| {
+            let EditOperation::Clear { edit_id } = record.edit.operation else { return None };
+            let Verdict::Indeterminate { target } = record.edit.verdict else { return None };
+            (self.find_publisher(record.edit.track) == Some(publisher)
+                && record.submitted_at <= retained.checkpoint.timestamp
+                && target <= self.updated_at)
+                .then_some((edit_id, record.edit.track))
+        }));
+        for edit in retained.tracks.values().flat_map(|track| &track.edits).take(MAX_RETAINED_EDITS)
+        {
+            if let Some(&track) = cleared_tracks.get(&edit.id)
+                && self.find_operation(track, edit.id) == Some(edit.operation)
+            {
+                self.reinstate_edit(Edit { track, ..*edit });
+            }
+        }
     }
 
     fn reinstate_track_edits(&mut self, track: TrackId, retained: &RetainedEdits) {
@@ -74,7 +99,7 @@ impl Session {
             edit.id = next_id;
         }
         let publisher = track.publisher;
-        let record = EditRecord {
+        let mut record = EditRecord {
             edit,
             publisher,
             track_name: track.name.clone(),
@@ -82,6 +107,9 @@ impl Session {
             submitted_at: self.updated_at,
             exposed_hosts: Vec::new(),
         };
+        if let Verdict::Indeterminate { target } = edit.verdict {
+            record.exposed_hosts = self.list_exposed_hosts(&record, target, &[]);
+        }
         self.edits.upsert(self.updated_at, record);
         self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
     }

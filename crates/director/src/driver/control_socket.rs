@@ -145,6 +145,13 @@ async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result
         Ok(mut connection) => {
             (serve_host(driver, socket, &mut connection).await?, Some(connection))
         }
+        Err(rejection @ Rejection::Fenced(_)) => {
+            let timestamp = driver.get_timestamp();
+            (
+                rejection,
+                HostConnection::open_for_exit_report(&driver.read_state(), &hello, timestamp),
+            )
+        }
         Err(rejection) => (rejection, None),
     };
     tracing::debug!(%rejection, "rejected a host");

@@ -143,7 +143,9 @@ impl DirectorConnection {
     }
 
     pub fn send_message(&mut self, message: HostMessage) {
-        if self.is_established() {
+        // A replica also reads this report after it has rejected the `Hello`.
+        let is_exit_report = matches!(message, HostMessage::Report(HostReport::Left(_)));
+        if self.is_established() || is_exit_report && self.state == State::AwaitingWelcome {
             self.enqueue_message(message);
         }
     }

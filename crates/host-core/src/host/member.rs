@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::control::{Checkpoint, FinalTimestamps, HostReport, Peer};
+use trackmesh_protocol::control::{Checkpoint, FinalTimestamps, HostReport, Peer, RetainedEdits};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::Manifest;
@@ -54,6 +54,8 @@ pub(super) struct Member {
     pub first_incarnation: Incarnation,
     /// The greatest timestamp that this process sent under incarnations that have ended.
     pub ended_sent_through: Option<SessionTimestamp>,
+    /// The edits of earlier incarnations, for each track that no later manifest has had.
+    pub lost_tracks: BTreeMap<String, RetainedEdits>,
     /// `None` until the first snapshot.
     pub checkpoint: Option<Checkpoint>,
     pub manifest: Arc<Manifest>,
@@ -103,6 +105,7 @@ impl Member {
             incarnation,
             first_incarnation: incarnation,
             ended_sent_through: None,
+            lost_tracks: BTreeMap::new(),
             checkpoint: None,
             manifest: Arc::default(),
             peers: BTreeMap::new(),

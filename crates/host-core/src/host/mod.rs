@@ -141,7 +141,7 @@ impl HostCore {
                 let min_timestamp = self.previous.iter().map(|ended| ended.get_min_timestamp(now));
                 let timestamp = min_timestamp.fold(timestamp, SessionTimestamp::max);
                 let mut member = Member::new(&self.config, host, incarnation, timestamp, now);
-                self.previous.iter().for_each(|ended| ended.pass_sent_timestamp(&mut member));
+                self.previous.iter().for_each(|ended| ended.pass_state(&mut member));
                 self.member = Some(member);
             }
             _ => {}

@@ -26,7 +26,8 @@ impl EndedIncarnation {
     /// Returns `None` if `member` has applied no snapshot.
     pub fn new(now: MonotonicTime, member: &Member) -> Option<Self> {
         let (checkpoint, timestamp) = (member.checkpoint?, member.clock.get_timestamp(now));
-        let tracks = select_edits(member.publisher.list_uncleared_edits(timestamp).collect());
+        let edits = member.publisher.list_uncleared_edits(timestamp).collect();
+        let tracks = select_edits(edits, &member.lost_tracks);
         let is_private = member.manifest.hosts.get(&member.host).is_some_and(|host| host.private);
         Some(Self {
             state: RetainedState { checkpoint, tracks, is_private },
@@ -37,8 +38,9 @@ impl EndedIncarnation {
         })
     }
 
-    /// Tells the next incarnation which timestamps this process has sent.
-    pub fn pass_sent_timestamp(&self, next: &mut Member) {
+    /// Tells the next incarnation which timestamps this process has sent, and which edits it retains.
+    pub fn pass_state(&self, next: &mut Member) {
+        next.lost_tracks.clone_from(&self.state.tracks);
         next.first_incarnation = self.first_incarnation;
         next.ended_sent_through = self.sent_through;
         if let Some(timestamp) = self.sent_through {
@@ -66,17 +68,24 @@ impl EndedIncarnation {
 }
 
 /// Prefers the edits that hide media, and among those the newest, which a backup is likeliest to lack.
-fn select_edits(mut edits: Vec<(&str, Edit)>) -> BTreeMap<String, RetainedEdits> {
+fn select_edits<'a>(
+    mut edits: Vec<(&'a str, Edit)>,
+    lost_tracks: &'a BTreeMap<String, RetainedEdits>,
+) -> BTreeMap<String, RetainedEdits> {
+    let mut tracks = BTreeMap::new();
+    for (name, lost) in lost_tracks {
+        edits.extend(lost.edits.iter().map(|edit| (name.as_str(), *edit)));
+        tracks.insert(name.clone(), RetainedEdits { edits: Vec::new(), omitted: lost.omitted });
+    }
     let is_gain = |edit: &Edit| matches!(edit.operation, EditOperation::Gain { .. });
     edits.sort_by_key(|(_, edit)| (is_gain(edit), Reverse(edit.id)));
-    let mut tracks = BTreeMap::<_, RetainedEdits>::new();
     for (index, (name, edit)) in edits.into_iter().enumerate() {
         let track = tracks.entry(name.to_owned()).or_default();
         if index < MAX_RETAINED_EDITS {
             track.edits.push(edit);
         } else if let Some(target) = edit.verdict.effective_target().filter(|_| !is_gain(&edit)) {
-            let (_, min_target) = track.omitted.get_or_insert((edit.id, target));
-            *min_target = target.min(*min_target);
+            let (max_id, min_target) = track.omitted.get_or_insert((edit.id, target));
+            (*max_id, *min_target) = (edit.id.max(*max_id), target.min(*min_target));
         }
     }
     tracks

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::proxy::{Envelope, Renewal};
 use trackmesh_protocol::time::MonotonicTime;
@@ -24,6 +25,8 @@ pub(super) struct Renewals {
     pub applied_revision: Option<u64>,
     /// The same for a renewal of which only the routes apply.
     routes_revision: Option<u64>,
+    /// The applied renewal's edits of the tracks that this host's manifest does not have yet.
+    pub deferred_edits: Vec<Edit>,
 }
 
 impl Member {
@@ -68,6 +71,10 @@ impl Member {
     ) {
         let renewal = self.proxy_client.keys.renewals.open_envelope::<Renewal>(envelope);
         let Some(renewal) = renewal.filter(|_| self.lacks_edits(envelope.sequence)) else { return };
+        // After a rollback, the ledger must stay as it is until the host joins the next epoch.
+        if !self.checkpoint.is_some_and(|checkpoint| renewal.follows_checkpoint(&checkpoint)) {
+            return;
+        }
         if !renewal.is_renewed {
             if Some(envelope.sequence) > self.renewals.routes_revision {
                 self.renewals.routes_revision = Some(envelope.sequence);
@@ -82,7 +89,11 @@ impl Member {
         }
         self.renewals.applied_revision = Some(envelope.sequence);
         let routes = self.publisher.list_routes();
-        self.replace_edits(outputs, now, renewal.ended_incarnation, &renewal.edits);
+        let (deferred_edits, edits): (Vec<Edit>, _) = renewal.edits.iter().partition(|edit| {
+            !self.publisher.has_track(edit.track) && renewal.tracks.contains(&edit.track)
+        });
+        self.replace_edits(outputs, now, renewal.ended_incarnation, &edits);
+        self.renewals.deferred_edits = deferred_edits;
         self.publisher.apply_routes(now, &routes, |_| false);
         self.publisher.apply_routes(now, &renewal.routes, |_| false);
     }

@@ -276,7 +276,15 @@ impl Member {
         self.endpoint.set_downlink_demand(bitrates_bps.fold(0, u64::saturating_add));
         self.endpoint.set_session_host_count(self.manifest.hosts.len());
         self.manifest = manifest.clone();
+        for track in manifest.tracks.values().filter(|track| track.publisher == self.host) {
+            self.lost_tracks.remove(track.local_name());
+        }
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));
+        let has_track = |edit: &mut Edit| self.publisher.has_track(edit.track);
+        let edits = Vec::from_iter(self.renewals.deferred_edits.extract_if(.., has_track));
+        if !edits.is_empty() {
+            self.apply_edits(outputs, now, &edits);
+        }
     }
 
     /// Decides the deferred edits if the survey is complete.
@@ -313,6 +321,7 @@ impl Member {
             self.restart_survey = None;
         }
         self.restart_survey.iter_mut().for_each(|survey| survey.deferred_edits.clear());
+        self.renewals.deferred_edits.clear();
         self.publisher.retain_edits(edits);
         self.apply_edits(outputs, now, edits);
     }

@@ -14,6 +14,7 @@ mod parity;
 mod proxy;
 mod reconnect_policy;
 mod rejoin;
+mod renewals;
 mod repair;
 mod scheduling;
 mod session;

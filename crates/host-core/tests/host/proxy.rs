@@ -28,7 +28,7 @@ fn create_subscription() -> SessionUpdate {
     SessionUpdate::ManifestChanged { version: 2, operations }
 }
 
-fn derive_keys(network: &Network, index: usize) -> ProxyKeys {
+pub fn derive_keys(network: &Network, index: usize) -> ProxyKeys {
     let key_proof = get_key(index).derive_key_proof(&Secret("invitation".into()));
     ProxyKeys::derive(key_proof.compute_hash(), network.get_host_id(index), Incarnation(1))
 }

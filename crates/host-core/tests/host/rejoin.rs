@@ -121,3 +121,29 @@ fn a_host_that_joins_again_states_that_it_was_private() {
         .send_update(0, SessionUpdate::ManifestChanged { version: 2, operations: [update].into() });
     assert!(expire_host(&mut network).retained.unwrap().is_private);
 }
+
+#[test]
+fn a_host_retains_the_edits_of_a_lost_track_until_a_manifest_has_that_track() {
+    let mut network = Network::new(1);
+    let blank = create_edit(&network, 1, EditOperation::Blank, 0);
+    network.send_update(0, SessionUpdate::EditChanged(blank));
+    let expected = expire_host(&mut network).retained.unwrap().tracks;
+    let (manifest, timestamp) = (network.manifest.clone(), network.get_timestamp());
+    let removal = [Operation::RemoveTrack { track: "h0/camera".into() }];
+    network.manifest = manifest.apply_operations(&removal).unwrap().into();
+    admit_host(&mut network, 2, 5, timestamp);
+    assert_eq!(expire_host(&mut network).retained.unwrap().tracks, expected);
+    network.manifest = manifest;
+    admit_host(&mut network, 3, 6, timestamp);
+    assert!(expire_host(&mut network).retained.unwrap().tracks.is_empty());
+}
+
+#[test]
+fn a_host_reports_its_exit_after_the_rejection_of_its_hello() {
+    let mut network = Network::new(1);
+    let (core, now) = (&mut network.hosts[0].core, network.now + Duration::from_secs(600));
+    core.handle_director_connected(now, Duration::ZERO);
+    core.handle_director_message(now, DirectorMessage::Rejected(Rejection::Fenced(Incarnation(2))));
+    let message = std::iter::from_fn(|| core.poll_director_message()).last();
+    assert!(matches!(message, Some(HostMessage::Report(HostReport::Left(_)))));
+}

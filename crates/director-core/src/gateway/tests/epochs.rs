@@ -1,8 +1,8 @@
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::{
-    ClockReading, DirectorMessage, Hello, HelloIntent, HostMessage, Rejection, RetainedEdits,
-    RetainedState, SessionUpdate,
+    ClockReading, DirectorMessage, Hello, HelloIntent, HostMessage, HostReport, Rejection,
+    RetainedEdits, RetainedState, SessionUpdate,
 };
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
@@ -415,11 +415,16 @@ fn hosts_that_may_have_joined_after_the_backup_are_exposed_if_a_spare_replaces_t
     for is_spare in [true, false] {
         let mut replica = Replica::new(2);
         let backup = replica.state.clone();
+        start_group(&mut replica, 2);
+        replica.connect_host(&create_join(0, 2)).unwrap();
+        let rejoin = create_rejoin(&replica, RetainedEdits::default());
+        replica.timestamp.0 += SECOND_US;
         restore_backup(&mut replica, &backup, 1);
         if is_spare {
             replica.invite_host(0);
         }
-        let publisher = replica.connect_host(&create_join(0, 1)).unwrap();
+        let hello = if is_spare { create_join(0, 1) } else { rejoin };
+        let publisher = replica.connect_host(&hello).unwrap();
         replica.timestamp.0 += 600 * SECOND_US;
         replica.change_manifest(create_subscribe_operations());
         let exposures = replica.get_session().list_exposures(
@@ -429,4 +434,120 @@ fn hosts_that_may_have_joined_after_the_backup_are_exposed_if_a_spare_replaces_t
         );
         assert_eq!(exposures.iter().any(|exposure| &*exposure.name == "h1"), is_spare);
     }
+}
+
+#[test]
+fn a_second_epoch_keeps_the_retained_blank_of_a_lost_track() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let blank = accept_blank(&mut replica.clone());
+    replica.change_manifest(json!([{"op": "remove_track", "track": "h0/video"}]));
+    let tracks = [("video".into(), RetainedEdits { edits: vec![blank], omitted: None })].into();
+    for (start_id, tracks) in [(2, tracks), (3, Default::default())] {
+        let (checkpoint, backup) = (replica.create_checkpoint(0), replica.state.clone());
+        restore_backup(&mut replica, &backup, start_id);
+        let retained = Some(RetainedState { checkpoint, tracks, is_private: false });
+        replica.connect_host(&Hello { retained, ..create_join(0, start_id.into()) }).unwrap();
+    }
+    replica.change_manifest(
+        json!([{"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 500_000}]),
+    );
+    let operations = list_video_edits(&replica).into_iter().map(|edit| edit.operation);
+    assert_eq!(Vec::from_iter(operations), [EditOperation::Blank]);
+}
+
+#[test]
+fn a_reinstated_indeterminate_edit_names_the_hosts_that_may_lack_it() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let mut blank = accept_blank(&mut replica);
+    blank.verdict = Verdict::Indeterminate { target: blank.target.unwrap() };
+    let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
+    restore_backup(&mut replica, &backup, 1);
+    replica.connect_host(&rejoin).unwrap();
+    assert_eq!(replica.get_session().edits.get(blank.id).unwrap().exposed_hosts, ["h0", "h1"]);
+}
+
+/// Returns whether host 1 may, a minute later, deliver frames of an ended process of host 0.
+fn is_subscriber_exposed(replica: &Replica) -> bool {
+    let session = replica.get_session();
+    let (publisher, mut target) = (session.manifest.find_host("h0").unwrap(), replica.timestamp);
+    target.0 += 60 * SECOND_US;
+    let exposures = session.list_exposures(publisher, Incarnation(u32::MAX), target);
+    exposures.iter().any(|exposure| &*exposure.name == "h1")
+}
+
+#[test]
+fn the_join_of_a_new_process_does_not_show_that_a_publisher_of_the_lost_history_has_stopped() {
+    for is_new_process in [false, true] {
+        let mut replica = Replica::new(2);
+        let backup = replica.state.clone();
+        start_group(&mut replica, 1);
+        replica.connect_host(&create_join(0, 1)).unwrap();
+        let rejoin = create_rejoin(&replica, RetainedEdits::default());
+        replica.timestamp.0 += SECOND_US;
+        restore_backup(&mut replica, &backup, 2);
+        replica.connect_host(&if is_new_process { create_join(0, 2) } else { rejoin }).unwrap();
+        assert_eq!(is_subscriber_exposed(&replica), is_new_process);
+        replica.connect_host(&create_join(1, 1)).unwrap();
+        assert!(!is_subscriber_exposed(&replica));
+    }
+}
+
+#[test]
+fn a_replaced_process_counts_as_stopped_only_once_it_has_received_its_rejection() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let resume = replica.create_resume(0);
+    let started_at = Some(replica.timestamp);
+    let rejoin = Hello { started_at, ..create_rejoin(&replica, RetainedEdits::default()) };
+    replica.timestamp.0 += SECOND_US;
+    let mut replacement = Hello { started_at: Some(replica.timestamp), ..create_join(0, 2) };
+    let HelloIntent::Join { instance, .. } = &mut replacement.intent else { unreachable!() };
+    instance.0 += 1;
+    replica.connect_host(&replacement).unwrap();
+    assert!(matches!(replica.connect_host(&resume), Err(Rejection::Fenced(_))));
+    assert!(is_subscriber_exposed(&replica));
+    let mut connection =
+        crate::HostConnection::open_for_exit_report(&replica.state, &resume, replica.timestamp)
+            .unwrap();
+    let report = HostMessage::Report(HostReport::Left(Default::default()));
+    let forwarded = connection.handle_message(None, report, replica.timestamp).unwrap();
+    assert!(replica.get_session().awaits_exit(forwarded.host, forwarded.incarnation));
+    assert!(matches!(replica.connect_host(&rejoin), Err(Rejection::Unavailable(_))));
+    assert!(!is_subscriber_exposed(&replica));
+    assert!(matches!(replica.connect_host(&rejoin), Err(Rejection::Superseded(_))));
+}
+
+#[test]
+fn a_clear_that_was_pending_at_a_rollback_does_not_end_a_blank_that_its_publisher_retains() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let blank = accept_blank(&mut replica);
+    let operation = EditOperation::Clear { edit_id: blank.id };
+    let clear = replica.submit_edit(None, "h0/video", operation).unwrap();
+    let backup = replica.state.clone();
+    advance_counters(&mut replica);
+    let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
+    replica.state = backup;
+    start_group(&mut replica, 1);
+    let verdict = Verdict::Indeterminate { target: clear.target.unwrap() };
+    let settlement =
+        Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict, witnesses: vec![] };
+    replica.apply_action(settlement).unwrap();
+    replica.timestamp.0 += 5 * SECOND_US;
+    replica.connect_host(&rejoin).unwrap();
+    let newest = *list_video_edits(&replica).last().unwrap();
+    assert!(newest.id > clear.id && newest.operation == EditOperation::Blank, "newest={newest:?}");
+}
+
+#[test]
+#[should_panic(expected = "is_subscriber_exposed")]
+fn known_issue_a_spare_with_a_copied_key_ends_the_exposure_of_a_subscriber_of_the_lost_history() {
+    let mut replica = Replica::new(2);
+    let backup = replica.state.clone();
+    (0..2).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());
+    restore_backup(&mut replica, &backup, 1);
+    for mut spare in [create_join(0, 2), create_join(1, 2)] {
+        let HelloIntent::Join { instance, .. } = &mut spare.intent else { unreachable!() };
+        instance.0 += 1;
+        replica.connect_host(&spare).unwrap();
+    }
+    assert!(is_subscriber_exposed(&replica));
 }

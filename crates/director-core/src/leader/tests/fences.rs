@@ -101,6 +101,16 @@ fn a_host_that_is_removed_in_a_partition_stays_exposed_until_the_old_publisher_i
         assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h2".into()]));
         assert!(cluster.replica.connect_host(&old_resume).is_err());
         cluster.advance_ms(MAX_LEAD_MS);
+        assert_eq!(settle_blank(&mut cluster).0, "indeterminate");
+        let (state, timestamp) = (&cluster.replica.state, cluster.replica.timestamp);
+        let mut connection =
+            crate::HostConnection::open_for_exit_report(state, &old_resume, timestamp).unwrap();
+        let timestamps = FinalTimestamps { sent_through: Some(timestamp), received_through: None };
+        let message =
+            trackmesh_protocol::control::HostMessage::Report(HostReport::Left(timestamps));
+        let report = connection.handle_message(None, message, timestamp).unwrap();
+        cluster.leader.handle_report(cluster.now, report);
+        cluster.advance_ms(STEP_MS);
         assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
     }
 }
