@@ -15,5 +15,7 @@ connections cannot be told from a rename.
 Another tester (a model) added the new track, reconnected, and only then removed the old one. That stream stays unpublished, and
 its warning names `video=`: a track that existed beside the removed one may belong to another source.
 
+That tester also swapped two streams by renaming both tracks at once, so only a single removal and addition now count as a rename.
+
 **Test:** "a renamed or removed track moves no other stream, also after a restart" in
 `web/tests/encoders/mpegts-recovery.test.js`.

@@ -67,7 +67,10 @@ test("a pause of the host returns no track to a replaced encoder", async (contex
   session.addCleanup(publisher.stop);
   const getStream = async () =>
     (await session.listConnections()).find(({ transport }) => /^udp/.test(transport)).streams[1];
-  await waitUntil("the encoder is replaced", async () => /newer/.test((await getStream()).warning));
+  const { withheld_frames: withheldCount } = await getStream();
+  await waitUntil("the encoder is replaced", async () => {
+    return (await getStream()).withheld_frames > withheldCount + 10;
+  });
   const { passed_frames: frameCount } = await getStream();
   // This thread sends no frame meanwhile, so the host reads those of the replaced encoder first.
   const { pid } = session.publisher;

@@ -19,8 +19,9 @@ pub(super) struct StreamTracks {
 }
 
 impl StreamTracks {
-    /// Returns the tracks of the first streams. A removed track keeps its stream until a new track
-    /// succeeds it, as at a rename. The first `fixed_count` streams are running, and never move.
+    /// Returns the tracks of the first streams. A removed track keeps its stream unless it is the only
+    /// one and exactly one track is new, as at a rename.
+    /// The first `fixed_count` streams are running, and never move.
     pub fn assign_tracks(
         &mut self,
         declared: Vec<String>,
@@ -29,12 +30,12 @@ impl StreamTracks {
     ) -> &[String] {
         let mut unassigned = declared.clone();
         unassigned.retain(|track| !self.assigned.contains(track));
-        for track in self.assigned.iter_mut().skip(fixed_count) {
-            if !declared.contains(track)
-                && let Some(index) = unassigned.iter().position(|new| !self.declared.contains(new))
-            {
-                *track = unassigned.remove(index);
-            }
+        let candidates = self.assigned.iter_mut().skip(fixed_count);
+        let mut removed = Vec::from_iter(candidates.filter(|track| !declared.contains(track)));
+        let is_new = |index: &usize| !self.declared.contains(&unassigned[*index]);
+        let new_indexes = Vec::from_iter((0..unassigned.len()).filter(is_new));
+        if let ([track], [index]) = (&mut removed[..], &new_indexes[..]) {
+            **track = unassigned.remove(*index);
         }
         let added_count = stream_count.saturating_sub(self.assigned.len());
         self.assigned.extend(unassigned.into_iter().take(added_count));

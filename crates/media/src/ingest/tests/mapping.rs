@@ -58,6 +58,8 @@ fn no_change_of_the_tracks_moves_a_stream_from_its_track() {
     for steps in [
         &[("a b c", "a b"), ("b c", "a b"), ("b c a", "a b")][..],
         &[("a b", "a b"), ("b renamed", "renamed b"), ("b renamed a", "renamed b")],
+        &[("a b", "a b"), ("c d", "a b")],
+        &[("a b", "a b"), ("b c d", "a b")],
         &[("b", "b"), ("b a", "b a")],
     ] {
         let mut order = TrackOrder::default();
