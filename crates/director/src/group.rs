@@ -191,7 +191,8 @@ impl NewGroup {
         let disk = Disk::open_directory(staging_directory)?;
         disk.store_initial_state(&group.group_id, ReplicaId::generate_random(), initial_state)?;
         // Of two concurrent commands, only one continues.
-        std::fs::File::create_new(group_file)
+        (group_file.parent().map_or(Ok(()), std::fs::create_dir_all))
+            .and_then(|()| std::fs::File::create_new(group_file))
             .with_context(|| format!("cannot write group_file={group_file:?}"))?;
         write_secret_file(group_file, &text)
             .and_then(|()| Disk::move_files(staging_directory, &self.data_directory))

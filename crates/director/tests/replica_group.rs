@@ -390,6 +390,15 @@ fn a_failed_creation_of_a_group_can_be_repeated() {
     group.describe_files().create_files(&ValueList(vec![1])).unwrap();
 }
 
+#[test]
+fn the_parent_directory_of_the_group_file_is_created() {
+    let group = Group::reserve_addresses();
+    let group_file = group.directory.path().join("new/group.toml");
+    let files = NewGroup { group_file, ..group.describe_files() };
+    files.create_files(&ValueList::default()).unwrap();
+    GroupFile::read_file(&files.group_file).unwrap();
+}
+
 #[tokio::test]
 async fn a_sole_voter_on_a_copied_directory_waits_until_its_disk_is_trusted() {
     let group = Group::reserve_addresses();
@@ -487,4 +496,30 @@ async fn a_stalled_connection_that_carries_only_messages_is_replaced() {
         tokio::time::timeout(Duration::from_secs(30), deliver_message).await.unwrap();
         stall.notify_waiters();
     }
+}
+
+#[tokio::test]
+async fn an_idle_connection_that_has_stalled_is_closed() {
+    let group = Group::create_files(&ValueList::default());
+    let (_replica, client) = (group.start_replica(0), group.create_client());
+    let proxy_address = group.get_address(3).to_string();
+    let listener = TcpListener::bind(&proxy_address).await.unwrap();
+    let stall = Notify::new();
+    let send_request = async {
+        // The replica refuses, which leaves the connection open.
+        client.trust_disk(&proxy_address).await.ok();
+        stall.notify_one();
+    };
+    let wait_until_closed = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let mut server =
+            retry_until_ok(async || TcpStream::connect(group.get_address(0)).await).await;
+        tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut stream, &mut server) => {}
+            () = stall.notified() => {}
+        }
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+    };
+    let closure = tokio::time::timeout(Duration::from_secs(30), wait_until_closed);
+    tokio::join!(send_request, closure).1.expect("the client closes the connection");
 }

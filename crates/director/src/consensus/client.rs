@@ -163,8 +163,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
 /// A large command may take longer, because each repetition would send all of it again.
 fn compute_commit_deadline(command: &EncodedCommand) -> Instant {
-    let byte_count = if command.is_large() { command.0.len() } else { 0 };
-    Instant::now() + REQUEST_TIMEOUT + compute_transfer_time(byte_count)
+    Instant::now() + REQUEST_TIMEOUT + compute_transfer_time(command.0.len())
 }
 
 fn create_timeout_error() -> ConsensusError {

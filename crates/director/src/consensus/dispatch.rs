@@ -51,7 +51,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_reply(&self.observe_membership(&membership))
             }
             Request::Probe { sender } => self.handle_probe(sender),
-            Request::OpenConnection(_) => encode_reply(&()),
+            Request::OpenConnection(_) | Request::ProbePath { .. } => encode_reply(&()),
         }
     }
 
@@ -141,7 +141,7 @@ impl<S: ReplicatedState> Consensus<S> {
             let cause = format!("the {command} exceeds the limit of {MAX_COMMAND_BYTES} bytes");
             return Err(ConsensusError::Unavailable(cause));
         }
-        let is_large = command.is_large();
+        let (is_large, is_slow_to_send) = (command.is_large(), command.is_slow_to_send());
         let _guard =
             OptionFuture::from(is_large.then(|| self.inner.large_command_lock.lock())).await;
         // A committed entry that cannot be decoded would stop every replica.
@@ -156,7 +156,7 @@ impl<S: ReplicatedState> Consensus<S> {
             biased;
             completion = completion => completion,
             // The timeout of a large command is for its transfer, not for a missing majority.
-            _ = leadership.wait_for(|current| !current.is_leader), if is_large => {
+            _ = leadership.wait_for(|current| !current.is_leader), if is_slow_to_send => {
                 return Err(ConsensusError::from_interruption("the leader lost its majority"));
             }
         };

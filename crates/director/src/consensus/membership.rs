@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use openraft::errors::{ClientWriteError, RaftError};
 use openraft::storage::RaftStateMachine;
 use openraft::type_config::alias::LeaderIdOf;
 use openraft::{BasicNode, ChangeMembers, StoredMembership};
@@ -24,6 +25,8 @@ use super::types::{
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Includes the name lookup and the handshake with a new replica.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(8);
+
+type WriteError = RaftError<TypeConfig, ClientWriteError<TypeConfig>>;
 
 pub(super) fn list_voter_addresses(membership: &Membership) -> BTreeSet<String> {
     let nodes = membership.voter_ids().filter_map(|id| membership.get_node(&id));
@@ -235,7 +238,8 @@ impl<S: ReplicatedState> Consensus<S> {
             return Ok(());
         }
         let raft = self.get_raft()?;
-        let Ok(Ok(written)) = timeout(STEP_TIMEOUT, raft.write_blank()).await else {
+        let write = self.retry_rejected_write(|| raft.write_blank());
+        let Ok(Ok(written)) = timeout(STEP_TIMEOUT, write).await else {
             return Err(ConsensusError::from_rejection("the running voters are not a majority"));
         };
         let is_running =
@@ -289,12 +293,32 @@ impl<S: ReplicatedState> Consensus<S> {
         &self,
         change: ChangeMembers<ReplicaId, BasicNode>,
     ) -> Result<(), ConsensusError> {
-        let result = timeout(STEP_TIMEOUT, self.get_raft()?.change_membership(change, false)).await;
-        let result = result.map_err(|_| {
+        let raft = self.get_raft()?;
+        let write = self.retry_rejected_write(|| raft.change_membership(change.clone(), false));
+        let result = timeout(STEP_TIMEOUT, write).await.map_err(|_| {
             ConsensusError::Indeterminate(format!(
                 "the membership change was not committed within {STEP_TIMEOUT:?}"
             ))
         })?;
         result.map(drop).map_err(ConsensusError::from_interruption)
+    }
+
+    /// Repeats the idempotent `write` within one term of leadership. openraft rejects a write while
+    /// the lease has expired, which happens between the acknowledgements of distant followers.
+    async fn retry_rejected_write<T, F: Future<Output = Result<T, WriteError>>>(
+        &self,
+        write: impl Fn() -> F,
+    ) -> Result<T, WriteError> {
+        let leadership = self.get_leadership();
+        loop {
+            let error = match write().await {
+                Err(error @ RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => error,
+                result => return result,
+            };
+            sleep(POLL_INTERVAL).await;
+            if !leadership.is_leader || self.get_leadership() != leadership {
+                return Err(error);
+            }
+        }
     }
 }

@@ -17,7 +17,7 @@ use openraft::raft::{
 use openraft::{
     BasicNode, ErrorSubject, ErrorVerb, RaftNetworkFactory, RaftNetworkV2, StorageError,
 };
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -34,6 +34,8 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_APPENDS_IN_FLIGHT: usize = 4;
 /// Consecutive failed probes of its target after which a transfer ends before its timeout.
 const MAX_FAILED_PROBES: usize = 2;
+/// Exceeds the maximum TCP segment size between replicas.
+const PROBE_BYTES: usize = 1500;
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
@@ -81,10 +83,12 @@ impl RaftClient {
         Ok(())
     }
 
+    /// The probe fills a packet and shares the heartbeats' connection. A path that drops full-size
+    /// packets therefore stops the heartbeats as well as the entries, and the followers elect.
     async fn probe_target(&self) -> Result<(), Unreachable<TypeConfig>> {
-        let result =
-            call_replica(&*self.transport, &self.address, Request::GetStatus, RPC_TIMEOUT).await;
-        result.map(|IgnoredAny| ()).map_err(|error| Unreachable::new(&error))
+        let request = Request::ProbePath { padding: Bytes::from_static(&[0; PROBE_BYTES]) };
+        let result = call_replica(&*self.transport, &self.address, request, RPC_TIMEOUT).await;
+        result.map_err(|error| Unreachable::new(&error))
     }
 
     /// Returns once the target stops answering, which tells a failed link from a slow one.

@@ -52,6 +52,10 @@ pub(crate) enum Request {
     },
     /// Has no effect on the receiver.
     OpenConnection(TrafficClass),
+    /// From the leader to the target of a slow transfer. Has no effect on the receiver.
+    ProbePath {
+        padding: Bytes,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,12 +102,14 @@ impl Request {
         match self {
             Self::Raft { request: RaftRequest::InstallSnapshot { .. }, .. }
             | Self::Leader(LeaderRequest::ExportState) => TrafficClass::Bulk,
-            Self::Leader(LeaderRequest::Propose(command)) if command.is_large() => {
+            Self::Leader(LeaderRequest::Propose(command)) if command.is_slow_to_send() => {
                 TrafficClass::Bulk
             }
             Self::Raft { request: RaftRequest::AppendEntries(_), .. } => TrafficClass::Replication,
             Self::OpenConnection(class) => *class,
-            Self::Raft { .. } | Self::GetStatus => TrafficClass::Consensus,
+            Self::Raft { .. } | Self::GetStatus | Self::Probe { .. } | Self::ProbePath { .. } => {
+                TrafficClass::Consensus
+            }
             _ => TrafficClass::Client,
         }
     }

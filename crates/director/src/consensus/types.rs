@@ -112,6 +112,11 @@ impl EncodedCommand {
     pub fn is_large(&self) -> bool {
         self.0.len() > 256 << 10
     }
+
+    /// Returns whether sending takes at least 1 s on the slowest supported link.
+    pub fn is_slow_to_send(&self) -> bool {
+        !super::rpc::compute_transfer_time(self.0.len()).is_zero()
+    }
 }
 
 #[cfg(not(test))]

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -27,6 +28,11 @@ use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
 /// A connection is replaced when a caller has timed out and no reply has arrived for this long.
 /// Otherwise TCP's retransmission backoff would prolong a partition after it has ended.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For the call that tests an idle connection, whose next request may have a timeout of minutes.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Closes a connection whose data stays unacknowledged in the middle of a long transfer.
+#[cfg(target_os = "linux")]
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct QueuedRequest {
     request: Request,
@@ -53,8 +59,10 @@ impl ConnectionPool {
     /// The connections run on the current runtime, whichever thread sends a request.
     pub fn new(key: GroupKey, pin: KeyPin) -> anyhow::Result<Self> {
         let resolver = Arc::new(CachingResolver::default());
-        let http_client =
-            create_http_client_builder(Some(pin)).dns_resolver(resolver.clone()).build()?;
+        let builder = create_http_client_builder(Some(pin)).dns_resolver(resolver.clone());
+        #[cfg(target_os = "linux")]
+        let builder = builder.tcp_user_timeout(TCP_USER_TIMEOUT);
+        let http_client = builder.build()?;
         Ok(Self {
             connector: Connector { http_client, resolver, key },
             runtime: Handle::current(),
@@ -188,7 +196,13 @@ async fn exchange_frames(
             None => encode_frame(&frame),
         }
     };
-    let requests = stream::iter([first]).chain(stream::poll_fn(|context| queue.poll_recv(context)));
+    let keepalive = Request::OpenConnection(first.request.get_traffic_class());
+    let (keepalive_queue, mut keepalives) = mpsc::channel(1);
+    let requests = stream::poll_fn(|context| match keepalives.poll_recv(context) {
+        Poll::Pending => queue.poll_recv(context),
+        ready => ready,
+    });
+    let requests = stream::iter([first]).chain(requests);
     // A request whose caller timed out while the connection was being opened is obsolete.
     let requests = requests.filter(|queued| {
         std::future::ready(!queued.reply_sender.as_ref().is_some_and(oneshot::Sender::is_closed))
@@ -207,6 +221,12 @@ async fn exchange_frames(
             || !pending.lock().values().any(oneshot::Sender::is_closed)
         {
             tokio::time::sleep(SILENCE_TIMEOUT / 2).await;
+            if pending.lock().is_empty() && last_reply_time.lock().elapsed() >= SILENCE_TIMEOUT {
+                let (sender, reply) = oneshot::channel();
+                let (request, reply_sender) = (keepalive.clone(), Some(sender));
+                keepalive_queue.try_send(QueuedRequest { request, state: None, reply_sender }).ok();
+                tokio::time::timeout(KEEPALIVE_TIMEOUT, reply).await.ok();
+            }
         }
         bail!("no reply within {SILENCE_TIMEOUT:?}")
     };

@@ -149,3 +149,58 @@ fn reads_and_restarts_succeed_with_a_round_trip_of_300_ms() {
         assert!(elapsed < Duration::from_secs(10), "elapsed={elapsed:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "saved nothing within 30 s")]
+fn known_issue_a_majority_with_a_round_trip_of_400_ms_saves_nothing() {
+    check_scenario(3, async |cluster| {
+        let [leader, ..] = list_from_leader::<3>(cluster);
+        cluster.network.state.lock().latency = Some(Duration::from_millis(195));
+        sleep(Duration::from_secs(3)).await;
+        assert_write_succeeds(cluster, leader, 30).await;
+    });
+}
+
+#[test]
+fn a_leader_whose_full_size_packets_are_dropped_is_replaced() {
+    for byte_count in [2000, 1_000_000] {
+        check_scenario(3, async |cluster| {
+            let [leader, follower, _] = list_from_leader(cluster);
+            let address = cluster.machines[leader].address.clone();
+            cluster.network.state.lock().bytes_per_second = Some(1e8);
+            cluster.network.state.lock().black_hole_address = Some(address);
+            let replica = cluster.find_replica(leader).unwrap();
+            let command = EncodedCommand(vec![0; byte_count].into());
+            let commit = replica.commit_command(replica.get_leadership().term, command);
+            timeout(Duration::from_millis(200), commit).await.unwrap_err();
+            assert_write_succeeds(cluster, follower, 5).await;
+        });
+    }
+}
+
+#[test]
+fn a_follower_keeps_its_leader_while_it_forwards_commands_over_a_slow_link() {
+    for (command_count, byte_count) in [(1, 250_000), (6, 60_000)] {
+        check_scenario(3, async |cluster| {
+            let [leader, follower, _] = list_from_leader(cluster);
+            cluster.network.state.lock().bytes_per_second = Some(125_000.0);
+            let replica = cluster.find_replica(follower).unwrap();
+            let command = EncodedCommand(vec![0; byte_count].into());
+            for _ in 0..command_count {
+                let request = Request::Leader(LeaderRequest::Propose(command.clone()));
+                drop(
+                    replica
+                        .inner
+                        .transport
+                        .send_request(&cluster.machines[leader].address, request),
+                );
+            }
+            let mut leadership = replica.watch_leadership();
+            let loss = leadership.wait_for(|current| current.leader.is_none());
+            assert!(
+                timeout(Duration::from_secs(8), loss).await.is_err(),
+                "byte_count={byte_count}"
+            );
+        });
+    }
+}

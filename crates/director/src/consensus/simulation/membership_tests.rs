@@ -124,6 +124,23 @@ fn known_issue_an_isolated_image_of_a_group_of_one_serves_alone() {
 }
 
 #[test]
+#[should_panic(expected = "LostWrite")]
+fn known_issue_three_members_from_before_the_growth_form_their_group_again() {
+    check_scenario(3, async |cluster| {
+        let [first_image, second_image, _] = [0, 1, 2].map(|index| capture_machine(cluster, index));
+        cluster.crash_replica(2);
+        cluster.grow_group(5).await;
+        assert_write_succeeds(cluster, 0, 3).await;
+        (0..5).for_each(|index| cluster.crash_replica(index));
+        assert!(cluster.replace_disk(0, first_image) && cluster.replace_disk(1, second_image));
+        // An announcement that is still in flight would reveal the rollback.
+        sleep(Duration::from_secs(1)).await;
+        (0..3).for_each(|index| cluster.start_replica(index));
+        sleep(Duration::from_secs(10)).await;
+    });
+}
+
+#[test]
 fn a_former_sole_voter_that_led_alone_stops_when_the_others_reach_it() {
     for restarts_others in [false, true] {
         check_scenario(1, async |cluster| {
@@ -217,5 +234,16 @@ fn a_group_that_has_not_formed_refuses_to_trust_a_disk() {
         sleep(Duration::from_secs(1)).await;
         let error = cluster.find_replica(0).unwrap().trust_disk().unwrap_err();
         assert!(error.to_string().contains("forms only once all"), "{error}");
+    });
+}
+
+#[test]
+fn a_replica_is_removed_with_a_round_trip_of_300_ms() {
+    check_scenario(3, async |cluster| {
+        cluster.network.state.lock().latency = Some(Duration::from_millis(145));
+        sleep(Duration::from_secs(3)).await;
+        let [leader, follower, _] = list_from_leader(cluster);
+        let replica = cluster.find_replica(leader).unwrap();
+        assert_eq!(replica.remove_replica(&cluster.machines[follower].address).await, Ok(()));
     });
 }

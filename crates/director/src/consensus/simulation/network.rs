@@ -17,6 +17,9 @@ use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ConsensusError};
 
+/// The largest request that passes the links of `black_hole_address`.
+const BLACK_HOLE_MAX_BYTES: usize = 1200;
+
 #[derive(Clone)]
 pub struct Process {
     pub consensus: Consensus<ValueList>,
@@ -36,6 +39,8 @@ pub struct NetworkState {
     pub request_filter: Option<RequestFilter>,
     /// The rate of each connection, which carries its requests in order.
     pub bytes_per_second: Option<f64>,
+    /// The address whose links drop full-size packets. Requires `bytes_per_second`.
+    pub black_hole_address: Option<String>,
     /// Added to the delay of every message.
     pub latency: Option<Duration>,
     /// Held while the connection from a source to a destination carries a request.
@@ -79,8 +84,15 @@ impl Network {
             return self.transmit_message(source, destination).await;
         };
         let _guard = lock.lock().await;
-        tokio::time::sleep(Duration::from_secs_f64(encode_stored(request).len() as f64 / rate))
-            .await;
+        let byte_count = encode_stored(request).len();
+        let has_black_hole = (self.state.lock().black_hole_address.as_deref())
+            .is_some_and(|address| [source, destination].contains(&address));
+        if has_black_hole && byte_count > BLACK_HOLE_MAX_BYTES {
+            // The request blocks its connection until that is replaced, which takes at least 1 s.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            return None;
+        }
+        tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate)).await;
         self.transmit_message(source, destination).await
     }
 
