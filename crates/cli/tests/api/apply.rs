@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use trackmesh_protocol::limits::MAX_REQUEST_BYTES;
 
-use crate::fixture::{Cluster, EXAMPLE_SHOW, assert_contains};
+use crate::fixture::{Cluster, EXAMPLE_SHOW, assert_contains, wait_until};
 
 /// Writes the example as `edit` changes it, and returns the command that applies it.
 fn prepare_apply<'a>(
@@ -49,6 +49,64 @@ async fn a_host_stays_on_a_scene_that_is_pruned_or_that_other_hosts_leave() {
         cluster.run_text(&prepare_apply(&cluster, remove_scenes, &["--prune"]));
         assert_eq!(export_host(&cluster, "host-02"), expected);
     }
+}
+
+#[tokio::test]
+async fn an_export_changes_the_hosts_of_a_removed_scene() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["manifest", "take", "finale"]);
+    cluster.run_text(&prepare_apply(&cluster, remove_scenes, &["--prune"]));
+    let slot_name = export_host(&cluster, "host-02")["layout"]["slots"][0]["name"].to_string();
+    let exported = cluster.run_text(&["manifest", "export"]);
+    cluster.run_text(&prepare_apply(&cluster, |_| exported.replace(&slot_name, "\"stage\""), &[]));
+    assert_eq!(export_host(&cluster, "host-02")["layout"]["slots"][0]["name"], "stage");
+}
+
+#[tokio::test]
+async fn a_host_that_the_current_scene_gains_keeps_its_composition() {
+    let cluster = Cluster::start().await;
+    let subscriptions = json!({"subscriptions": [{"track": "host-00/game"}]});
+    let change = json!({"operations": [
+        {"op": "take_scene", "name": "finale"},
+        {"op": "add_host", "host": "guest"},
+        {"op": "subscribe", "host": "guest", "track": "host-00/game"},
+        {"op": "set_scene", "name": "finale", "scene": {"hosts": {"guest": subscriptions}}},
+    ]});
+    assert_eq!(cluster.post_body("changes", change).await.0, 200);
+    let expected = export_host(&cluster, "guest");
+    cluster.run_text(&prepare_apply(&cluster, |_| "[hosts.guest]".into(), &[]));
+    assert_eq!(export_host(&cluster, "guest"), expected);
+}
+
+#[tokio::test]
+async fn leave_scene_with_a_file_of_only_scenes_applies_to_all_hosts() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["manifest", "take", "finale"]);
+    cluster.run_text(&prepare_apply(&cluster, |_| "[scenes.empty]".into(), &["--leave-scene"]));
+    let manifest = cluster.get_json("manifest").await;
+    assert!(manifest["current_scene"].is_null() && manifest["hosts_on_scene"].is_null());
+}
+
+#[tokio::test]
+async fn two_clears_of_one_edit_do_not_hide_another_edit() {
+    let cluster = Cluster::start().await;
+    let submit_edit = async |operation: &Value, offset_us: Option<u64>| {
+        let edit = json!({"track": "host-00/game", "operation": operation, "offset_us": offset_us});
+        cluster.post_body("edits", edit).await
+    };
+    let blank = json!({"type": "blank"});
+    submit_edit(&blank, None).await;
+    // The second clear is valid only before the target of the first.
+    wait_until(async || {
+        let clear = json!({"type": "clear", "edit_id": submit_edit(&blank, None).await.1["id"]});
+        submit_edit(&clear, Some(1_000_000)).await;
+        submit_edit(&clear, None).await.0 == 200
+    })
+    .await;
+    // Lets both targets pass. The refusal is expected at any time.
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    let rename = |text: &str| text.replace("game", "screen");
+    cluster.assert_command_fails(&prepare_apply(&cluster, rename, &[]), "--end-edits");
 }
 
 #[tokio::test]

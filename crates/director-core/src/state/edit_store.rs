@@ -1,5 +1,6 @@
 //! The retained edit commands of a session.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::ordmap::DiffItem;
@@ -136,8 +137,10 @@ impl EditStore {
         let edit_count = self.active.get(&track).map_or(0, OrdSet::len) - clear_count;
         let Some(excess_count) = edit_count.checked_sub(count) else { return false };
         let due_clears = self.list_clears(track, SessionTimestamp(now.0.saturating_add(1)));
-        let mut ended =
-            due_clears.filter(|(_, edit_id)| self.find_active(track, *edit_id).is_some());
+        // Several clears can name one edit.
+        let mut ended_ids = BTreeSet::new();
+        let mut ended = due_clears
+            .filter(|(_, id)| self.find_active(track, *id).is_some() && ended_ids.insert(*id));
         ended.nth(excess_count).is_none()
     }
 

@@ -28,7 +28,10 @@ impl Draft<'_> {
     pub fn set_scene(&mut self, name: &str, scene: &Scene) -> Result {
         validate_name("name", name)?;
         for (host, scene_host) in &scene.hosts {
-            self.resolve_host(host).map_err(|error| error.nest_in("scene"))?;
+            let id = self.resolve_host(host).map_err(|error| error.nest_in("scene"))?;
+            if self.manifest.current_scene.as_deref() == Some(name) {
+                self.manifest.hosts_on_scene.get_or_insert_default().insert(id);
+            }
             self.validate_scene_host(host, scene_host)
                 .map_err(|error| error.nest_in(format_args!("scene.hosts[{host:?}]")))?;
         }

@@ -123,6 +123,29 @@ fn the_duration_of_a_change_does_not_grow_with_entries_that_its_cost_omits() {
     assert!((0..5).any(|_| measure_duration(&large) < 20 * measure_duration(&small)));
 }
 
+/// Compares the shortest durations on one machine. With one scan per change their ratio is near 1.
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the test measures a duration")]
+#[should_panic(expected = "the duration grows with the removals")]
+fn known_issue_each_remove_host_scans_all_scenes() {
+    let list_operations = |op: &str| {
+        Vec::from_iter((0..249).map(|index| json!({"op": op, "host": format!("h{index}")})))
+    };
+    let scenes = (0..5000)
+        .map(|name| json!({"op": "set_scene", "name": name.to_string(), "scene": {"hosts": {}}}));
+    let additions = list_operations("add_host").into_iter().chain(scenes).collect();
+    let manifest = apply_json(&Manifest::default(), additions).unwrap();
+    let removals: Vec<Operation> =
+        serde_json::from_value(list_operations("remove_host").into()).unwrap();
+    let measure_duration = |count: usize| {
+        let started_at = std::time::Instant::now();
+        manifest.apply_operations(&removals[..count]).unwrap();
+        started_at.elapsed()
+    };
+    let durations = [1, 249].map(|count| (0..20).map(|_| measure_duration(count)).min().unwrap());
+    assert!(durations[1] < 3 * durations[0], "the duration grows with the removals: {durations:?}");
+}
+
 #[test]
 fn operations_have_the_same_effect_in_one_change_and_in_separate_ones() {
     let take = json!({"op": "take_scene", "name": "solo"});

@@ -75,15 +75,20 @@ impl ShowFile {
             }
             diff.set_tracks(name, get_host(name), target_host);
         }
-        let is_exported_on_scene =
-            target.current_scene.is_some() && self.current_scene == target.current_scene;
+        let is_exported_on_scene = |name| {
+            self.current_scene == target.current_scene
+                && (target.current_scene.is_some() || target.hosts_on_scene.contains(name))
+        };
+        for name in self.hosts_on_scene.iter().filter(|_| leave_scene && target.hosts.is_none()) {
+            diff.operations.push(Operation::LeaveScene { host: name.clone() });
+        }
         let mut hosts_on_scene = Vec::new();
         for (name, target_host) in target_hosts {
             let (host, is_on_scene) = (get_host(name), self.hosts_on_scene.contains(name));
             if is_on_scene && leave_scene {
                 diff.operations.push(Operation::LeaveScene { host: name.clone() });
             } else if is_on_scene
-                && !is_exported_on_scene
+                && !is_exported_on_scene(name)
                 && !target_host.has_composition(&host.subscriptions, &host.layout)
             {
                 hosts_on_scene.push(name.clone());

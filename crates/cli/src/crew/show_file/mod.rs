@@ -32,8 +32,8 @@ pub struct ShowFile {
     format_version: Option<u32>,
     /// The scene that was current at the export, whose effects `hosts` therefore includes.
     current_scene: Option<String>,
-    /// Only of a manifest.
-    #[serde(skip)]
+    /// The hosts that showed a scene at the export, which may have been removed before it.
+    #[serde(default, skip_serializing_if = "is_default")]
     hosts_on_scene: Vec<String>,
     /// `None` if the file has only scenes.
     hosts: Option<BTreeMap<String, ShowHost>>,
