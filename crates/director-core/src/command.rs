@@ -186,6 +186,9 @@ pub struct CrewRequest {
     /// See `ChangeRequest::expected_created_at_us`.
     #[serde(default)]
     pub expected_created_at: Option<SessionTimestamp>,
+    /// See `ChangeRequest::keep_priorities`.
+    #[serde(default)]
+    pub keep_priorities: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

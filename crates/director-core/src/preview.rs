@@ -44,7 +44,7 @@ pub fn preview_change(
     let manifest = if operations.is_empty() && is_current {
         Manifest::clone(&session.manifest)
     } else {
-        let operations = session.prepare_operations(operations)?;
+        let operations = session.prepare_operations(operations, change.keep_priorities)?;
         if keep_edits {
             session.validate_kept_edits(&operations)?;
         }

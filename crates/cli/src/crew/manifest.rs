@@ -152,31 +152,9 @@ pub async fn run_manifest_command(
             (vec![Operation::TakeScene { name: scene }].into(), options)
         }
         ManifestCommand::Subscribe { subscriptions, priority, standby } => {
-            let SubscriptionArguments { host, tracks, options } = subscriptions;
-            let fingerprint = compute_fingerprint(&(
-                &host,
-                &tracks,
-                priority,
-                standby,
-                options.expected_version,
-            ))?;
-            let mut current = client.get_manifest(session).await?.subscriptions;
-            current.retain(|entry| fold_name(&entry.host) == fold_name(&host));
-            let subscribe = |track: String| {
-                let existing =
-                    current.iter().find(|entry| fold_name(&entry.track) == fold_name(&track));
-                let priority = priority.or(existing.map(|entry| entry.priority)).unwrap_or(0);
-                Operation::Subscribe { host: host.clone(), track, priority, standby }
-            };
-            let operations = tracks.into_iter().map(subscribe).collect();
-            (
-                ChangeRequest {
-                    operations,
-                    fingerprint: Some(fingerprint),
-                    ..ChangeRequest::default()
-                },
-                options,
-            )
+            let report =
+                subscribe_host(connection, session, subscriptions, priority, standby).await?;
+            return output.print_result(&report, format_change);
         }
         ManifestCommand::Unsubscribe(SubscriptionArguments { host, tracks, options }) => {
             let unsubscribe = |track| Operation::Unsubscribe { host: host.clone(), track };
@@ -186,6 +164,50 @@ pub async fn run_manifest_command(
     let change = ChangeRequest { expected_version: options.expected_version, ..change };
     let report = submit_change(connection, session, change, options.dry_run).await?;
     output.print_result(&report, format_change)
+}
+
+async fn subscribe_host(
+    connection: &Connection,
+    session: &str,
+    SubscriptionArguments { host, tracks, options }: SubscriptionArguments,
+    priority: Option<i32>,
+    standby: bool,
+) -> anyhow::Result<ChangeReport> {
+    let subscribe = |track: &String, priority: Option<i32>| Operation::Subscribe {
+        host: host.clone(),
+        track: track.clone(),
+        priority: priority.unwrap_or(0),
+        standby,
+    };
+    let change = ChangeRequest {
+        operations: tracks.iter().map(|track| subscribe(track, priority)).collect(),
+        expected_version: options.expected_version,
+        keep_priorities: priority.is_none(),
+        ..ChangeRequest::default()
+    };
+    if priority.is_some() {
+        return submit_change(connection, session, change, options.dry_run).await;
+    }
+    // The director chooses the priorities. The manifest and the history serve only to report them.
+    let mut previous = connection.client.get_manifest(session).await?;
+    previous.subscriptions.retain(|entry| fold_name(&entry.host) == fold_name(&host));
+    let find_priority = |track: &str| {
+        let mut entries = previous.subscriptions.iter();
+        entries
+            .find(|entry| fold_name(&entry.track) == fold_name(track))
+            .map(|entry| entry.priority)
+    };
+    let mut report = submit_change(connection, session, change, options.dry_run).await?;
+    report.operations = tracks.iter().map(|track| subscribe(track, find_priority(track))).collect();
+    let version = report.response.version;
+    if !options.dry_run
+        && version != previous.version + 1
+        && let Ok(history) = connection.client.get_history(session, version.checked_sub(1), 1).await
+        && let Some(entry) = history.changes.iter().find(|entry| entry.version == version)
+    {
+        report.operations = entry.operations.to_vec();
+    }
+    Ok(report)
 }
 
 /// Submits even an empty change, because the idempotency key may have an earlier result.
@@ -217,14 +239,32 @@ async fn apply_show_file(
         expected_version,
         expected_created_at_us,
         keep_edits: !end_edits,
+        keep_priorities: false,
         fingerprint,
     };
-    let report = submit_change(connection, session, change, dry_run).await?;
+    let matches_file =
+        change.operations.is_empty() && expected_version.is_none_or(|expected| expected == version);
+    let report = match submit_change(connection, session, change, dry_run).await {
+        // Earlier releases bound the key to the operations, which cannot be computed again.
+        Err(error) if matches_file && is_key_conflict(&error) => ChangeReport {
+            operations: Vec::new(),
+            is_repeat: false,
+            response: ChangeResponse { version, ..ChangeResponse::default() },
+        },
+        result => result?,
+    };
     // Versions increase, so a change of this attempt would have a later one.
     if !dry_run && report.response.version < version + u64::from(!report.operations.is_empty()) {
         return Ok(ChangeReport { operations: Vec::new(), is_repeat: true, ..report });
     }
     Ok(report)
+}
+
+fn is_key_conflict(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(ClientError::Problem(problem)) if problem.code == "idempotency_key_reused"
+    )
 }
 
 fn compute_fingerprint(arguments: &impl Serialize) -> anyhow::Result<String> {

@@ -2,11 +2,14 @@
 
 use std::process::Stdio;
 
+use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use trackmesh_protocol::invitation::Invitation;
 
-use crate::fixture::{Cluster, EXAMPLE_SHOW, WAIT_TIMEOUT, assert_contains, wait_until};
+use crate::fixture::{
+    Cluster, EXAMPLE_SHOW, WAIT_TIMEOUT, assert_contains, send_request, wait_until,
+};
 
 #[tokio::test]
 async fn a_show_file_saved_on_windows_is_applied_once_and_listed_in_the_history() {
@@ -160,5 +163,61 @@ async fn subscribe_keeps_the_priority_unless_it_is_given() {
         let result =
             cluster.run_json(&["manifest", "subscribe", "host-01", "host-00/game", option]);
         assert_eq!(result["operations"][0]["priority"], expected);
+    }
+}
+
+#[tokio::test]
+async fn subscribe_keeps_a_priority_that_is_saved_concurrently() {
+    let cluster = Cluster::start().await;
+    let run_subscribe = |option: &str| {
+        cluster.run_json(&["manifest", "subscribe", "host-01", "host-00/ｇame", option])
+    };
+    for priority in 11..30 {
+        let (explicit, implicit) = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| run_subscribe("--standby"));
+            (run_subscribe(&format!("--priority={priority}")), thread.join().unwrap())
+        });
+        let is_earlier = implicit["version"].as_u64() < explicit["version"].as_u64();
+        assert_eq!(implicit["operations"][0]["priority"], priority - i32::from(is_earlier));
+        assert_eq!(run_subscribe("--dry-run")["operations"][0]["priority"], priority);
+    }
+}
+
+/// Earlier releases sent these bodies, which have no `fingerprint`.
+#[tokio::test]
+async fn a_command_that_was_saved_before_an_upgrade_can_be_repeated() {
+    let cluster = Cluster::start().await;
+    let subscribe = ["subscribe", "host-01", "host-00/game", "--priority=5"];
+    for (priority, arguments) in
+        [(5, &subscribe[..]), (0, &subscribe[..3]), (10, &["apply", EXAMPLE_SHOW])]
+    {
+        let key = priority.to_string();
+        let body = json!({"operations": [
+            {"op": "subscribe", "host": "host-01", "track": "host-00/game", "priority": priority},
+        ]});
+        let request = cluster.build_request(Method::POST, "changes", &cluster.description.token.0);
+        let (_, expected) = send_request(request.header("idempotency-key", &key).json(&body)).await;
+        let arguments = [&["manifest"], arguments, &["--idempotency-key", &key]].concat();
+        assert_eq!(cluster.run_json(&arguments)["version"], expected["version"]);
+    }
+}
+
+#[tokio::test]
+async fn an_invitation_key_of_an_ended_session_is_refused_by_its_successor() {
+    let cluster = Cluster::start().await;
+    let create_session = || {
+        cluster.run_text(&["session", "create", "friday"]);
+        cluster.run_text(&["manifest", "apply", EXAMPLE_SHOW, "--session=friday"]);
+    };
+    let commands = ["invite", "uninvite"]
+        .map(|name| ["session", name, "host-00", "--session=friday", "--idempotency-key", name]);
+    create_session();
+    for arguments in &commands {
+        assert_eq!(cluster.run_text(arguments), cluster.run_text(arguments));
+    }
+    cluster.run_text(&["session", "end", "friday"]);
+    create_session();
+    for arguments in &commands {
+        cluster.assert_command_fails(arguments, "which has ended; use a new key");
     }
 }

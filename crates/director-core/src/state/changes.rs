@@ -1,6 +1,6 @@
 //! The rules for manifest changes that only the director applies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use trackmesh_protocol::layout::Layout;
@@ -46,7 +46,8 @@ impl Session {
             self.saved_requests.record_request(self.updated_at, 0);
             return Ok(Receipt::Change { version: previous.version });
         }
-        let operations: Arc<[Operation]> = self.prepare_operations(operations)?.into();
+        let operations: Arc<[Operation]> =
+            self.prepare_operations(operations, request.keep_priorities)?.into();
         if request.keep_edits {
             self.validate_kept_edits(&operations)?;
         }
@@ -72,15 +73,20 @@ impl Session {
         }
     }
 
-    /// Checks the cost of `operations`, and returns them with the spellings of the manifest.
+    /// Checks the cost of `operations`, and returns them with the spellings of the manifest and,
+    /// if `keep_priorities`, with the priorities of its subscriptions.
     pub(crate) fn prepare_operations(
         &self,
         operations: &[Operation],
+        keep_priorities: bool,
     ) -> Result<Vec<Operation>, CommandError> {
         let mut names = self.lock_names();
         names.manifest = Weak::new();
-        let operations = names.index.resolve_operations(operations)?;
+        let mut operations = names.index.resolve_operations(operations)?;
         validate_change_cost(self.manifest.estimate_change_cost(&operations))?;
+        if keep_priorities {
+            copy_priorities(&self.manifest, &mut operations);
+        }
         Ok(operations)
     }
 
@@ -150,6 +156,20 @@ impl Session {
                 let incarnation = member.peer.incarnation;
                 self.update_member(&MemberUpdate { host, incarnation, change });
             }
+        }
+    }
+}
+
+fn copy_priorities(manifest: &Manifest, operations: &mut [Operation]) {
+    let host_ids = BTreeMap::from_iter(manifest.hosts.iter().map(|(id, host)| (&*host.name, id)));
+    let tracks = BTreeMap::from_iter(manifest.tracks.values().map(|track| (&*track.name, track)));
+    for operation in operations {
+        if let Operation::Subscribe { host, track, priority, .. } = operation
+            && let Some((host_id, track)) =
+                host_ids.get(host.as_str()).zip(tracks.get(track.as_str()))
+            && let Some(subscription) = track.subscriptions.get(*host_id)
+        {
+            *priority = subscription.priority;
         }
     }
 }

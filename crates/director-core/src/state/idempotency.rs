@@ -10,6 +10,7 @@ use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::validation::InvalidValue;
 
 use super::{DirectorState, Outcome, Session, SessionId};
 use crate::RulesVersion;
@@ -232,8 +233,16 @@ impl DirectorState {
         key: &RequestKey,
         nonce: [u64; 2],
     ) -> Outcome {
-        let stored_result = (self.find_detached_result(command.rules_version, session, key))
-            .or_else(|| self.find_session(session)?.idempotency.find_result(key));
+        let detached_result = self.find_detached_result(command.rules_version, session, key);
+        // The first result would claim an effect on the current session of that name.
+        if matches!(detached_result, Some(Ok(_))) && self.find_session(session).is_some() {
+            let reason = format!(
+                "belongs to an earlier session={session:?}, which has ended; use a new key"
+            );
+            return Err(InvalidValue::new("idempotency_key", key.text, reason).into());
+        }
+        let stored_result =
+            detached_result.or_else(|| self.find_session(session)?.idempotency.find_result(key));
         if let Some(result) = stored_result {
             return Ok((build_response(None, result?)?, None));
         }

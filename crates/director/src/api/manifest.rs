@@ -96,6 +96,7 @@ async fn process_change(
         request: CrewRequest {
             fingerprint: change.fingerprint,
             keep_edits: change.keep_edits,
+            keep_priorities: change.keep_priorities,
             expected_created_at: change.expected_created_at_us,
             ..key.into_crew_request(access)
         },

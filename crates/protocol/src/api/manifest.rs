@@ -108,6 +108,9 @@ pub struct ChangeRequest {
     /// The change is refused with 409 if it removes a track that has an uncleared edit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keep_edits: bool,
+    /// `subscribe` keeps the priority of a subscription that exists before the change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_priorities: bool,
     /// Identifies the request to its idempotency key, in place of the other fields, for a client
     /// that computes them again for each attempt. `operations` may then be empty.
     #[serde(default, skip_serializing_if = "Option::is_none")]
