@@ -79,7 +79,9 @@ impl<'a> EditHistory<'a> {
             let publisher = run.get_track_declaration(result.command.track).publisher;
             if matches!(result.verdict(), EditVerdict::Accepted { .. })
                 && !matches!(result.command.effect, EditEffect::Clear { .. })
-                && run.find_faults(FaultScope::Host(publisher)).next().is_none()
+                && run
+                    .find_faults(FaultScope::Host(publisher))
+                    .all(|fault| fault.end_us < result.submitted_us)
             {
                 result.discarded_us = INFINITY_US;
             }

@@ -99,6 +99,15 @@ impl Session<'_> {
         gaps.map(|(before, after)| last.min(after - 1).saturating_sub(*before)).sum()
     }
 
+    /// Returns whether the unresolved change `result` may have a version in a gap before `version`.
+    fn may_be_in_gap(&self, result: &ChangeResult, version: u64) -> bool {
+        let earliest_us = result.timing.submitted_us - self.run.clock_error_us;
+        self.gaps.range(..version).any(|(_, after)| {
+            let next = self.saved.iter().find(|(saved_version, _)| saved_version == after);
+            next.is_none_or(|(_, next)| earliest_us <= next.timing.saved_us)
+        })
+    }
+
     /// Counts the versions up to that of `observation` that no reply named and no gap has, from the
     /// first saved one of its epoch. The version jumps between epochs.
     fn count_unattributed_versions(&self, observation: &Observation) -> u64 {
@@ -121,8 +130,13 @@ impl Session<'_> {
             let origin = self.saved.binary_search_by_key(&observation.version, |saved| saved.0);
             let unresolved_count =
                 self.unresolved.iter().filter(|result| was_submitted(result)).count();
+            // Only a change makes the version jump, unless an epoch begins.
+            let has_jumped = observation.epoch == 0
+                && origin.is_err()
+                && self.count_skipped_versions(0, observation.version) > 0;
             let has_origin = origin.ok().is_none_or(|index| was_submitted(self.saved[index].1))
-                && self.count_unattributed_versions(observation) <= unresolved_count as u64;
+                && self.count_unattributed_versions(observation).max(has_jumped.into())
+                    <= unresolved_count as u64;
             findings.require(Rule::P1, has_origin, observation.completed_us, || {
                 format!(
                     "{}, but too few changes were submitted to reach it",
@@ -171,16 +185,17 @@ impl Session<'_> {
                 result.change.apply(&mut expected);
             }
             // A jump of the version can hide that of an unresolved change.
-            let may_include_unresolved = observation.epoch > 0
-                || self.count_skipped_versions(0, read.version) > 0
-                || self.count_unattributed_versions(observation) > 0;
+            let may_include_unresolved =
+                observation.epoch > 0 || self.count_unattributed_versions(observation) > 0;
             let actual = read.subscriptions.iter().copied().collect();
             let mismatches: Vec<_> = expected
                 .symmetric_difference(&actual)
                 .filter(|subscription| {
                     let mut unresolved = self.unresolved.iter();
-                    !(may_include_unresolved
-                        && unresolved.any(|result| result.change.affects(subscription)))
+                    !unresolved.any(|result| {
+                        result.change.affects(subscription)
+                            && (may_include_unresolved || self.may_be_in_gap(result, read.version))
+                    })
                 })
                 .collect();
             findings.require(Rule::P1, mismatches.is_empty(), observation.completed_us, || {

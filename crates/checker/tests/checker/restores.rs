@@ -67,3 +67,37 @@ fn versions_jump_only_once_after_a_stop_of_the_group() {
     run.save_change(6000, 902, build_empty_change(3));
     run.assert_violates(Rule::P1, "too few changes");
 }
+
+#[test]
+fn a_stop_of_the_group_explains_no_version_without_a_change() {
+    let mut run = Fixture::new();
+    run.add_event(4000, Event::GroupStopped);
+    run.add_read(5000, 900, &SUBSCRIPTIONS);
+    run.assert_violates(Rule::P1, "too few changes");
+}
+
+#[test]
+fn a_version_gap_hides_no_change_that_was_submitted_after_it() {
+    let build_run = |submitted_ms| {
+        let mut run = Fixture::new();
+        run.add_event(4000, Event::GroupStopped);
+        run.save_change(5000, 900, build_empty_change(1));
+        run.add_event(submitted_ms, Event::ChangeSubmitted(Box::new(build_unsubscribe(2))));
+        let others = SUBSCRIPTIONS.into_iter().filter(|subscription| *subscription != LEAF_VIDEO);
+        run.add_read(7000, 900, &Vec::from_iter(others));
+        run
+    };
+    build_run(4500).assert_passes();
+    build_run(6000).assert_violates(Rule::P1, "differ from the saved changes");
+}
+
+#[test]
+fn a_publisher_fault_that_ended_before_an_edit_does_not_excuse_its_loss_at_a_restore() {
+    let mut run = build_restored_run();
+    run.accept_edit(7, 4000, EditEffect::Annotate);
+    run.apply_edit(7, 4000..7000);
+    run.add_fault(FaultScope::Host(PUBLISHER), 2000..2100);
+    run.assert_violates(Rule::P4, "the verdicts require");
+    run.add_fault(FaultScope::Host(PUBLISHER), 5500..5600);
+    run.assert_passes();
+}

@@ -8,7 +8,8 @@ use trackmesh_checker::{
     ChangeOutcome, EditVerdict, Event, HostIndex, ManifestRead, PlanObservation, SessionIndex,
 };
 use trackmesh_director_core::{
-    Action, Command, CommandResult, CrewRequest, EditRecord, Response, Session, SessionId,
+    Action, Command, CommandError, CommandResult, CrewRequest, EditRecord, Response, Session,
+    SessionId,
 };
 use trackmesh_protocol::api::PlanView;
 use trackmesh_protocol::ids::EditId;
@@ -182,7 +183,9 @@ impl<'a> Crew<'a> {
                         self.record_verdict(world, session, command, &record)
                     }
                     // The publisher may not have reinstated the edit yet.
-                    Some(Err(_)) if self.edit_tracker.is_discarded_clear(command) => {}
+                    Some(Err(CommandError::InvalidValue(error)))
+                        if error.parameter == "operation.edit_id"
+                            && self.edit_tracker.is_discarded_clear(command) => {}
                     Some(result) => {
                         let message = format!("edit command={command} failed: {result:?}");
                         world.record_event(Event::HarnessError { message });
