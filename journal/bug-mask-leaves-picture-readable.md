@@ -6,6 +6,6 @@
 
 **Fix:** The stage encodes a keyframe whenever a picture hides a sample that the previous one showed.
 
-**Cost:** A moving mask makes each picture a keyframe.
+**Cost:** More keyframes, whose rate is [limited](bug-moving-mask-exceeds-bitrate.md).
 
 **Test:** `the_first_picture_with_more_hidden_pixels_is_predicted_from_no_earlier_one`.

@@ -58,12 +58,15 @@ impl HiddenArea {
         Self { rows: rows.collect() }
     }
 
-    pub fn contains(&self, other: &Self) -> bool {
+    /// Returns whether this area, extended by `margin` samples on each side, covers `other`.
+    pub fn contains(&self, other: &Self, margin: usize) -> bool {
         other.rows.iter().enumerate().all(|(index, other_spans)| {
-            let spans = self.rows.get(index).map_or(&[][..], Vec::as_slice);
+            let rows = self.rows.iter().take(index + margin + 1).skip(index.saturating_sub(margin));
             other_spans.iter().all(|other| {
-                let candidate = spans.get(spans.partition_point(|span| span.end < other.end));
-                candidate.is_some_and(|span| span.start <= other.start)
+                rows.clone().any(|spans| {
+                    let position = spans.partition_point(|span| span.end + margin < other.end);
+                    spans.get(position).is_some_and(|span| span.start <= other.start + margin)
+                })
             })
         })
     }

@@ -6,6 +6,7 @@
 mod decoder;
 mod encoder;
 mod hidden_area;
+mod mask_refresh;
 mod picture;
 mod transcoder;
 

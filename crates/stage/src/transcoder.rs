@@ -10,6 +10,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use crate::decoder::{Decoder, DisplayFormat};
 use crate::encoder::{Encoder, EncoderSettings};
 use crate::hidden_area::HiddenArea;
+use crate::mask_refresh::MaskRefresh;
 use crate::picture::Picture;
 
 /// The size of the largest decoded picture buffer.
@@ -41,8 +42,7 @@ pub struct Transcoder {
     observed_reorder_depth: usize,
     /// The pictures since the latest one that preceded an earlier job's.
     ordered_picture_count: usize,
-    /// Of the latest picture that was encoded.
-    hidden_area: HiddenArea,
+    mask_refresh: MaskRefresh,
     /// The latest pictures that left `reorder_buffer`, in ascending order.
     recent_timestamps: VecDeque<SessionTimestamp>,
     /// By rendition, like `encoders`.
@@ -141,9 +141,7 @@ impl Transcoder {
         pictures: &mut Vec<StagePicture>,
     ) -> anyhow::Result<()> {
         let frame_rate = self.estimate_frame_rate();
-        // At a coarse quantizer, a predicted picture keeps dark content that it should replace.
-        let hides_more = !self.hidden_area.contains(&hidden_area);
-        self.hidden_area = hidden_area;
+        let needs_refresh = self.mask_refresh.record_picture(timestamp, hidden_area);
         let mut scaled: Option<Picture> = None;
         for output @ StageOutput { rendition, bitrate_bps, .. } in outputs {
             let size = picture.compute_output_size(&output);
@@ -163,7 +161,7 @@ impl Transcoder {
                 .keyframe_requests
                 .extract_if(rendition..=rendition, |_, first| *first <= timestamp);
             let input = scaled.as_ref().unwrap_or(&picture);
-            let force_keyframe = request.next().is_some() || hides_more;
+            let force_keyframe = request.next().is_some() || needs_refresh;
             let (payload, keyframe) =
                 encoder.encode_picture(input, timestamp, frame_rate, force_keyframe)?;
             self.encoders.insert(rendition, encoder);

@@ -231,3 +231,32 @@ fn a_lossless_stream_is_refused_instead_of_garbled() {
     let error = Transcoder::default().process_job(job).unwrap_err().to_string();
     assert!(error.contains("lossless"), "error={error}");
 }
+
+#[test]
+fn a_moving_mask_gets_one_keyframe_a_second_and_delays_none_for_a_new_mask() {
+    let mut jobs = build_jobs("-tune zerolatency", &[OUTPUT]);
+    let region = Region { x: 0.0, y: 0.0, width: 0.1, height: 0.1 };
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.masks = vec![Region { x: 0.01 * index.min(65) as f64, ..region }];
+        job.masks.extend((index >= 30).then_some(Region { y: 0.8, ..region }));
+    }
+    let keyframes = (0..).zip(transcode_jobs(&jobs)).filter(|(_, picture)| picture.keyframe);
+    assert_eq!(Vec::from_iter(keyframes.map(|(index, _)| index)), [0, 1, 25, 30, 75]);
+}
+
+#[test]
+#[should_panic(expected = "the mask shows the earlier picture")]
+fn known_issue_a_moving_mask_keeps_dark_content_until_its_next_keyframe() {
+    let options =
+        "-tune zerolatency -vf drawbox=0:0:160:96:black:fill,drawbox=68:36:6:24:0x202020:fill";
+    for bitrate_bps in [40_000, 80_000, 160_000] {
+        let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
+        for (index, job) in jobs.iter_mut().enumerate() {
+            let width = 0.04 * (index + 1).min(10) as f64;
+            job.masks = vec![Region { x: 0.0, y: 0.0, width, height: 0.5 }];
+        }
+        let pictures = transcode_jobs(&jobs[..12]);
+        let luma = decode_luma(pictures.iter().map(|it| &it.payload), SIZE)[11][48 * 328 + 70];
+        assert!(luma < 24, "the mask shows the earlier picture: luma={luma}");
+    }
+}

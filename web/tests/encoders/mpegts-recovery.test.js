@@ -1,6 +1,7 @@
 // An encoder keeps its tracks, and returns to them without an operator.
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -124,4 +125,29 @@ test("an encoder without a token gets a track only after the one with a token ha
   }
   await encoder.stop("SIGKILL");
   await session.waitForFrames(FIRST_TRACKS, 50);
+});
+
+test("a change of codec returns no track to a replaced encoder", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const [udpUrl] = await session.enableIngestListeners();
+  // The proxy gives both UDP encoders one source port.
+  const proxy = createSocket("udp4");
+  proxy.on("message", (datagram) => proxy.send(datagram, new URL(udpUrl).port, "127.0.0.1"));
+  await new Promise((resolve) => proxy.bind(0, "127.0.0.1", resolve));
+  session.addCleanup(() => proxy.close());
+  const proxyUrl = `udp://127.0.0.1:${proxy.address().port}?pkt_size=1316`;
+  const findConnection = async (protocol) =>
+    (await session.listConnections()).find(({ transport }) => transport.startsWith(protocol));
+  const replaced = await startEncoder(session, proxyUrl);
+  await session.waitForFrames(["voice"], 10);
+  await startEncoder(session, buildApiUrl(session.publisher, "/v1/ingest"));
+  await waitUntil("the encoder is replaced", async () => !(await findConnection("udp")).open);
+  await replaced.stop("SIGKILL");
+  await startEncoder(session, `-c:a libopus ${proxyUrl}`);
+  const stream = await waitUntil("the host has read Opus", async () =>
+    (await session.listConnections())
+      .flatMap(({ streams }) => streams)
+      .find((it) => /opus/i.test(it.codec) && it.passed_frames + it.withheld_frames > 10),
+  );
+  assert.equal(stream.passed_frames, 0);
 });

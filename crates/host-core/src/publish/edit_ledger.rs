@@ -15,6 +15,8 @@ const LOOKAHEAD_US: u64 = 30_000_000;
 const BACKGROUND_EDIT_COUNT: usize = 20;
 /// That call removes at most this fraction of the clears, so that removal keeps up with any rate.
 const REMOVAL_DIVISOR: usize = 64;
+/// Exceeds the delay that ingest adds to a timestamp.
+const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
 
 pub(super) struct EditLedger {
     incarnation: Incarnation,
@@ -32,6 +34,8 @@ pub(super) struct EditLedger {
     clears: BTreeMap<(SessionTimestamp, EditId), EditId>,
     /// The greatest target of a `clear` that has left `clears`, unless its edit never started.
     newest_removed_clear: Option<SessionTimestamp>,
+    /// The operations that those clears ended recently, by the clear's target and the edit's ID.
+    ended: BTreeMap<(SessionTimestamp, EditId), EditOperation>,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
     /// Decisions whose verdict is not committed yet.
@@ -51,6 +55,7 @@ impl EditLedger {
             scheduled: BTreeSet::new(),
             clears: BTreeMap::new(),
             newest_removed_clear: None,
+            ended: BTreeMap::new(),
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
@@ -132,6 +137,8 @@ impl EditLedger {
         {
             self.newest_removed_clear =
                 self.newest_removed_clear.max(Some(edit.target_timestamp_us));
+            let operation = self.in_force[&edit_id].operation;
+            self.ended.insert((edit.target_timestamp_us, edit_id), operation);
         }
         if !self.scheduled.remove(&(edit.target_timestamp_us, id)) {
             self.removed.push(id);
@@ -144,6 +151,27 @@ impl EditLedger {
         let mut clears = later_clears.take_while(|((target, _), _)| *target <= last);
         self.newest_removed_clear > Some(first)
             || clears.any(|((target, _), edit_id)| self.starts_before(*edit_id, *target))
+    }
+
+    /// Lists the operations that may have ended after `first` and at or before `last`, other than
+    /// gains that a later gain has replaced.
+    pub fn list_ended_operations(
+        &self,
+        first: SessionTimestamp,
+        last: SessionTimestamp,
+    ) -> Vec<EditOperation> {
+        let is_gain = |operation| matches!(operation, EditOperation::Gain { .. });
+        let newest_gain = (self.in_force.values())
+            .rfind(|edit| is_gain(edit.operation) && edit.target_timestamp_us <= last)
+            .map(|edit| edit.id);
+        let range = (first, EditId(u64::MAX))..=(last, EditId(u64::MAX));
+        (self.clears.range(range.clone()))
+            .filter(|((target, _), id)| self.starts_before(**id, *target))
+            .map(|(_, id)| (*id, self.in_force[id].operation))
+            .chain(self.ended.range(range).map(|((_, id), operation)| (*id, *operation)))
+            .filter(|(id, operation)| !is_gain(*operation) || newest_gain <= Some(*id))
+            .map(|(_, operation)| operation)
+            .collect()
     }
 
     fn starts_before(&self, id: EditId, timestamp: SessionTimestamp) -> bool {
@@ -217,6 +245,8 @@ impl EditLedger {
         for id in Vec::from_iter(pairs.flatten()) {
             self.remove_edit(id);
         }
+        let retained_from = session_time.0.saturating_sub(ENDED_EDIT_RETENTION_US);
+        self.ended.retain(|(target, _), _| target.0 >= retained_from);
         let mut changes = self.take_changes(session_time, usize::MAX);
         let near_timestamp = SessionTimestamp(session_time.0.saturating_add(LOOKAHEAD_US));
         changes.extend(self.take_changes(near_timestamp, BACKGROUND_EDIT_COUNT));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_protocol::edit::{EditOperation, EditSet};
+use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::ids::StreamId;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::manifest::TrackKind;
@@ -43,7 +43,7 @@ impl PublishedTrack {
             .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
         let now = context.links.now;
         let (sequence, kind) = self.record_input(now, input, submitted, timestamp);
-        let captured_at = validate_frame(submitted, timestamp, &self.edits)
+        let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
             .and_then(|()| estimate_capture_time(now, submitted, timestamp))
             .inspect_err(|_| self.refuse_frame(context, input, submitted, kind, timestamp))?;
         let size_check =
@@ -219,8 +219,9 @@ impl PublishedTrack {
             (context.links.now, frame.timestamp, kind == PayloadKind::Idr);
         let stream = &mut self.streams[input];
         let newest = stream.gate.newest_timestamp;
-        let is_unedited =
-            stream.gate.admit_frame(kind, timestamp, !frame.edits.is_empty(), &self.edits);
+        let passed_operations = list_passed_operations(submitted, timestamp, &self.edits);
+        let is_edited = !frame.edits.is_empty() || !passed_operations.is_empty();
+        let is_unedited = stream.gate.admit_frame(kind, timestamp, is_edited, &self.edits);
         let removes_payload = frame.edits.removes_payload();
         let reveals_muted_audio = self.descriptor.kind == TrackKind::Audio
             && stream.opus_gate.reveals_muted_audio(submitted.payload, frame, &self.edits);
@@ -288,12 +289,13 @@ impl PublishedTrack {
         lacks_stage |= self.list_outputs(now, input).len() > 1
             && self.streams[input].stage.is_restart_due(now);
         let awaits_idr = job.is_none() && lacks_stage
-            || !is_unedited && frame.edits.is_empty() && self.streams[input].gate.may_open_at_idr();
+            || !is_unedited && !is_edited && self.streams[input].gate.may_open_at_idr();
         if awaits_idr {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
         }
         if let Some(mut job) = job {
-            add_hidden_regions(&mut job, &frame.edits);
+            let operations = frame.edits.iter().map(|edit| edit.operation);
+            add_hidden_regions(&mut job, operations.chain(passed_operations));
             self.submit_job(context, input, job);
         }
         match stage_error {
@@ -366,9 +368,24 @@ impl PublishedTrack {
     }
 }
 
-fn add_hidden_regions(job: &mut StageJob, edits: &EditSet) {
-    for edit in edits.iter() {
-        match edit.operation {
+/// Lists the ended edits under which `frame` may have been captured, if it would be past its
+/// deadline without its added delay.
+fn list_passed_operations(
+    frame: &SubmittedFrame,
+    timestamp: SessionTimestamp,
+    edits: &EditLedger,
+) -> Vec<EditOperation> {
+    let added_delay = frame.annotations.added_delay;
+    if added_delay <= FRAME_LIFETIME {
+        return Vec::new();
+    }
+    let captured_at = SessionTimestamp(timestamp.0.saturating_sub(added_delay.as_micros() as u64));
+    edits.list_ended_operations(captured_at, timestamp)
+}
+
+fn add_hidden_regions(job: &mut StageJob, operations: impl Iterator<Item = EditOperation>) {
+    for operation in operations {
+        match operation {
             EditOperation::Mask(region) => job.masks.push(region),
             EditOperation::Crop(region) => job.crops.push(region),
             _ => {}
@@ -394,6 +411,7 @@ fn estimate_capture_time(
 
 fn validate_frame(
     frame: &SubmittedFrame,
+    kind: PayloadKind,
     timestamp: SessionTimestamp,
     edits: &EditLedger,
 ) -> Result<(), PublishError> {
@@ -405,10 +423,10 @@ fn validate_frame(
     if !(oldest..=newest).contains(&timestamp) {
         return Err(PublishError::TimestampOutOfRange { timestamp, oldest, newest });
     }
-    // The frame would be past its deadline, and may have been captured under the edit.
-    let added_delay = frame.annotations.added_delay;
-    let captured_at = SessionTimestamp(timestamp.0.saturating_sub(added_delay.as_micros() as u64));
-    if added_delay > FRAME_LIFETIME && edits.has_clear_between(captured_at, timestamp) {
+    let is_applied_by_stage = |operation: &EditOperation| {
+        kind.is_h264() && matches!(operation, EditOperation::Mask(_) | EditOperation::Crop(_))
+    };
+    if !list_passed_operations(frame, timestamp, edits).iter().all(is_applied_by_stage) {
         return Err(PublishError::UnknownFrameAge);
     }
     if let Some(edit) = edits.find_unsettled_edit(timestamp) {

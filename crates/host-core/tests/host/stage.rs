@@ -527,3 +527,40 @@ fn a_delayed_timestamp_moves_no_frame_past_the_clear_of_its_edit() {
         show.network.advance_time(INTERVAL_MS);
     }
 }
+
+#[test]
+fn a_delayed_picture_keeps_a_cleared_mask_instead_of_being_withheld() {
+    let mut show = Show::start(false);
+    show.schedule_edit(MASK, 1, 10);
+    let added_delay = Duration::from_millis(45 * INTERVAL_MS);
+    let annotations = FrameAnnotations { added_delay, ..Default::default() };
+    for index in 0..60 {
+        let metadata =
+            PublishMetadata { keyframe: true, timestamp_us: Some(show.get_timestamp(index)) };
+        let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+        let payload = [0, 0, 1, 0x65, b's'];
+        core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations)
+            .unwrap();
+        show.run_stages();
+        show.network.advance_time(INTERVAL_MS);
+    }
+    assert_eq!(show.describe_pictures(1, 57).to_lowercase(), format!("s{}ss", "m".repeat(54)));
+}
+
+#[test]
+fn a_fade_withholds_no_delayed_frame() {
+    let mut show = Show::start(false);
+    show.schedule_edit(EditOperation::Gain { gain_db: -3.0 }, 1, 10);
+    let mut edit = build_edit(&show.network, 3, None, EditOperation::Gain { gain_db: -6.0 });
+    edit.target = Some(show.get_timestamp(10));
+    show.network.send_update(0, SessionUpdate::EditChanged(edit));
+    show.network.advance_time(12 * INTERVAL_MS);
+    let annotations =
+        FrameAnnotations { added_delay: Duration::from_secs(1), ..Default::default() };
+    let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+    let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+    assert_eq!(
+        core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations).err(),
+        None
+    );
+}

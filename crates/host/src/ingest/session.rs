@@ -86,6 +86,9 @@ impl IngestSession {
                     self.pipeline.handle_progress(now, stream_index, decode_time_us);
                 }
             }
+            SourceEvent::AssumedPause { stream_index, duration_us } => {
+                self.pipeline.handle_assumed_pause(stream_index, duration_us);
+            }
             SourceEvent::Warning(warning) => self.record.record_warning(warning),
             SourceEvent::DataLoss { stream_index, cause } => {
                 self.pipeline.handle_data_loss(stream_index, cause);
@@ -198,23 +201,27 @@ impl IngestSession {
         self.check_reservations(targets).await
     }
 
-    /// A stream that keeps its codec and its target keeps its publisher and its status.
+    /// A target keeps its publisher, or stays replaced. With the same codec it also keeps its status.
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
         let targets = self.assign_tracks(streams).await?;
         self.check_reservations(&targets).await?;
         self.targets.clone_from(&targets);
         let mut statuses = Vec::new();
-        let mut previous =
-            self.record.list_streams().into_iter().zip(std::mem::take(&mut self.publishers));
+        let publishers = std::mem::take(&mut self.publishers);
+        let mut previous = Vec::from_iter(self.record.list_streams().into_iter().zip(publishers));
         for (StreamDescription { kind, codec }, target) in streams.iter().zip(targets) {
             let codec = Some(codec.as_ref().map_or_else(String::clone, ToString::to_string));
             let name = target.as_ref().map(ToString::to_string);
-            let unchanged =
-                previous.next().filter(|(old, _)| old.codec == codec && old.track == name);
+            let continued =
+                previous.extract_if(.., |(old, _)| name.is_some() && old.track == name).next();
             let mut status = StreamStatus::new(*kind, codec, name);
             let mut publisher = None;
-            match (unchanged, target) {
-                (Some(unchanged), _) => (status, publisher) = unchanged,
+            match (continued, target) {
+                (Some(old), _) if old.0.codec == status.codec => (status, publisher) = old,
+                (Some((old_status, old_publisher)), _) => {
+                    status.newest_timestamp_us = old_status.newest_timestamp_us;
+                    publisher = old_publisher;
+                }
                 (None, Some(TrackTarget { track, rendition })) => {
                     let protocol = self.protocol.clone();
                     publisher = Some(

@@ -29,13 +29,7 @@ fn measure_levels_db(stream: &[u8]) -> Vec<f64> {
 fn a_gain_changes_the_level_of_the_output() {
     require_program!("ffmpeg");
     for (options, gain_db) in AUDIO_OPTIONS.into_iter().zip([6.0, -20.0].into_iter().cycle()) {
-        let clip = encode_clip(&format!("{options} -pes_payload_size 0"));
-        let frames = Ingest::receive_in_real_time(&clip).published;
-        let [source_db, output_db] = [None, Some(EditOperation::Gain { gain_db })].map(|edit| {
-            measure_levels_db(&write_output(&frames, |it| edit.filter(|_| it.stream_index == 1)))
-        });
-        assert!(output_db.len() > 10);
-        for change_db in output_db.iter().zip(source_db).map(|(output, source)| output - source) {
+        for change_db in measure_changes_db(options, gain_db) {
             assert!((change_db - gain_db).abs() < 0.8, "change_db={change_db} for {options:?}");
         }
     }
@@ -59,6 +53,40 @@ fn damaged_audio_under_a_gain_never_panics() {
             }
             let gain_db = random.random_range(-120.0..40.0);
             assert!(!write_output(&frames, |_| Some(EditOperation::Gain { gain_db })).is_empty());
+        }
+    }
+}
+
+/// Returns the change of the level in each 250 ms of a clip with `options`.
+fn measure_changes_db(options: &str, gain_db: f64) -> Vec<f64> {
+    let clip = encode_clip(&format!("{options} -pes_payload_size 0"));
+    let frames = Ingest::receive_in_real_time(&clip).published;
+    let [source_db, output_db] = [None, Some(EditOperation::Gain { gain_db })].map(|edit| {
+        measure_levels_db(&write_output(&frames, |it| edit.filter(|_| it.stream_index == 1)))
+    });
+    assert!(output_db.len() > 10);
+    output_db.iter().zip(source_db).map(|(output, source)| output - source).collect()
+}
+
+#[test]
+fn a_gain_lowers_aac_whose_global_gain_is_low() {
+    require_program!("ffmpeg");
+    let filter = "-af aeval=0.2*sin(2*PI*440*t)+0.02*random(0)-0.01|0.2*sin(2*PI*650*t):c=stereo,\
+        aformat=channel_layouts=stereo";
+    for sample_rate in [22_050, 48_000] {
+        for change_db in measure_changes_db(&format!("{filter} -ar {sample_rate}"), -60.0) {
+            assert!(change_db < -58.0, "change_db={change_db} sample_rate={sample_rate}");
+        }
+    }
+}
+
+#[test]
+fn a_gain_changes_the_level_of_opus_packets_over_60_ms() {
+    require_program!("ffmpeg");
+    for duration_ms in [80, 100, 120] {
+        let options = format!("-c:a libopus -frame_duration {duration_ms}");
+        for change_db in measure_changes_db(&options, -20.0) {
+            assert!((change_db + 20.0).abs() < 0.8, "change_db={change_db} for {options:?}");
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::timeline::{MAX_ARRIVAL_AGE_US, MAX_JUMP_US, Point, Timeline};
-use super::{IngestError, SourceFrame};
+use super::{IngestError, PAUSE_UNCERTAINTY_US, SourceFrame};
 
 /// A smaller decrease of a stream's time is jitter, and a larger one a restart.
 const MAX_JITTER_US: i64 = 100_000;
@@ -19,6 +19,8 @@ const MIN_INTERVAL_US: i64 = 100;
 const MAX_DECODE_LEAD_US: i64 = 5_000_000;
 /// An independent stream that lags for longer is buffered by its encoder.
 const MAX_STREAM_STALL_US: i64 = 4_000_000;
+/// A smaller rise of a stream's transit is jitter.
+const MIN_STREAM_STALL_US: i64 = 40_000;
 
 /// How the presentation time of a frame relates to those of its stream's earlier frames.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,10 +40,12 @@ struct StreamClock {
     /// The last time that was mapped before the stream's delay was known, and the offset with
     /// which its frames up to that time are still deliverable.
     late_range: Option<(i64, i64)>,
-    /// The arrival time of the latest frame that did not lag behind other streams.
-    last_punctual_at_us: Option<i64>,
+    /// The arrival of the latest frame that did not lag behind other streams.
+    last_punctual_arrival: Option<Point>,
     /// The timeline that the stream has left, and when. A reordered frame looks like a restart.
     previous_timeline: Option<(u64, i64)>,
+    /// The time up to which frames may have been delayed instead of paused, and by how much.
+    assumed_pause: Option<(i64, i64)>,
 }
 
 #[derive(Default)]
@@ -74,6 +78,15 @@ impl EncoderClock {
         }
     }
 
+    pub fn record_assumed_pause(&mut self, stream_index: usize, duration_us: i64) {
+        if duration_us < PAUSE_UNCERTAINTY_US {
+            let stream = self.streams.entry(stream_index).or_default();
+            let end_us = stream.decode_time_us + duration_us + PAUSE_UNCERTAINTY_US;
+            let total_us = duration_us + stream.get_assumed_pause_us(stream.decode_time_us);
+            stream.assumed_pause = Some((end_us, total_us.min(PAUSE_UNCERTAINTY_US)));
+        }
+    }
+
     /// Returns the timestamp of a frame that arrived at `now`.
     pub fn map_frame(
         &mut self,
@@ -93,11 +106,15 @@ impl EncoderClock {
         let stream = self.streams.entry(frame.stream_index).or_default();
         let is_lagging = timeline.is_lagging(encoder_us);
         if !is_lagging && !timeline.is_starting() {
-            stream.last_punctual_at_us = Some(arrival.session_us);
+            stream.last_punctual_arrival = Some(arrival);
         }
+        // A stream whose own transit has not risen lags only because another one has caught up.
         let is_stalled = self.has_independent_streams
             && is_lagging
-            && stream.last_punctual_at_us > Some(arrival.session_us - MAX_STREAM_STALL_US);
+            && stream.last_punctual_arrival.is_some_and(|punctual| {
+                arrival.session_us - punctual.session_us < MAX_STREAM_STALL_US
+                    && arrival.offset_us() - punctual.offset_us() > MIN_STREAM_STALL_US
+            });
         let is_buffered = !is_stalled && timeline.record_arrival(arrival)?;
         let mapped_us = timeline.map_time(time_us);
         let mut timestamp_us = stream.apply_late_range(time_us, mapped_us);
@@ -166,7 +183,9 @@ impl EncoderClock {
             self.find_timeline_id(frame.stream_index).and_then(|id| self.timelines.get(&id));
         let offset_us = timestamp.0.cast_signed() - frame.presentation_time_us;
         let delay_us = timeline.map_or(0, |timeline| offset_us - timeline.find_min_transit_us());
-        Duration::from_micros(delay_us.max(0).cast_unsigned())
+        let stream = self.streams.get(&frame.stream_index);
+        let pause_us = stream.map_or(0, |it| it.get_assumed_pause_us(frame.presentation_time_us));
+        Duration::from_micros((delay_us + pause_us).max(0).cast_unsigned())
     }
 
     /// Returns whether two timelines are in use, and have been for longer than a restart takes.
@@ -182,6 +201,12 @@ impl EncoderClock {
 }
 
 impl StreamClock {
+    fn get_assumed_pause_us(&self, time_us: i64) -> i64 {
+        self.assumed_pause
+            .filter(|(end_us, _)| time_us <= *end_us)
+            .map_or(0, |(_, total_us)| total_us)
+    }
+
     fn apply_late_range(&self, time_us: i64, mapped_us: i64) -> i64 {
         let late_range = self.late_range.filter(|(end_us, _)| time_us <= *end_us);
         late_range.map_or(mapped_us, |(_, offset_us)| mapped_us.max(time_us + offset_us))

@@ -19,6 +19,9 @@ pub use track_order::TrackOrder;
 
 use crate::codec::Codec;
 
+/// A pause of a stream's time that is shorter than this may be a delay instead, for this long.
+pub(crate) const PAUSE_UNCERTAINTY_US: i64 = 5_000_000;
+
 /// What a demuxer found in its input.
 #[derive(Clone, Debug, PartialEq)]
 pub enum SourceEvent {
@@ -29,6 +32,11 @@ pub enum SourceEvent {
     Progress {
         stream_index: usize,
         decode_time_us: i64,
+    },
+    /// The source has added `duration_us` to the times of the stream's later frames.
+    AssumedPause {
+        stream_index: usize,
+        duration_us: i64,
     },
     /// At least one frame of the stream is missing before its next one.
     DataLoss {

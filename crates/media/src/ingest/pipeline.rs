@@ -100,6 +100,11 @@ impl IngestPipeline {
         self.clock.record_progress(now, stream_index, time_us);
     }
 
+    /// See [`super::SourceEvent::AssumedPause`].
+    pub fn handle_assumed_pause(&mut self, stream_index: usize, duration_us: i64) {
+        self.clock.record_assumed_pause(stream_index, duration_us);
+    }
+
     pub fn handle_data_loss(&mut self, stream_index: usize, cause: LossCause) {
         self.warning = Some(IngestWarning::DataLoss(cause));
         if let Stream::H264(video) = &mut self.streams[stream_index] {

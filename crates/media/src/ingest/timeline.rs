@@ -15,6 +15,8 @@ const CLOSED_WINDOW_COUNT: usize = 2;
 /// Transit is steady while it changes by at most this fraction of the elapsed time. It exceeds the
 /// 5% by which ffmpeg's `-re` gains on a file, whose frames have no capture time.
 const STEADY_TRANSIT_DIVISOR: i64 = 14;
+/// Transit that swings without a trend for this many windows is jitter, and not a backlog.
+const JITTER_WINDOW_COUNT: usize = 5;
 /// The delay for an encoder's buffering outlasts its cause by this many windows.
 const MAX_WINDOW_COUNT: usize = 20;
 /// Until this many windows have passed, a burst may not yet include the lag of the slowest stream.
@@ -69,14 +71,14 @@ pub(super) struct Timeline {
     /// The least transit since it was last steady. It bounds the mapping while a backlog grows or
     /// shrinks, because a later timestamp could move a frame past the `clear` of its edit.
     steady_transit_us: i64,
-    /// The consecutive windows in which transit has risen.
+    /// The windows in which transit has risen, minus two for each later one without a backlog.
     rising_window_count: usize,
     /// The latest arrival at real-time speed, from which a lead is measured.
     steady_arrival: Point,
 }
 
 impl Point {
-    fn offset_us(self) -> i64 {
+    pub fn offset_us(self) -> i64 {
         self.session_us - self.encoder_us
     }
 }
@@ -182,15 +184,36 @@ impl Timeline {
         let elapsed_us = newest.opened_at_us - oldest.opened_at_us;
         let is_steady = max_us - min_us <= elapsed_us / STEADY_TRANSIT_DIVISOR;
         let is_rising = !is_steady && newest.min_us > oldest.min_us;
-        self.rising_window_count = if is_rising { self.rising_window_count + 1 } else { 0 };
-        // An encoder whose clock is slow never catches up.
-        if is_steady || self.rising_window_count >= MAX_WINDOW_COUNT {
+        if is_rising {
+            self.rising_window_count = (self.rising_window_count + 1).min(2 * MAX_WINDOW_COUNT);
+        } else if is_steady || min_us <= self.steady_transit_us + MAX_STREAM_SKEW_US {
+            self.rising_window_count = self.rising_window_count.saturating_sub(2);
+        }
+        // An encoder whose clock is slow never catches up, so only the windows bound its mapping.
+        if self.rising_window_count >= MAX_WINDOW_COUNT {
+            self.steady_transit_us = newest.min_us;
+        } else if is_steady {
             self.steady_transit_us = min_us;
+        } else if let Some(floor_us) = self.find_jitter_floor_us() {
+            self.steady_transit_us = self.steady_transit_us.max(floor_us);
         }
         if is_steady {
             let session_us = newest.opened_at_us;
             self.steady_arrival = Point { encoder_us: session_us - min_us, session_us };
         }
+    }
+
+    /// Returns the least recent transit, if transit has fallen and risen again without a trend.
+    fn find_jitter_floor_us(&self) -> Option<i64> {
+        let oldest = self.windows.get(JITTER_WINDOW_COUNT - 1)?;
+        let elapsed_us = self.windows[0].opened_at_us - oldest.opened_at_us;
+        let transits_us: [_; JITTER_WINDOW_COUNT] =
+            std::array::from_fn(|index| self.windows[index].min_us);
+        let has_local_minimum = transits_us.windows(3).any(|it| it[1] < it[0].min(it[2]));
+        let (newer, older) = transits_us.split_at(JITTER_WINDOW_COUNT / 2);
+        let (newer_us, older_us) = (*newer.iter().min()?, *older.iter().min()?);
+        let has_trend = (newer_us - older_us).abs() > elapsed_us / STEADY_TRANSIT_DIVISOR;
+        (has_local_minimum && !has_trend).then_some(newer_us.min(older_us))
     }
 
     /// Returns whether other streams are ahead of `encoder_us` by more than is normal.

@@ -6,6 +6,7 @@ use oxideav_aac::adts::AdtsHeader;
 use oxideav_aac::ics_body::IcsBody;
 use oxideav_aac::ics_info::IcsInfo;
 use oxideav_aac::raw_data_block::{Element, IdSynEle, Walker};
+use oxideav_aac::scale_factor_data::ScaleFactorEntry;
 use oxideav_aac::spectral_data::SpectralData;
 use oxideav_core::bits::BitReader;
 
@@ -14,8 +15,6 @@ use crate::codec::audio::{detect_audio_codec, parse_opus_duration_us};
 
 /// One step of AAC's `global_gain` is a factor of 2^(1/4).
 const AAC_STEP_DB: f64 = 1.505;
-/// Is inaudible, and keeps the scale factors, which are coded relative to it, above 0.
-const MIN_GLOBAL_GAIN: i16 = 64;
 /// The `ms_mask_present` after which each band has a flag.
 const MID_SIDE_MASK: u32 = 1;
 /// The `extension_type` values of HE-AAC, whose high band does not follow `global_gain`.
@@ -23,6 +22,9 @@ const SBR_EXTENSION_TYPES: [u32; 2] = [13, 14];
 const OPUS_SAMPLE_RATE: i32 = 48_000;
 const OPUS_CHANNEL_COUNT: usize = 2;
 const OPUS_BITRATE_BPS: i32 = 256_000;
+/// 20 ms.
+const OPUS_FRAME_SAMPLES: usize = 960;
+const MAX_OPUS_ENCODER_SAMPLES: usize = 3 * OPUS_FRAME_SAMPLES;
 const MAX_OPUS_PACKET_BYTES: usize = 8_000;
 
 /// The state of consecutive frames of one track.
@@ -32,7 +34,8 @@ pub(super) struct GainFilter {
 }
 
 impl GainFilter {
-    /// Returns `None` if the frame is malformed, HE-AAC, or AAC with a CRC.
+    /// Returns `None` if the frame is malformed, HE-AAC, AAC with a CRC, or AAC whose scale factors
+    /// cannot fall by `gain_db`.
     pub fn apply_gain(&mut self, payload: &[u8], gain_db: f64) -> Option<Bytes> {
         match detect_audio_codec(payload)? {
             Codec::Opus => self.transcode_opus(payload, 10_f64.powf(gain_db / 20.0) as f32),
@@ -59,10 +62,58 @@ impl GainFilter {
         let mut samples = vec![0.0; sample_count * OPUS_CHANNEL_COUNT];
         decoder.decode(packet, sample_count, &mut samples).ok()?;
         samples.iter_mut().for_each(|sample| *sample = (*sample * factor).clamp(-1.0, 1.0));
-        let mut output = vec![0; MAX_OPUS_PACKET_BYTES];
-        let length = encoder.encode(&samples, sample_count, &mut output).ok()?;
-        output.truncate(length);
-        Some(output)
+        if sample_count <= MAX_OPUS_ENCODER_SAMPLES {
+            return encode_opus(encoder, &samples);
+        }
+        let chunks = samples.chunks(OPUS_FRAME_SAMPLES * OPUS_CHANNEL_COUNT);
+        let packets = chunks.map(|chunk| encode_opus(encoder, chunk));
+        join_opus_packets(&packets.collect::<Option<Vec<_>>>()?)
+    }
+}
+
+fn encode_opus(encoder: &mut OpusEncoder, samples: &[f32]) -> Option<Vec<u8>> {
+    let mut output = vec![0; MAX_OPUS_PACKET_BYTES];
+    let length = encoder.encode(samples, samples.len() / OPUS_CHANNEL_COUNT, &mut output).ok()?;
+    output.truncate(length);
+    Some(output)
+}
+
+/// Returns `None` unless `packets` have one frame each and equal TOC bytes (RFC 6716, section 3.2.5).
+fn join_opus_packets(packets: &[Vec<u8>]) -> Option<Vec<u8>> {
+    const CODE_MASK: u8 = 3;
+    const VBR_FLAG: u8 = 0x80;
+    let toc = *packets.first()?.first().filter(|toc| *toc & CODE_MASK == 0)?;
+    let frames = packets.iter().map(|it| it.strip_prefix(&[toc])).collect::<Option<Vec<_>>>()?;
+    let mut output = vec![toc | CODE_MASK, VBR_FLAG | frames.len() as u8];
+    for frame in &frames[..frames.len() - 1] {
+        match frame.len().checked_sub(252) {
+            None => output.push(frame.len() as u8),
+            Some(excess) => output.extend([252 + (excess % 4) as u8, (excess / 4) as u8]),
+        }
+    }
+    output.extend(frames.concat());
+    Some(output)
+}
+
+/// A channel's `global_gain`, and the range of it and the scale factors that are coded relative to it.
+struct ChannelGain {
+    /// In bits.
+    position: u64,
+    min_scale_factor: i16,
+    max_scale_factor: i16,
+}
+
+impl ChannelGain {
+    /// Returns `None` if a scale factor is outside 0 to 255.
+    fn new(position: u64, body: &IcsBody) -> Option<Self> {
+        let [mut scale_factor, mut min, mut max] = [body.global_gain; 3];
+        for entry in body.scale_factor_data.entries.iter().flatten() {
+            if let ScaleFactorEntry::Dpcm(difference) = entry {
+                scale_factor = scale_factor.checked_add_signed(*difference)?;
+                (min, max) = (min.min(scale_factor), max.max(scale_factor));
+            }
+        }
+        Some(Self { position, min_scale_factor: min.into(), max_scale_factor: max.into() })
     }
 }
 
@@ -70,21 +121,25 @@ fn scale_aac(frame: &[u8], step_count: i16) -> Option<Vec<u8>> {
     let (header, header_bytes) =
         AdtsHeader::parse(frame).ok().filter(|it| it.0.protection_absent)?;
     let mut output = frame.to_vec();
-    for position in find_gain_positions(&header, frame.get(header_bytes..)?)? {
+    for channel in find_channel_gains(&header, frame.get(header_bytes..)?)? {
+        let ChannelGain { position, min_scale_factor, max_scale_factor } = channel;
+        if step_count < -min_scale_factor {
+            return None;
+        }
         let bytes =
             output.get_mut(header_bytes + position as usize / 8..)?.first_chunk_mut::<2>()?;
         let (word, shift) = (u16::from_be_bytes(*bytes), 8 - position % 8);
         let gain = (word >> shift & 0xff).cast_signed();
-        let scaled = gain.saturating_add(step_count).clamp(gain.min(MIN_GLOBAL_GAIN), 0xff);
+        let scaled = gain + step_count.min(0xff - max_scale_factor);
         *bytes = (word & !(0xff << shift) | scaled.cast_unsigned() << shift).to_be_bytes();
     }
     Some(output)
 }
 
-/// Returns the bit position of each channel's `global_gain` (ISO/IEC 14496-3, section 4.4.2).
-fn find_gain_positions(header: &AdtsHeader, blocks: &[u8]) -> Option<Vec<u64>> {
+/// Returns the gain of each channel that is not silent (ISO/IEC 14496-3, section 4.4.2).
+fn find_channel_gains(header: &AdtsHeader, blocks: &[u8]) -> Option<Vec<ChannelGain>> {
     let (object_type, rate_index) = (header.audio_object_type(), header.sampling_frequency_index);
-    let (mut bits, mut positions, mut block_count) = (BitReader::new(blocks), Vec::new(), 0);
+    let (mut bits, mut gains, mut block_count) = (BitReader::new(blocks), Vec::new(), 0);
     while block_count < header.number_of_raw_data_blocks_in_frame {
         let is_pair = match Walker::new(&mut bits).next_element_keep_fill().ok()?? {
             Element::ChannelElement { kind: IdSynEle::Cce, .. } => return None,
@@ -108,15 +163,18 @@ fn find_gain_positions(header: &AdtsHeader, blocks: &[u8]) -> Option<Vec<u64>> {
             common_info = Some(info);
         }
         for _ in 0..=u8::from(is_pair) {
-            positions.push(bits.bit_position());
+            let position = bits.bit_position();
             let body = match &common_info {
                 Some(info) => IcsBody::parse_with_ics_info(&mut bits, info, object_type, false),
                 None => IcsBody::parse(&mut bits, object_type, rate_index, false),
             };
             let body = body.ok()?;
+            if body.scale_factor_data.entries.iter().any(|group| !group.is_empty()) {
+                gains.push(ChannelGain::new(position, &body)?);
+            }
             let info = common_info.as_ref().or(body.ics_info.as_ref())?;
             SpectralData::parse(&mut bits, info, &body.section_data, rate_index).ok()?;
         }
     }
-    Some(positions)
+    Some(gains)
 }

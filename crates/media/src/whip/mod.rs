@@ -344,6 +344,9 @@ impl WhipReceiver {
             }),
         };
         let time_us = self.synchronizer.map_frame(stream_index, frame_time);
+        if let Some(duration_us) = self.synchronizer.take_assumed_pause_us(stream_index) {
+            self.events.push_back(SourceEvent::AssumedPause { stream_index, duration_us });
+        }
         let assembler = &mut self.streams[stream_index].assembler;
         if frame_time.is_audio {
             assembler.frames.push(Ok((time_us, data.data.to_vec())));

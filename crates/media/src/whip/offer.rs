@@ -1,13 +1,15 @@
 //! Checks an encoder's SDP offer and lists what it sends.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use str0m::change::SdpOffer;
 use str0m::format::{Codec, CodecConfig, CodecSpec, PayloadParams};
-use str0m::media::Mid;
+use str0m::media::{Mid, Pt};
 use trackmesh_protocol::limits::MAX_TRACKS_PER_HOST;
 
 const MAX_OFFER_BYTES: usize = 256 << 10;
+const DYNAMIC_PAYLOAD_TYPES: Range<u8> = 96..128;
 
 pub(super) fn parse_offer(text: &str) -> Result<SdpOffer, String> {
     if text.len() > MAX_OFFER_BYTES {
@@ -66,6 +68,10 @@ fn is_supported(entry: &PayloadParams) -> bool {
 pub(super) fn select_formats(offer: &SdpOffer) -> Result<CodecConfig, String> {
     let (mut codecs, mut opus) = (CodecConfig::empty(), CodecConfig::empty());
     opus.enable_opus(true, false);
+    let offered = Vec::from_iter(offer.media_lines.iter().flat_map(|line| line.rtp_params()));
+    let mut unused_types = DYNAMIC_PAYLOAD_TYPES.map(Pt::from).filter(|payload_type| {
+        offered.iter().all(|it| it.pt() != *payload_type && it.resend() != Some(*payload_type))
+    });
     for line in offer.media_lines.iter().filter(|line| line.direction().is_sending()) {
         let mut line_formats = Vec::new();
         for entry in line.rtp_params().into_iter().filter(is_supported) {
@@ -80,6 +86,12 @@ pub(super) fn select_formats(offer: &SdpOffer) -> Result<CodecConfig, String> {
                 let CodecSpec { codec, clock_rate, channels, format } =
                     opus.match_params(entry).unwrap_or(&entry).spec();
                 codecs.add_config(entry.pt(), entry.resend(), codec, clock_rate, channels, format);
+            } else if codecs.match_params(entry).is_none()
+                && let Some(unused_type) = unused_types.next()
+            {
+                // The payload type has another profile elsewhere. See `restore_payload_types`.
+                let CodecSpec { codec, clock_rate, channels, format } = entry.spec();
+                codecs.add_config(unused_type, None, codec, clock_rate, channels, format);
             }
             line_formats.push(entry.spec());
         }

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::ingest::PAUSE_UNCERTAINTY_US;
+
 /// A correction takes at most this fraction of the time by which a stream advances.
 const SLEW_DIVISOR: i64 = 10;
 /// Smaller errors are the jitter of the reports.
@@ -20,6 +22,8 @@ const MAX_REPORT_LEAD_US: i64 = 1_000_000;
 const MIN_STEP_US: i64 = 200_000;
 /// Audio that gains less than half of this on real time during it has no backlog.
 const PAUSE_CONFIRMATION_US: i64 = 100_000;
+/// Audio that arrives earlier than before an assumed pause by more than this was only delayed.
+const MAX_RESUMED_LEAD_US: i64 = 40_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct SenderReport {
@@ -83,6 +87,9 @@ struct StreamClock {
     /// The longest time without a frame of any stream, since the latest frame of this one.
     max_idle_us: i64,
     resumption: Option<Resumption>,
+    /// The latest resumption that counted as a pause, and the part of `offset_us` that it has added.
+    assumed_pause: Option<(Resumption, i64)>,
+    unreported_pause_us: Option<i64>,
     reported: Option<ReportedOrigin>,
 }
 
@@ -110,6 +117,16 @@ impl StreamClock {
             let pause_us = age_us.min(resumption.age_us) - resumption.previous_age_us;
             self.offset_us += pause_us;
             self.age_us -= pause_us;
+            self.assumed_pause = Some((resumption, pause_us));
+            self.unreported_pause_us = Some(pause_us);
+        }
+        if let Some((resumption, pause_us)) = &mut self.assumed_pause
+            && arrival_us - resumption.arrival_us < PAUSE_UNCERTAINTY_US
+        {
+            let lead_us = resumption.previous_age_us - self.age_us;
+            let excess_us = (lead_us - MAX_RESUMED_LEAD_US).min(*pause_us).max(0);
+            *pause_us -= excess_us;
+            self.apply_correction(-excess_us);
         }
     }
 
@@ -186,6 +203,11 @@ impl Synchronizer {
         }
         self.streams.insert(stream_index, stream);
         stream_time_us + stream.offset_us
+    }
+
+    /// Returns the length of a pause that has been added to the stream's time since the last call.
+    pub fn take_assumed_pause_us(&mut self, stream_index: usize) -> Option<i64> {
+        self.streams.get_mut(&stream_index)?.unreported_pause_us.take()
     }
 
     fn align_stream(&self, stream: &mut StreamClock, advance_us: i64) {

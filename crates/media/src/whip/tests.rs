@@ -2,9 +2,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use str0m::RtcConfig;
 use str0m::media::Direction;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use super::*;
-use crate::test_frames::{IDR_SLICE, PPS, PREDICTED_SLICE, RECOVERY_POINT, SPS, join_units};
+use crate::ingest::IngestPipeline;
+use crate::test_frames::{
+    IDR_SLICE, PPS, PREDICTED_SLICE, RECOVERY_POINT, SPS, build_frame, build_payload, join_units,
+};
 
 fn create_offer(config: RtcConfig) -> String {
     let mut encoder = config.build(Instant::now());
@@ -296,5 +300,57 @@ fn nal_units_with_their_own_markers_are_joined_into_whole_pictures() {
         expected.truncate(if later_slices.is_empty() { 3 } else { 2 });
         expected.push(Err(LossCause::MissingPackets));
         assert_eq!(assembler.frames, expected);
+    }
+}
+
+#[test]
+fn audio_whose_delay_looks_like_a_pause_states_that_delay_and_never_leads() {
+    let mut schedule = Vec::new();
+    for time_ms in (0..15_000_i64).step_by(20) {
+        let delayed_ms = (time_ms + 900).min(time_ms.max(10_900));
+        schedule.push((if time_ms > 8_000 { delayed_ms } else { time_ms }, 0, time_ms));
+        schedule.push((time_ms, 1, time_ms));
+    }
+    schedule.sort_unstable();
+    let mut synchronizer = Synchronizer::default();
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    for (arrival_ms, index, time_ms) in schedule {
+        let frame = RtpFrameTime {
+            is_audio: index == 0,
+            arrival_us: arrival_ms * 1000,
+            rtp_timestamp: time_ms as u32 * 48,
+            clock_rate: 48_000,
+            report: None,
+        };
+        let time_us = synchronizer.map_frame(index, frame);
+        if let Some(duration_us) = synchronizer.take_assumed_pause_us(index) {
+            pipeline.handle_assumed_pause(index, duration_us);
+        }
+        let [now, captured_at] =
+            [arrival_ms, time_ms].map(|ms| SessionTimestamp((60_000 + ms as u64) * 1000));
+        let source = build_frame(index, time_us, build_payload(Codec::Opus, 1));
+        let mapped = pipeline.handle_frame(now, source).unwrap().unwrap();
+        let stated_us = mapped.timestamp.0 - mapped.added_delay.as_micros() as u64;
+        assert!(stated_us <= captured_at.0, "time_ms={time_ms}");
+        let lead_us = time_us - frame.arrival_us;
+        assert!(lead_us <= 40_000, "lead_us={lead_us} time_ms={time_ms}");
+    }
+}
+
+#[test]
+fn media_lines_may_give_one_payload_type_different_h264_profiles() {
+    let mut offer = build_offer(&[("video", 96, "H264/90000"); 2]);
+    let ids = ["64000d", "42c00d"];
+    for (mid, id) in ids.iter().enumerate() {
+        let line = format!("a=mid:{mid}\r\n");
+        let parameters = format!("a=fmtp:96 packetization-mode=1;profile-level-id={id}\r\n");
+        offer = offer.replace(&line, &format!("{line}{parameters}"));
+    }
+    let (receiver, answer) = create_answer(&offer);
+    assert_eq!(receiver.list_streams(), [Codec::H264.into(), Codec::H264.into()]);
+    for (id, section) in ids.iter().zip(answer.split("\nm=").skip(1)) {
+        assert!(section.starts_with("video 9 UDP/TLS/RTP/SAVPF 96\r"), "{answer}");
+        assert!(section.contains(&format!("profile-level-id={id}")), "{answer}");
     }
 }

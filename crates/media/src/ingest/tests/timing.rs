@@ -444,3 +444,52 @@ fn frames_behind_repeated_stalls_state_the_delay_of_their_timestamps() {
     }
     assert!(max_delay_us > SECOND_US);
 }
+
+#[test]
+fn overloaded_encoder_stays_within_the_deadline_after_10_s() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    let mut now_us = 0;
+    for time_us in (0..40 * SECOND_US).step_by(20_000) {
+        let is_real_time = (20 * SECOND_US..22 * SECOND_US).contains(&time_us);
+        now_us += if is_real_time { 20_000 } else { 26_000 };
+        let age_us = now_us - map_audio_frame(&mut pipeline, 0, time_us, now_us);
+        assert!(now_us < 13 * SECOND_US || age_us < 400_000, "age_us={age_us} now_us={now_us}");
+    }
+}
+
+#[test]
+fn encoder_with_jitter_returns_to_air_after_a_pause_of_its_clock() {
+    for period_us in [1.2e6, 1.5e6, 1.8e6, 2.1e6] {
+        let mut pipeline = IngestPipeline::default();
+        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+        for time_us in (0..30 * SECOND_US).step_by(20_000) {
+            let phase = time_us as f64 / period_us * std::f64::consts::TAU;
+            let jitter_us = (140e3 * (1.0 + phase.sin())) as i64;
+            let now_us = time_us + jitter_us + i64::from(time_us > 6 * SECOND_US) * SECOND_US;
+            let age_us = now_us - map_audio_frame(&mut pipeline, 0, time_us, now_us);
+            assert!(
+                now_us < 11 * SECOND_US || age_us < 400_000,
+                "period_us={period_us} now_us={now_us}"
+            );
+        }
+    }
+}
+
+#[test]
+fn late_keyframes_from_the_start_keep_the_punctual_stream_on_air() {
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    let mut schedule = Vec::new();
+    for time_us in (0..40 * SECOND_US).step_by(20_000) {
+        schedule.push((time_us, 0, time_us));
+        // The time of a WHIP stream starts at the arrival of its first frame.
+        let arrival_us = time_us.max(time_us / 1_200_000 * 1_200_000 + 500_000);
+        schedule.push((arrival_us, 1, time_us + 500_000));
+    }
+    schedule.sort_unstable();
+    for (now_us, index, time_us) in schedule {
+        let age_us = now_us - map_audio_frame(&mut pipeline, index, time_us, now_us);
+        assert!(now_us < 5 * SECOND_US || age_us < 300_000, "age_us={age_us} now_us={now_us}");
+    }
+}
