@@ -57,6 +57,7 @@ impl IngestSession {
         let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
         let pipeline = match protocol.as_str() {
             "whip" => IngestPipeline::with_independent_streams(),
+            "udp" => IngestPipeline::with_lossy_transport(),
             _ => IngestPipeline::default(),
         };
         Ok(Self {

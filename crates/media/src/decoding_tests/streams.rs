@@ -121,3 +121,34 @@ fn a_later_reader_decodes_intra_refresh_and_open_gops() {
         assert!(hash_pictures(&clip).ends_with(&pictures), "options={options:?}");
     }
 }
+
+#[test]
+fn no_picture_is_published_between_an_unreported_loss_and_the_next_keyframe() {
+    require_program!("ffmpeg");
+    // `frame_num` wraps at 16, and does not advance after a B-frame.
+    for (b_frame_count, lost_indexes) in [(1, 11..12), (0, 10..25), (0, 10..26), (1, 10..42)] {
+        let clip = encode_clip(&format!("-an -g 50 -bf {b_frame_count} -b_strategy 0"));
+        let mut pipeline = IngestPipeline::with_lossy_transport();
+        pipeline.set_streams(&[crate::codec::Codec::H264.into()], SessionTimestamp(0));
+        let frames = (0..).zip(select_frames(demux_frames(&clip)));
+        for (index, frame) in frames.filter(|(index, _)| !lost_indexes.contains(index)) {
+            let now = SessionTimestamp((SESSION_START_US + index * 40_000).cast_unsigned());
+            let is_withheld = pipeline.handle_frame(now, frame).unwrap().is_none();
+            let expected = (lost_indexes.end..50).contains(&index);
+            assert_eq!(is_withheld, expected, "index={index} lost_indexes={lost_indexes:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "published without its reference")]
+fn known_issue_a_second_outage_that_wraps_frame_num_is_missed() {
+    let mut pipeline = IngestPipeline::with_lossy_transport();
+    pipeline.set_streams(&[crate::codec::Codec::H264.into()], SessionTimestamp(0));
+    let frames = (0..).zip(select_frames(demux_frames(&encode_clip("-an -g 50 -bf 0"))));
+    for (index, frame) in frames.filter(|(index, _)| !(10..26).contains(&(index % 50))) {
+        let now = SessionTimestamp((SESSION_START_US + index * 40_000).cast_unsigned());
+        let is_withheld = pipeline.handle_frame(now, frame).unwrap().is_none();
+        assert!(index < 76 || is_withheld, "index={index} is published without its reference");
+    }
+}

@@ -182,7 +182,7 @@ impl EncoderClock {
         let timeline =
             self.find_timeline_id(frame.stream_index).and_then(|id| self.timelines.get(&id));
         let offset_us = timestamp.0.cast_signed() - frame.presentation_time_us;
-        let delay_us = timeline.map_or(0, |timeline| offset_us - timeline.find_min_transit_us());
+        let delay_us = timeline.map_or(0, |timeline| timeline.compute_added_delay_us(offset_us));
         let stream = self.streams.get(&frame.stream_index);
         let pause_us = stream.map_or(0, |it| it.get_assumed_pause_us(frame.presentation_time_us));
         Duration::from_micros((delay_us + pause_us).max(0).cast_unsigned())

@@ -1,6 +1,7 @@
 //! Gives an encoder's frames session timestamps and self-describing payloads.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use super::clock::{EncoderClock, FrameOrder};
 use super::{IngestError, IngestWarning, LossCause, SourceFrame, StreamDescription};
 use crate::codec::Codec;
 use crate::codec::aac::ChannelLayoutCache;
-use crate::codec::h264::{AccessUnit, ParameterSetCache, VideoFormat};
+use crate::codec::h264::{AccessUnit, ParameterSetCache, PictureOrder, VideoFormat};
 
 const KEYFRAME_WAIT_WARNING_MS: u64 = 3_000;
 const SKEW_DELAY_WARNING_MS: i64 = 30;
@@ -35,7 +36,12 @@ struct VideoStream {
     /// `None` from the start, and from a loss, until a keyframe.
     format: Option<VideoFormat>,
     keyframe_needed_since: Option<SessionTimestamp>,
-    next_frame_numbers: Option<[u32; 2]>,
+    /// Of the latest picture, like `decode_time_us` and `interval_us`.
+    picture_order: Option<PictureOrder>,
+    decode_time_us: i64,
+    interval_us: i64,
+    /// Pauses that recur belong to a variable frame rate, so only the first counts as a loss.
+    has_assumed_loss: bool,
 }
 
 enum Stream {
@@ -48,6 +54,7 @@ enum Stream {
 #[derive(Default)]
 pub struct IngestPipeline {
     clock: EncoderClock,
+    is_transport_lossy: bool,
     last_clock_reading: Option<(MonotonicTime, SessionTimestamp)>,
     /// By stream index.
     streams: Vec<Stream>,
@@ -62,6 +69,11 @@ impl IngestPipeline {
         let mut pipeline = Self::default();
         pipeline.clock.has_independent_streams = true;
         pipeline
+    }
+
+    /// For a transport that can lose pictures without reporting it, such as MPEG-TS over UDP.
+    pub fn with_lossy_transport() -> Self {
+        Self { is_transport_lossy: true, ..Self::default() }
     }
 
     /// Sets the streams, and keeps the state of each whose codec is unchanged. Timestamps will be
@@ -144,7 +156,12 @@ impl IngestPipeline {
         let (mut keyframe, mut order) = (true, FrameOrder::Sequential);
         let payload = match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
-                let unit = video.prepare_access_unit(now, &frame.payload, &mut self.warning);
+                let unit = video.prepare_access_unit(
+                    now,
+                    &frame,
+                    self.is_transport_lossy,
+                    &mut self.warning,
+                );
                 keyframe = unit.as_ref().is_some_and(AccessUnit::is_keyframe);
                 if video.format.is_none_or(|format| format.reorder_depth > 0) {
                     order = if keyframe { FrameOrder::Keyframe } else { FrameOrder::Reordered };
@@ -191,28 +208,55 @@ impl IngestPipeline {
 
 impl VideoStream {
     /// A continuity counter misses a loss of 16 packets, and pictures that were never muxed.
-    fn detect_missing_pictures(&mut self, access_unit: &AccessUnit) -> bool {
+    fn detect_missing_pictures(
+        &mut self,
+        access_unit: &AccessUnit,
+        decode_time_us: i64,
+        is_transport_lossy: bool,
+    ) -> bool {
         if !access_unit.has_picture() {
             return false;
         }
-        let expected = self.next_frame_numbers.take();
-        let Some(order) = self.parameter_sets.parse_picture_order(access_unit) else {
+        let interval_us = decode_time_us - replace(&mut self.decode_time_us, decode_time_us);
+        let previous_interval_us = replace(&mut self.interval_us, interval_us);
+        let order = self.parameter_sets.parse_picture_order(access_unit);
+        let previous =
+            replace(&mut self.picture_order, order).filter(|_| !access_unit.is_keyframe());
+        let (Some(previous), Some(order), Some(format)) =
+            (previous, &self.picture_order, self.format)
+        else {
             return false;
         };
-        self.next_frame_numbers = order.next_frame_numbers;
-        !access_unit.is_keyframe()
-            && expected.is_some_and(|numbers| !numbers.contains(&order.frame_number))
+        let Some(expected) = previous.next_frame_numbers else { return false };
+        let Some(advance) = expected.iter().position(|number| *number == order.frame_number) else {
+            return true;
+        };
+        if previous_interval_us <= 0 {
+            return false;
+        }
+        let interval_count = (interval_us + previous_interval_us / 2) / previous_interval_us;
+        if interval_count > 1 && advance > 0 && !previous.is_reference {
+            return true;
+        }
+        // Without B-frames, each interval advances `frame_num` by 1.
+        let modulus = i64::from(order.frame_number_modulus);
+        let may_have_wrapped = interval_count >= modulus
+            && (format.reorder_depth > 0 || interval_count % modulus == advance as i64);
+        is_transport_lossy && may_have_wrapped && !replace(&mut self.has_assumed_loss, true)
     }
 
     fn prepare_access_unit(
         &mut self,
         now: SessionTimestamp,
-        payload: &[u8],
+        frame: &SourceFrame,
+        is_transport_lossy: bool,
         warning: &mut Option<IngestWarning>,
     ) -> Option<AccessUnit> {
-        let mut access_unit = AccessUnit::parse(payload);
+        let mut access_unit = AccessUnit::parse(&frame.payload);
         self.parameter_sets.complete_access_unit(&mut access_unit);
-        if self.detect_missing_pictures(&access_unit) && self.format.take().is_some() {
+        if self.detect_missing_pictures(&access_unit, frame.decode_time_us, is_transport_lossy)
+            && self.format.take().is_some()
+        {
             *warning = Some(IngestWarning::DataLoss(LossCause::MissingPictures));
         }
         if access_unit.is_keyframe() {

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+
 use super::IngestError;
 
 /// Longer than the 350 ms for which ffmpeg batches audio by default.
@@ -68,8 +70,9 @@ pub(super) struct Timeline {
     /// The greatest burst that has ended, in the open window or the one before it.
     ended_burst_us: i64,
     is_stepping: bool,
-    /// The least transit since it was last steady. It bounds the mapping while a backlog grows or
-    /// shrinks, because a later timestamp could move a frame past the `clear` of its edit.
+    /// Whether the mapping has followed a backlog, and has not yet returned.
+    has_backlog_offset: bool,
+    /// The least transit since it was last steady. Frames with a greater one may be a backlog.
     steady_transit_us: i64,
     /// The windows in which transit has risen, minus two for each later one without a backlog.
     rising_window_count: usize,
@@ -100,6 +103,7 @@ impl Timeline {
             windows: VecDeque::new(),
             ended_burst_us: 0,
             is_stepping: false,
+            has_backlog_offset: false,
             steady_transit_us: origin.offset_us(),
             rising_window_count: 0,
             steady_arrival: origin,
@@ -137,7 +141,7 @@ impl Timeline {
             return Err(IngestError::FasterThanRealTime { lead_ms: lead_us / 1000 });
         }
         // A burst ends in real time. Otherwise it is a part of a backlog.
-        let max_transit_us = self.find_min_transit_us() + MAX_STREAM_SKEW_US;
+        let max_transit_us = self.find_capture_transit_us() + MAX_STREAM_SKEW_US;
         let open = self.windows.front().filter(|open| open.min_us <= max_transit_us);
         let open_burst_us = open.map_or(0, |open| open.burst_us);
         if now_us - self.frontier.session_us > MAX_STREAM_SKEW_US {
@@ -189,7 +193,7 @@ impl Timeline {
         } else if is_steady || min_us <= self.steady_transit_us + MAX_STREAM_SKEW_US {
             self.rising_window_count = self.rising_window_count.saturating_sub(2);
         }
-        // An encoder whose clock is slow never catches up, so only the windows bound its mapping.
+        // An encoder whose clock is slow never catches up, and has no backlog.
         if self.rising_window_count >= MAX_WINDOW_COUNT {
             self.steady_transit_us = newest.min_us;
         } else if is_steady {
@@ -225,9 +229,34 @@ impl Timeline {
         self.windows.len() <= STARTUP_WINDOW_COUNT
     }
 
-    pub fn find_min_transit_us(&self) -> i64 {
+    fn find_recent_transit_us(&self) -> i64 {
         let windows = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1);
-        windows.map(|window| window.min_us).fold(self.steady_transit_us, i64::min)
+        windows.map(|window| window.min_us).min().unwrap_or(self.steady_transit_us)
+    }
+
+    /// Returns the transit of a frame that has not waited in a backlog.
+    fn find_capture_transit_us(&self) -> i64 {
+        self.find_recent_transit_us().min(self.steady_transit_us)
+    }
+
+    /// A backlog cannot be told from a slow clock, whose frames must stay on air.
+    fn has_backlog(&self) -> bool {
+        self.find_recent_transit_us() - self.steady_transit_us > MAX_STREAM_SKEW_US
+    }
+
+    fn find_min_transit_us(&self) -> i64 {
+        if self.has_backlog() {
+            self.find_recent_transit_us()
+        } else {
+            self.find_capture_transit_us()
+        }
+    }
+
+    /// Returns how far a timestamp with `offset_us` may be past its frame's capture.
+    pub fn compute_added_delay_us(&self, offset_us: i64) -> i64 {
+        // The publisher disregards a delay within the deadline, but no backlog may pass a `clear`.
+        let margin_us = if self.has_backlog_offset { DELIVERY_DEADLINE.as_micros() } else { 0 };
+        offset_us - self.find_capture_transit_us() + margin_us as i64
     }
 
     /// Returns the delay that the encoder's buffering adds to the timestamps of all streams.
@@ -262,6 +291,7 @@ impl Timeline {
         let last = self.get_last_point();
         let interval_us = encoder_us - last.encoder_us;
         let error_us = self.compute_target_offset_us() - last.offset_us();
+        self.has_backlog_offset = self.has_backlog() || self.has_backlog_offset && error_us < 0;
         self.is_stepping |=
             error_us.abs() > STEP_THRESHOLD_US || self.windows.len() <= CLOSED_WINDOW_COUNT;
         let correction_us = if self.is_stepping {

@@ -24,6 +24,8 @@ pub struct PictureOrder {
     pub count: Option<(i64, i64)>,
     pub frame_interval_us: Option<i64>,
     pub frame_number: u32,
+    pub frame_number_modulus: u32,
+    pub is_reference: bool,
     /// The values of `frame_num` that the next picture may have, unless the SPS allows any.
     pub next_frame_numbers: Option<[u32; 2]>,
 }
@@ -139,14 +141,23 @@ impl ParameterSetCache {
         let frame_rate = sps.fps().filter(|rate| (1.0..=240.0).contains(rate));
         let frame_interval_us = frame_rate.map(|rate| (1e6 / rate) as i64);
         let frame_number = u32::from(header.frame_num);
+        let frame_number_modulus = 1 << sps.log2_max_frame_num();
+        let is_reference = header.dec_ref_pic_marking.is_some();
         let is_reset = |operation: &_| {
             matches!(operation, MemoryManagementControlOperation::AllRefPicturesUnused)
         };
         let next_frame_numbers = match &header.dec_ref_pic_marking {
             _ if sps.gaps_in_frame_num_value_allowed_flag => None,
             Some(DecRefPicMarking::Adaptive(list)) if list.iter().any(is_reset) => Some([0, 1]),
-            _ => Some([frame_number, (frame_number + 1) % (1 << sps.log2_max_frame_num())]),
+            _ => Some([frame_number, (frame_number + 1) % frame_number_modulus]),
         };
-        Some(PictureOrder { count, frame_interval_us, frame_number, next_frame_numbers })
+        Some(PictureOrder {
+            count,
+            frame_interval_us,
+            frame_number,
+            frame_number_modulus,
+            is_reference,
+            next_frame_numbers,
+        })
     }
 }

@@ -346,7 +346,7 @@ fn encoder_at_half_speed_is_reported_as_late_and_not_as_buffering() {
 }
 
 #[test]
-fn backlog_that_grows_or_catches_up_keeps_its_capture_time() {
+fn backlog_that_grows_or_catches_up_states_its_capture_time() {
     // From 5 s to 8 s the input has the first speed, and then the second, in percent of real time.
     for (slow_percent, fast_percent) in [(0, 120), (0, 200), (0, 400), (50, 150), (80, 120)] {
         let mut pipeline = IngestPipeline::default();
@@ -360,8 +360,17 @@ fn backlog_that_grows_or_catches_up_keeps_its_capture_time() {
             } else {
                 time_us.max(8 * SECOND_US + (time_us - slow_end_us) * 100 / fast_percent)
             };
-            let timestamp_us = map_audio_frame(&mut pipeline, 0, time_us, arrival_us);
-            assert_eq!(timestamp_us, time_us, "speeds={slow_percent},{fast_percent}");
+            let now = SessionTimestamp((SESSION_START_US + arrival_us).cast_unsigned());
+            let frame = build_frame(0, time_us, build_payload(Codec::Opus, 1));
+            let frame = pipeline.handle_frame(now, frame).unwrap().unwrap();
+            let shift_us = frame.timestamp.0.cast_signed() - SESSION_START_US - time_us;
+            // The publisher applies the edits of this period before the timestamp.
+            let guarded_us = Some(frame.added_delay.as_micros() as i64).filter(|it| *it > 400_000);
+            let max_shift_us = guarded_us.filter(|_| time_us < 26 * SECOND_US).unwrap_or(0);
+            assert!(
+                (0..=max_shift_us).contains(&shift_us),
+                "shift_us={shift_us} time_us={time_us} speeds={slow_percent},{fast_percent}"
+            );
         }
     }
 }
@@ -491,5 +500,16 @@ fn late_keyframes_from_the_start_keep_the_punctual_stream_on_air() {
     for (now_us, index, time_us) in schedule {
         let age_us = now_us - map_audio_frame(&mut pipeline, index, time_us, now_us);
         assert!(now_us < 5 * SECOND_US || age_us < 300_000, "age_us={age_us} now_us={now_us}");
+    }
+}
+
+#[test]
+fn encoder_slightly_below_real_time_loses_no_frame() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    for time_us in (0..30 * SECOND_US).step_by(20_000) {
+        let now_us = time_us * 10 / 9;
+        let age_us = now_us - map_audio_frame(&mut pipeline, 0, time_us, now_us);
+        assert!(age_us < 300_000, "age_us={age_us} now_us={now_us}");
     }
 }
