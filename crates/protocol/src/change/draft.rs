@@ -1,8 +1,9 @@
 //! A manifest under change, and the operations on hosts, tracks and subscriptions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use super::scene::Removals;
 use crate::ids::{HostId, TrackId};
 use crate::layout::Layout;
 use crate::limits::{
@@ -26,6 +27,9 @@ pub(super) struct Draft<'a> {
     pub subscribed_tracks: Option<BTreeMap<HostId, Vec<TrackId>>>,
     /// The entries of all scenes. Counted by the first `set_scene`.
     pub scene_entry_count: Option<usize>,
+    /// Layouts and scenes may still refer to these, so that many removals share one scan. They must
+    /// be flushed before one of the names is added again, and at the end of the change.
+    pub pending_removals: Removals<'a>,
 }
 
 impl<'a> Draft<'a> {
@@ -40,6 +44,7 @@ impl<'a> Draft<'a> {
             track_ids: base.tracks.iter().map(|(id, track)| (&*track.name, *id)).collect(),
             subscribed_tracks: None,
             scene_entry_count: None,
+            pending_removals: Removals::default(),
         }
     }
 
@@ -57,7 +62,7 @@ impl<'a> Draft<'a> {
             Operation::UpdateTrack { track, bitrate_bps, renditions } => {
                 self.set_bitrates(track, *bitrate_bps, renditions)
             }
-            Operation::RemoveTrack { track } => self.remove_tracks(&[track.as_str()].into(), None),
+            Operation::RemoveTrack { track } => self.remove_track(track),
             Operation::Subscribe { host, track, priority, standby } => {
                 let (host, track) = self.resolve_subscription(host, track)?;
                 self.upsert_subscription(host, track, *priority, *standby);
@@ -117,6 +122,9 @@ impl<'a> Draft<'a> {
 
     fn add_host(&mut self, name: &'a str, role: HostRole, private: bool) -> Result {
         validate_name("host", name)?;
+        if self.pending_removals.hosts.contains(name) {
+            self.flush_removals();
+        }
         let id = self.manifest.next_host_id;
         if self.host_ids.insert(name, id).is_some() {
             return Err(InvalidValue::new("host", name, "already exists"));
@@ -146,6 +154,9 @@ impl<'a> Draft<'a> {
         uplink_bps: Option<u64>,
     ) -> Result {
         let id = self.resolve_host(name)?;
+        if role == Some(HostRole::Relay) {
+            self.flush_removals();
+        }
         if role == Some(HostRole::Relay) && self.has_media(id, name) {
             let reason =
                 "has tracks or subscriptions, now or in a scene, which a relay node cannot";
@@ -168,9 +179,12 @@ impl<'a> Draft<'a> {
             || scene_hosts.any(|host| !host.subscriptions.is_empty())
     }
 
-    fn remove_host(&mut self, name: &str) -> Result {
+    fn remove_host(&mut self, name: &'a str) -> Result {
         let id = self.resolve_host(name)?;
-        self.remove_tracks(&self.list_track_names(name).collect(), Some(name))?;
+        for track in Vec::from_iter(self.list_track_names(name)) {
+            self.remove_track(track)?;
+        }
+        self.pending_removals.hosts.insert(name);
         for track in self.manifest.tracks.values_mut() {
             track.subscriptions.remove(&id);
         }
@@ -197,6 +211,9 @@ impl<'a> Draft<'a> {
             .map_err(|error| reject(&format!("is not a valid HOST/TRACK: {error}")))?;
         if self.manifest.hosts[&publisher].role == HostRole::Relay {
             return Err(reject("belongs to a relay node, which cannot publish"));
+        }
+        if self.pending_removals.tracks.contains(name) {
+            self.flush_removals();
         }
         let id = self.manifest.next_track_id;
         if self.track_ids.insert(name, id).is_some() {
@@ -238,13 +255,10 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Also removes `scene_host` from all scenes, in the same scan.
-    fn remove_tracks(&mut self, names: &BTreeSet<&str>, scene_host: Option<&str>) -> Result {
-        for name in names {
-            self.manifest.tracks.remove(&self.resolve_track("track", name)?);
-            self.track_ids.remove(*name);
-        }
-        self.remove_track_references(names, scene_host);
+    fn remove_track(&mut self, name: &'a str) -> Result {
+        self.manifest.tracks.remove(&self.resolve_track("track", name)?);
+        self.track_ids.remove(name);
+        self.pending_removals.tracks.insert(name);
         Ok(())
     }
 

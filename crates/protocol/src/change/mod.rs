@@ -51,6 +51,7 @@ impl Manifest {
                 .apply_operation(operation)
                 .map_err(|cause| ChangeError::InvalidOperation { index, cause })?;
         }
+        draft.flush_removals();
         Ok(draft.manifest)
     }
 }

@@ -17,6 +17,29 @@ use crate::validation::{
 /// Scenes, their hosts, subscriptions and slots, counted together. Bounds the manifest's size.
 const MAX_SCENE_ENTRIES_PER_SESSION: usize = 100_000;
 
+/// The names of removed hosts and tracks.
+#[derive(Default)]
+pub(super) struct Removals<'a> {
+    pub hosts: BTreeSet<&'a str>,
+    pub tracks: BTreeSet<&'a str>,
+}
+
+impl Removals<'_> {
+    fn prune_layout(&self, layout: &mut Layout) {
+        for slot in &mut layout.slots {
+            slot.source.take_if(|source| self.tracks.contains(source.as_str()));
+        }
+    }
+
+    fn prune_scene(&self, scene: &mut Scene) {
+        scene.hosts.retain(|name, host| {
+            host.subscriptions.retain(|subscription| !self.tracks.contains(&*subscription.track));
+            self.prune_layout(&mut host.layout);
+            !self.hosts.contains(name.as_str())
+        });
+    }
+}
+
 impl Draft<'_> {
     pub fn set_layout(&mut self, host: &str, layout: &Layout) -> Result {
         let id = self.resolve_host(host)?;
@@ -39,8 +62,12 @@ impl Draft<'_> {
         let previous_count =
             self.scene_entry_count.unwrap_or_else(|| scenes.values().map(count_entries).sum());
         let replaced = scenes.insert(name.to_owned(), scene.clone());
-        let entry_count =
+        let mut entry_count =
             previous_count + count_entries(scene) - replaced.as_ref().map_or(0, count_entries);
+        if entry_count > MAX_SCENE_ENTRIES_PER_SESSION {
+            self.flush_removals();
+            entry_count = self.manifest.scenes.values().map(count_entries).sum();
+        }
         self.scene_entry_count = Some(entry_count);
         if entry_count > MAX_SCENE_ENTRIES_PER_SESSION {
             let reason = format!(
@@ -62,7 +89,9 @@ impl Draft<'_> {
 
     /// A subscription that the scene keeps also keeps its `since_version`.
     pub fn take_scene(&mut self, name: &str) -> Result {
-        for (host_name, scene_host) in self.resolve_scene(name)?.hosts.clone() {
+        let mut scene = self.resolve_scene(name)?.clone();
+        self.pending_removals.prune_scene(&mut scene);
+        for (host_name, scene_host) in scene.hosts {
             let host = self.resolve_host(&host_name)?;
             let previous_tracks = self.take_subscribed_tracks(host);
             let mut scene_tracks = BTreeSet::new();
@@ -106,21 +135,15 @@ impl Draft<'_> {
         subscribed_tracks.remove(&host).unwrap_or_default()
     }
 
-    pub fn remove_track_references(&mut self, tracks: &BTreeSet<&str>, scene_host: Option<&str>) {
-        self.scene_entry_count = None;
-        let clear_slots = |layout: &mut Layout| {
-            for slot in &mut layout.slots {
-                slot.source.take_if(|source| tracks.contains(source.as_str()));
-            }
-        };
-        self.manifest.hosts.values_mut().for_each(|host| clear_slots(&mut host.layout));
-        for scene in self.manifest.scenes.values_mut() {
-            scene.hosts.retain(|name, host| {
-                host.subscriptions.retain(|subscription| !tracks.contains(&*subscription.track));
-                clear_slots(&mut host.layout);
-                scene_host != Some(name)
-            });
+    /// Removes the references to `pending_removals` from all layouts and scenes.
+    pub fn flush_removals(&mut self) {
+        let removals = std::mem::take(&mut self.pending_removals);
+        if removals.hosts.is_empty() && removals.tracks.is_empty() {
+            return;
         }
+        self.scene_entry_count = None;
+        self.manifest.hosts.values_mut().for_each(|host| removals.prune_layout(&mut host.layout));
+        self.manifest.scenes.values_mut().for_each(|scene| removals.prune_scene(scene));
     }
 
     fn resolve_scene(&self, name: &str) -> Result<&Scene> {

@@ -123,27 +123,85 @@ fn the_duration_of_a_change_does_not_grow_with_entries_that_its_cost_omits() {
     assert!((0..5).any(|_| measure_duration(&large) < 20 * measure_duration(&small)));
 }
 
-/// Compares the shortest durations on one machine. With one scan per change their ratio is near 1.
-#[test]
+/// Compares the shortest durations of `ops` for one host and for 249. With one scan per change
+/// their ratio is near 1.
 #[expect(clippy::disallowed_methods, reason = "the test measures a duration")]
-#[should_panic(expected = "the duration grows with the removals")]
-fn known_issue_each_remove_host_scans_all_scenes() {
-    let list_operations = |op: &str| {
-        Vec::from_iter((0..249).map(|index| json!({"op": op, "host": format!("h{index}")})))
+fn assert_single_scan(ops: &[&str]) {
+    let list_operations = |ops: &[&str], host_count: usize| {
+        Vec::from_iter((0..host_count).flat_map(|index| {
+            ops.iter().map(move |op| json!({"op": op, "host": format!("h{index}")}))
+        }))
     };
     let scenes = (0..5000)
         .map(|name| json!({"op": "set_scene", "name": name.to_string(), "scene": {"hosts": {}}}));
-    let additions = list_operations("add_host").into_iter().chain(scenes).collect();
+    let additions = list_operations(&["add_host"], 249).into_iter().chain(scenes).collect();
     let manifest = apply_json(&Manifest::default(), additions).unwrap();
-    let removals: Vec<Operation> =
-        serde_json::from_value(list_operations("remove_host").into()).unwrap();
-    let measure_duration = |count: usize| {
+    let measure_duration = |host_count: usize| {
+        let operations: Vec<Operation> =
+            serde_json::from_value(list_operations(ops, host_count).into()).unwrap();
         let started_at = std::time::Instant::now();
-        manifest.apply_operations(&removals[..count]).unwrap();
+        manifest.apply_operations(&operations).unwrap();
         started_at.elapsed()
     };
-    let durations = [1, 249].map(|count| (0..20).map(|_| measure_duration(count)).min().unwrap());
+    let samples = Vec::from_iter((0..50).map(|_| [1, 249].map(measure_duration)));
+    let durations = [0, 1].map(|index| samples.iter().map(|sample| sample[index]).min().unwrap());
     assert!(durations[1] < 3 * durations[0], "the duration grows with the removals: {durations:?}");
+}
+
+#[test]
+fn the_removals_of_a_change_share_one_scan() {
+    assert_single_scan(&["remove_host"]);
+}
+
+#[test]
+#[should_panic(expected = "the duration grows with the removals")]
+fn known_issue_each_replaced_host_scans_all_scenes() {
+    assert_single_scan(&["remove_host", "add_host"]);
+}
+
+/// Tries each sequence of up to 5 operations in one change and in separate ones.
+#[test]
+fn pending_removals_are_invisible_to_later_operations() {
+    let setup = [
+        json!({"op": "add_host", "host": "a"}),
+        json!({"op": "add_host", "host": "b"}),
+        json!({"op": "add_track", "track": "a/v", "kind": "video", "bitrate_bps": 1}),
+        json!({"op": "set_scene", "name": "s", "scene": {"hosts": {"b": {
+            "subscriptions": [{"track": "a/v"}], "layout": {"slots": [{"name": "m", "source": "a/v"}]},
+        }}}}),
+        json!({"op": "take_scene", "name": "s"}),
+    ];
+    let others = [
+        json!({"op": "remove_host", "host": "a"}),
+        json!({"op": "remove_host", "host": "b"}),
+        json!({"op": "remove_track", "track": "a/v"}),
+        json!({"op": "update_host", "host": "b", "role": "relay"}),
+        json!({"op": "leave_scene", "host": "b"}),
+    ];
+    let base = apply_json(&Manifest::default(), json!(setup)).unwrap();
+    let choices: Vec<Operation> = serde_json::from_value([setup, others].concat().into()).unwrap();
+    let mut stack = vec![(Vec::new(), base.clone())];
+    while let Some((prefix, manifest)) = stack.pop() {
+        for choice in choices.chunks(1) {
+            let operations = [&prefix[..], choice].concat();
+            let expected = manifest.apply_operations(choice).ok();
+            assert_eq!(base.apply_operations(&operations).ok(), expected, "{operations:?}");
+            if let Some(next) = expected.filter(|_| operations.len() < 5) {
+                stack.push((operations, Manifest { version: base.version, ..next }));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_removal_frees_scene_entries_for_the_same_change() {
+    let slots = Vec::from_iter((0..98).map(|index| json!({"name": index.to_string()})));
+    let set_scene = |name: usize, host: &str| json!({"op": "set_scene", "name": name.to_string(), "scene": {"hosts": {host: {"layout": {"slots": slots}}}}});
+    let hosts = ["a", "b"].map(|host| json!({"op": "add_host", "host": host}));
+    let operations = hosts.into_iter().chain((0..1000).map(|name| set_scene(name, "a")));
+    let full = apply_json(&Manifest::default(), operations.collect()).unwrap();
+    apply_json(&full, json!([set_scene(1000, "b")])).unwrap_err();
+    apply_json(&full, json!([{"op": "remove_host", "host": "a"}, set_scene(1000, "b")])).unwrap();
 }
 
 #[test]
