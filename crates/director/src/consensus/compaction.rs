@@ -26,7 +26,9 @@ impl<S: ReplicatedState> Consensus<S> {
             let times = state_machine.get_snapshot_times();
             if self.inner.log_store.count_command_bytes() > max_bytes / 1024 * scale as usize {
                 self.compact_log(raft).await.ok();
-            } else if times.replay_time > MAX_REPLAY_TIME.max(2 * times.write_time) / 1024 * scale {
+            } else if times.replay_time > MAX_REPLAY_TIME.max(2 * times.write_time) / 1024 * scale
+                && !state_machine.has_open_snapshot()
+            {
                 raft.trigger().snapshot().await.ok();
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use openraft::storage::RaftStateMachine;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::Cluster;
@@ -203,4 +204,20 @@ fn a_follower_keeps_its_leader_while_it_forwards_commands_over_a_slow_link() {
             );
         });
     }
+}
+
+#[test]
+fn a_long_replay_time_causes_no_snapshot_during_a_transfer() {
+    check_scenario(3, async |cluster| {
+        cluster.stop_clients.cancel();
+        sleep(Duration::from_secs(3)).await;
+        let mut state_machine = cluster.find_replica(0).unwrap().inner.state_machine.clone();
+        let open_snapshot = state_machine.get_current_snapshot().await.unwrap().unwrap();
+        state_machine.set_replay_time(Duration::from_secs(60));
+        sleep(Duration::from_secs(3)).await;
+        assert_ne!(state_machine.get_snapshot_times().replay_time, Duration::ZERO);
+        drop(open_snapshot);
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(state_machine.get_snapshot_times().replay_time, Duration::ZERO);
+    });
 }

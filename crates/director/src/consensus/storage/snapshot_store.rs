@@ -1,6 +1,7 @@
 //! The on-disk form of the latest snapshot. Every function here blocks.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, ensure};
@@ -35,6 +36,8 @@ impl Digest {
 pub(super) struct SnapshotStore {
     database: Database,
     pub saved_bytes: AtomicUsize,
+    /// Each [`StoredSnapshot`] holds a clone.
+    reader_token: Arc<()>,
 }
 
 impl SnapshotStore {
@@ -48,7 +51,11 @@ impl SnapshotStore {
         }
         write_record(&mut transaction.open_table(RECORDS)?, DIGEST_KEY, &digest)?;
         commit_irreversibly(&database, transaction)?;
-        Ok(Self { database, saved_bytes: AtomicUsize::new(0) })
+        Ok(Self { database, saved_bytes: AtomicUsize::new(0), reader_token: Arc::default() })
+    }
+
+    pub fn has_readers(&self) -> bool {
+        Arc::strong_count(&self.reader_token) > 1
     }
 
     pub fn open_snapshot(&self) -> anyhow::Result<Option<StoredSnapshot>> {
@@ -62,6 +69,7 @@ impl SnapshotStore {
             chunks: transaction.open_table(CHUNKS)?,
             next_key: 0,
             read_digest: Digest::default(),
+            _reader_token: self.reader_token.clone(),
         }))
     }
 
@@ -101,6 +109,7 @@ pub(super) struct StoredSnapshot {
     next_key: u64,
     /// Covers the chunks before `next_key`.
     read_digest: Digest,
+    _reader_token: Arc<()>,
 }
 
 impl StoredSnapshot {

@@ -90,6 +90,17 @@ impl<S: ReplicatedState> StateMachine<S> {
         self.snapshot_store.saved_bytes.load(Ordering::Relaxed)
     }
 
+    /// While a snapshot is open for a transfer, each later one enlarges the file.
+    pub fn has_open_snapshot(&self) -> bool {
+        self.snapshot_store.has_readers()
+    }
+
+    /// Applying takes no time in a simulation.
+    #[cfg(test)]
+    pub fn set_replay_time(&self, replay_time: Duration) {
+        self.snapshot_times.lock().replay_time = replay_time;
+    }
+
     pub fn get_snapshot_times(&self) -> SnapshotTimes {
         *self.snapshot_times.lock()
     }
