@@ -29,7 +29,7 @@ impl CheckpointSigner {
         Self(self.compute_tag(credentials))
     }
 
-    pub(crate) fn sign_checkpoint(&self, checkpoint: &Checkpoint) -> u64 {
+    pub fn sign_checkpoint(&self, checkpoint: &Checkpoint) -> u64 {
         let Checkpoint { incarnation, revision, manifest_version, timestamp, .. } = checkpoint;
         let fields =
             (incarnation, revision, manifest_version, timestamp, checkpoint.proof.start_id);

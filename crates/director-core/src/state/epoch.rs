@@ -86,7 +86,7 @@ impl Session {
     }
 
     /// Returns the ID of the last start of the group before `revision`, if it is retained.
-    pub(crate) fn find_start_id(&self, revision: u64) -> Option<u32> {
+    pub fn find_start_id(&self, revision: u64) -> Option<u32> {
         self.recovery.start_ids.get_prev(&revision).map(|(_, start_id)| *start_id)
     }
 

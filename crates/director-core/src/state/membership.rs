@@ -168,7 +168,7 @@ impl Session {
     }
 
     /// Returns `None` unless `host` has used its invitation.
-    pub(crate) fn derive_host_signer(&self, host: HostId) -> Option<CheckpointSigner> {
+    pub fn derive_host_signer(&self, host: HostId) -> Option<CheckpointSigner> {
         Some(self.signer.derive_host_signer(&self.invitations.get(&host)?.bound_to?))
     }
 

@@ -516,8 +516,8 @@ fn a_replaced_process_counts_as_stopped_only_once_it_has_received_its_rejection(
     assert!(matches!(replica.connect_host(&rejoin), Err(Rejection::Superseded(_))));
 }
 
-#[test]
-fn a_clear_that_was_pending_at_a_rollback_does_not_end_a_blank_that_its_publisher_retains() {
+/// Returns the `clear`, which the leader has settled before the publisher revealed the rollback.
+fn roll_back_to_pending_clear() -> (Replica, Edit) {
     let (mut replica, ..) = create_replica_with_backup();
     let blank = accept_blank(&mut replica);
     let operation = EditOperation::Clear { edit_id: blank.id };
@@ -533,6 +533,23 @@ fn a_clear_that_was_pending_at_a_rollback_does_not_end_a_blank_that_its_publishe
     replica.apply_action(settlement).unwrap();
     replica.timestamp.0 += 5 * SECOND_US;
     replica.connect_host(&rejoin).unwrap();
+    (replica, clear)
+}
+
+#[test]
+#[should_panic(expected = "the refused clear has a second verdict")]
+fn known_issue_a_rollback_can_list_a_refused_clear_as_indeterminate() {
+    let (replica, clear) = roll_back_to_pending_clear();
+    let verdict = replica.get_session().edits.get(clear.id).map(|record| record.edit.verdict);
+    assert!(
+        !matches!(verdict, Some(Verdict::Indeterminate { .. })),
+        "the refused clear has a second verdict"
+    );
+}
+
+#[test]
+fn a_clear_that_was_pending_at_a_rollback_does_not_end_a_blank_that_its_publisher_retains() {
+    let (replica, clear) = roll_back_to_pending_clear();
     let newest = *list_video_edits(&replica).last().unwrap();
     assert!(newest.id > clear.id && newest.operation == EditOperation::Blank, "newest={newest:?}");
 }
