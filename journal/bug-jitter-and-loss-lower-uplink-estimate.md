@@ -28,7 +28,10 @@ session now detects the bottleneck late. The fix stays because the old fault was
 
 ## Still open
 
-- Jitter that starts suddenly lowers the estimate for several seconds, so the test begins to measure after 10 s.
+- Jitter that starts suddenly lowers the estimate for several seconds, so the test begins to measure after 10 s:
+  `known_issue_sudden_jitter_lowers_the_estimate_for_seconds`.
+- The late detection above: `known_issue_small_session_with_excessive_limit_detects_its_bottleneck_late`. Its 3 hosts miss up to 3,233 of
+  19,200 frames, and on 2 of 6 seeds a subscription freezes for all 20 s. The previous release missed at most 3 frames.
 - With 30 ms of jitter, 40 hosts miss about a tenth of their video, also in runs without any decrease of an estimate.
 - Loss of 5% in bursts of 20 packets sheds a few subscriptions, also without any decrease.
 - 40 hosts with five times too high a limit shed video, although they measure the capacity correctly.

@@ -7,3 +7,4 @@
 - **Cost and limits.** LAN traffic still counts against a lowered estimate. With one remote peer, its slow downlink reads as the LAN's
   slow uplink. A host with `--advertise` recognizes no LAN peer.
 - **Tests:** `lan_peer_does_not_hide_a_capacity_drop`, `only_the_public_address_of_the_nat_identifies_a_shared_router`.
+- **Still open:** `known_issue_host_with_advertised_address_recognizes_no_lan_peer`.

@@ -7,3 +7,4 @@
   direction, and the other direction keeps tracking the drift.
 - **Cost and limits.** Delay that grows by under 1 ms a second still reads as drift. Drift is not tracked while both minimums rise.
 - **Test:** `standing_queue_does_not_move_the_offset` (each direction and both, with drift).
+- **Still open:** `known_issue_slowly_growing_delay_reads_as_clock_drift`.

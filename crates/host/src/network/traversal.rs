@@ -336,3 +336,6 @@ impl Traversal {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,5 +1,6 @@
 mod downlink;
 mod real_show;
+mod small_sessions;
 mod suspect_hosts;
 
 use std::time::Duration;

@@ -99,3 +99,14 @@ fn standing_queue_does_not_move_the_offset() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "error_us=")]
+fn known_issue_slowly_growing_delay_reads_as_clock_drift() {
+    let mut network = Network::create_connected(2);
+    for _ in 0..200 {
+        network.nodes[0].extra_delay_us += 500;
+        network.advance_ms(1000);
+    }
+    assert_origin_time(&mut network, 0, 6000);
+}

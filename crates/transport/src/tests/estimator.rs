@@ -372,3 +372,19 @@ fn known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds() {
         "cross traffic met a queue: (seed, median_ms, max_ms, estimate_bps)={failures:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "jitter halved the estimate")]
+fn known_issue_sudden_jitter_lowers_the_estimate_for_seconds() {
+    let reduced_ms = [0, 1, 2, 3].map(|seed| {
+        let mut network = create_loaded_network(2, seed);
+        assert_eq!(get_estimate(&network), LIMIT_BPS);
+        (network.jitter_us, network.keeps_order) = (20_000.0, true);
+        let estimates = sample_estimates(&mut network, 10_000);
+        estimates.partition_point(|&estimate_bps| estimate_bps < LIMIT_BPS / 2)
+    });
+    assert!(
+        reduced_ms.iter().all(|&duration_ms| duration_ms <= 1000),
+        "jitter halved the estimate: reduced_ms={reduced_ms:?}"
+    );
+}

@@ -1,0 +1,145 @@
+use std::ops::Range;
+
+use serde_json::json;
+use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, InstanceId, Peer};
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::ids::{Incarnation, RouteId, StreamId};
+use trackmesh_protocol::keys::{PrivateKey, Secret};
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::route::{Route, RouteNode};
+use trackmesh_protocol::time::SessionTimestamp;
+
+use super::*;
+use crate::director_link::parse_control_urls;
+
+/// The first two hosts share a LAN. Their datagrams exist only in memory.
+const HOSTS: [(&str, &str); 3] = [
+    ("alice", "[2001:db8:1::1]:5000"),
+    ("bob", "[2001:db8:1::2]:5000"),
+    ("carol", "[2001:db8:2::1]:5000"),
+];
+const REDUCED_CAPACITY_BPS: u64 = 2_000_000;
+/// The estimate also covers the LAN traffic, which is half of the total.
+const EXPECTED_ESTIMATE_BPS: Range<u64> =
+    REDUCED_CAPACITY_BPS * 3 / 4..REDUCED_CAPACITY_BPS * 5 / 2;
+
+fn create_config(index: usize) -> HostConfig {
+    HostConfig {
+        session: "show".into(),
+        invitation: Secret(HOSTS[index].0.into()),
+        private_key: PrivateKey([index as u8 + 1; 32]),
+        instance: InstanceId(1),
+        addresses: vec![HOSTS[index].1.parse().unwrap()],
+        uplink_limit_bps: 25_000_000,
+        seed: [index as u8; 32],
+        trace: false,
+    }
+}
+
+/// Returns the joined hosts of a session in which `alice` sends one video to both others.
+fn create_cores(now: MonotonicTime) -> [HostCore; 3] {
+    let (track_name, bitrate_bps) = ("alice/camera", 4_000_000);
+    let mut operations = Vec::from(HOSTS.map(|(name, _)| json!({"op": "add_host", "host": name})));
+    operations.extend([
+        json!({"op": "add_track", "track": track_name, "kind": "video", "bitrate_bps": bitrate_bps}),
+        json!({"op": "subscribe", "host": "bob", "track": track_name}),
+        json!({"op": "subscribe", "host": "carol", "track": track_name}),
+    ]);
+    let operations: Vec<Operation> = serde_json::from_value(operations.into()).unwrap();
+    let manifest = Arc::new(Manifest::default().apply_operations(&operations).unwrap());
+    let ids = HOSTS.map(|(name, _)| manifest.find_host(name).unwrap());
+    let nodes = ids.map(|host| {
+        let subscriber = host != ids[0];
+        RouteNode { host, parent: subscriber.then_some(0), backup: None, subscriber }
+    });
+    let routes = vec![Arc::new(Route {
+        id: RouteId(1),
+        stream: StreamId::primary(manifest.find_track(track_name).unwrap()),
+        manifest_version: manifest.version,
+        track_name: track_name.into(),
+        kind: TrackKind::Video,
+        bitrate_bps,
+        nodes: nodes.into(),
+        dormant_count: 0,
+    })];
+    let (incarnation, timestamp) = (Incarnation(1), SessionTimestamp(1_000_000_000));
+    let peers = BTreeMap::from([0, 1, 2].map(|index| {
+        let HostConfig { private_key, addresses, .. } = create_config(index);
+        (ids[index], Peer { incarnation, public_key: private_key.derive_public_key(), addresses })
+    }));
+    let snapshot = HostSnapshot { revision: 1, manifest, peers, routes, ..HostSnapshot::default() };
+    std::array::from_fn(|index| {
+        let mut core = HostCore::new(create_config(index), now);
+        core.handle_director_connected(now, Duration::ZERO);
+        let welcome = DirectorMessage::Welcome { host: ids[index], incarnation, timestamp };
+        core.handle_director_message(now, welcome);
+        let mut snapshot = snapshot.clone();
+        snapshot.routes.retain(|route| route.publisher() == ids[index]);
+        core.handle_director_message(now, DirectorMessage::Snapshot(snapshot.into()));
+        core
+    })
+}
+
+/// Returns the uplink estimate of `alice` 4 s after her router slows to `REDUCED_CAPACITY_BPS`.
+async fn measure_uplink_estimate(has_advertised_address: bool) -> u64 {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = parse_control_urls(&[format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+    let socket = MediaSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let addresses = HOSTS.map(|(_, address)| address.parse::<SocketAddr>().unwrap());
+    let discovery = Discovery::start(addresses[0], &urls.urls).await;
+    let discovery = (!has_advertised_address).then_some(discovery);
+    let mut director = DirectorLink::start(urls);
+    let clock = Clock::start(None);
+    let start = clock.now();
+    let mut traversal = Traversal::new(clock, &create_config(0), socket.local_address, discovery);
+    let mut cores = create_cores(start);
+    let mut in_flight: Vec<(MonotonicTime, usize, usize, Vec<u8>)> = Vec::new();
+    let mut uplink_idle_at = start;
+    for elapsed_ms in 0..6000 {
+        let now = start + Duration::from_millis(elapsed_ms);
+        for (_, sender, receiver, datagram) in in_flight.extract_if(.., |entry| entry.0 <= now) {
+            cores[receiver].handle_datagram(now, addresses[sender], &datagram).ok();
+        }
+        if elapsed_ms >= 1000 && elapsed_ms % 20 == 0 {
+            let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+            cores[0].publish_frame(now, "camera", None, metadata, &[0; 10_000]).unwrap();
+        }
+        traversal.update_paths(now, &mut cores[0], &socket, &mut director);
+        let capacity_bps = if elapsed_ms < 2000 { 25_000_000 } else { REDUCED_CAPACITY_BPS };
+        for (sender, core) in cores.iter_mut().enumerate() {
+            core.handle_timeout(now);
+            while core.poll_director_message().is_some() || core.poll_event().is_some() {}
+            let mut buffer = Vec::new();
+            while let Some(transmit) = core.poll_transmit(now, &mut buffer) {
+                let receiver = addresses.iter().position(|other| *other == transmit.destination);
+                let Some(receiver) = receiver else { continue };
+                for datagram in buffer[transmit.range].chunks(transmit.segment_size) {
+                    let mut departure = now;
+                    if (sender, receiver) == (0, 2) {
+                        let duration_us = datagram.len() as u64 * 8_000_000 / capacity_bps;
+                        departure = uplink_idle_at.max(now) + Duration::from_micros(duration_us);
+                        uplink_idle_at = departure;
+                    }
+                    let delay =
+                        Duration::from_millis(if sender.max(receiver) < 2 { 1 } else { 20 });
+                    in_flight.push((departure + delay, sender, receiver, datagram.into()));
+                }
+            }
+        }
+    }
+    cores[0].get_status(start + Duration::from_secs(6)).uplink_estimate_bps
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_with_discovered_addresses_detects_a_bottleneck_beside_a_lan_peer() {
+    let estimate_bps = measure_uplink_estimate(false).await;
+    assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "estimate_bps=25000000")]
+async fn known_issue_host_with_advertised_address_recognizes_no_lan_peer() {
+    let estimate_bps = measure_uplink_estimate(true).await;
+    assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
+}

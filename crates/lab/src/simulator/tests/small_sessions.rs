@@ -1,0 +1,54 @@
+//! Sessions whose hosts have too few links to locate a bottleneck by comparing them.
+
+use trackmesh_checker::Event;
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the bottleneck was detected late")]
+fn known_issue_small_session_with_excessive_limit_detects_its_bottleneck_late() {
+    let measure_freezes = |uplink_limit: &str| {
+        let text = format!(
+            r#"
+            duration = "20s"
+            host_defaults = {{ uplink = "8M", uplink_limit = "{uplink_limit}", queue = "1s" }}
+            [[sessions]]
+            generator = {{ host_count = 3, change_interval = "0s", edit_interval = "0s" }}
+            "#
+        );
+        [1, 2, 3, 4, 5, 6]
+            .map(|seed| check_workload(&expand_text(&text, seed)).metrics.max_freeze_ms)
+    };
+    assert!(measure_freezes("12M").iter().all(|&freeze_ms| freeze_ms < 1000.0));
+    let freezes_ms = measure_freezes("100M");
+    assert!(
+        freezes_ms.iter().all(|&freeze_ms| freeze_ms < 1000.0),
+        "the bottleneck was detected late: freezes_ms={freezes_ms:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "host_count=2 min_estimate_bps=")]
+fn known_issue_slow_downlink_of_the_only_peer_reads_as_a_slow_uplink() {
+    for host_count in [4, 2] {
+        let text = format!(
+            r#"
+            duration = "8s"
+            host_defaults = {{ uplink = "40M", uplink_limit = "25M" }}
+            faults = [{{ at = "1s", duration = "6s", kind.downlink = "2M", victim.host = "host-01" }}]
+            [[sessions]]
+            generator = {{ host_count = {host_count}, change_interval = "0s", edit_interval = "0s" }}
+            "#
+        );
+        let recording = simulate(&expand_text(&text, 1), None).unwrap();
+        let estimates = recording.records.iter().filter_map(|record| match record.event {
+            Event::HostReported { host: 0, uplink_estimate_bps, .. } => Some(uplink_estimate_bps),
+            _ => None,
+        });
+        let min_estimate_bps = estimates.min().unwrap();
+        assert!(
+            min_estimate_bps >= 20_000_000,
+            "host_count={host_count} min_estimate_bps={min_estimate_bps}"
+        );
+    }
+}
