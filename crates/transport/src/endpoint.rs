@@ -401,6 +401,8 @@ impl Endpoint {
     }
 
     fn run_estimator(&mut self, now: MonotonicTime) {
+        self.context.estimator.has_lan_peer = (0..self.links.len())
+            .any(|index| self.find_connection(index).is_some_and(Connection::is_on_lan));
         let mut reachable: Vec<(Duration, usize)> = (0..self.links.len())
             .filter_map(|index| Some((self.find_remote_connection(index)?.get_status(), index)))
             .filter(|(status, _)| !status.suspected)

@@ -97,6 +97,8 @@ enum QueueHistory {
 
 pub struct UplinkEstimator {
     pub estimate: Estimate,
+    /// Whether the estimate also limits links that give it no reports.
+    pub has_lan_peer: bool,
     /// Sorted by send time.
     episode: Vec<DelayReport>,
     /// Packets sent until this time belong to no episode.
@@ -118,6 +120,7 @@ impl UplinkEstimator {
     pub fn new(limit_bps: u64) -> Self {
         Self {
             estimate: Estimate::new(limit_bps),
+            has_lan_peer: false,
             episode: Vec::new(),
             episode_start: MonotonicTime::MIN,
             evaluate_at: MonotonicTime::MAX,
@@ -314,6 +317,8 @@ impl UplinkEstimator {
     }
 
     fn evaluate_loss(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
+        // Loss on a single remote link may occur at its peer, and must not limit the LAN links.
+        let peer_count = if self.has_lan_peer { peer_count.max(2) } else { peer_count };
         match self.loss_monitor.evaluate_window(now, self.estimate.current_bps, peer_count) {
             Some(LossVerdict::Bottleneck { capacity_bps }) => {
                 (self.prober, self.drain_meter) = (Prober::after_loss(now), None);

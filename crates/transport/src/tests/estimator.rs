@@ -388,3 +388,38 @@ fn known_issue_sudden_jitter_lowers_the_estimate_for_seconds() {
         "jitter halved the estimate: reduced_ms={reduced_ms:?}"
     );
 }
+
+/// Returns a loaded network in which only node 3 is outside the LAN of node 0.
+fn create_lan_with_one_remote_peer(seed: u64) -> Network {
+    let mut network = Network::new(4);
+    (network.rng, network.lan_nodes) = (SeedableRng::seed_from_u64(seed), [0, 1, 2].into());
+    network.advance_ms(1000);
+    network.nodes[0].endpoint.set_lan_peers(&[HostId(1), HostId(2)]);
+    run_load(&mut network, 1000, |_| {});
+    network
+}
+
+#[test]
+fn loss_at_the_only_remote_peer_leaves_the_estimate_unchanged() {
+    for seed in 0..4 {
+        let mut network = create_lan_with_one_remote_peer(seed);
+        network.loss_probability = 0.2;
+        run_load(&mut network, 10_000, |_| {});
+        assert_eq!(network.get_counters(0).uplink_estimate_decreases, 0, "seed={seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "router_queue_us=5000 median_bps=25000000")]
+fn known_issue_lan_with_one_remote_peer_misses_a_bottleneck_with_a_shallow_queue() {
+    for router_queue_us in [600_000, 5000] {
+        let mut network = create_lan_with_one_remote_peer(0);
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.router_queue_us) = (3_000_000, router_queue_us);
+        let median_bps = sample_estimates(&mut network, 6000)[3000];
+        assert!(
+            median_bps < LIMIT_BPS / 2,
+            "router_queue_us={router_queue_us} median_bps={median_bps}"
+        );
+    }
+}
