@@ -523,3 +523,19 @@ async fn an_idle_connection_that_has_stalled_is_closed() {
     let closure = tokio::time::timeout(Duration::from_secs(30), wait_until_closed);
     tokio::join!(send_request, closure).1.expect("the client closes the connection");
 }
+
+#[test]
+#[should_panic(expected = "the repetition is refused")]
+fn known_issue_a_creation_that_is_killed_before_its_renames_cannot_be_repeated() {
+    let group = Group::reserve_addresses();
+    let files = group.describe_files();
+    files.create_files(&ValueList(vec![1])).unwrap();
+    // Reverts the renames, which leaves the files of a command that was killed before them.
+    let group_id = GroupFile::read_file(&files.group_file).unwrap().group_id;
+    let temporary_directory = group.directory.path().join("temporary");
+    let staging_directory = files.data_directory.join("incomplete");
+    std::fs::rename(&files.data_directory, &temporary_directory).unwrap();
+    std::fs::create_dir_all(&staging_directory).unwrap();
+    std::fs::rename(temporary_directory, staging_directory.join(group_id)).unwrap();
+    files.create_files(&ValueList(vec![1])).expect("the repetition is refused");
+}

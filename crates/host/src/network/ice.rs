@@ -118,3 +118,27 @@ impl IceSession {
         self.timeout.map_or(CHECK_INTERVAL, |timeout| timeout - now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a check goes to the host's own LAN")]
+    fn known_issue_the_private_address_of_a_peer_at_another_site_is_checked() {
+        let [local_addresses, peer_addresses] =
+            [["192.168.1.2:7400", "203.0.113.1:7400"], ["192.168.1.50:7400", "198.51.100.1:7400"]]
+                .map(|texts| texts.map(|text| text.parse::<SocketAddr>().unwrap()));
+        let key = hmac::Key::new(hmac::HMAC_SHA256, b"shared");
+        let mut session =
+            IceSession::new(&key, (HostId(0), &local_addresses), (HostId(1), &peer_addresses));
+        // The session has no socket, so the checks only accumulate in `outgoing`.
+        let (start, mut outgoing) = (Instant::now(), Vec::new());
+        for index in 0..100 {
+            session.run_checks(start + index * CHECK_INTERVAL, &mut outgoing);
+        }
+        let destinations = outgoing.iter().map(|(address, _)| *address).collect_vec();
+        assert!(destinations.contains(&peer_addresses[1]));
+        assert!(!destinations.contains(&peer_addresses[0]), "a check goes to the host's own LAN");
+    }
+}

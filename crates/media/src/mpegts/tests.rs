@@ -223,3 +223,16 @@ fn audio_without_any_valid_frame_is_reported() {
     let expected = SourceEvent::DataLoss { stream_index: 0, cause: LossCause::MalformedFrame };
     assert_eq!(events[1..], [expected]);
 }
+
+#[test]
+#[should_panic(expected = "the loss of 16 packets is not reported")]
+fn known_issue_a_loss_of_16_packets_within_a_picture_is_undetected() {
+    let is_loss_reported = |packet_count: usize| {
+        let mut input = mux_frames(&CODECS, &build_frames([5_000, 5_000]));
+        input.drain(5 * PACKET_BYTES..(5 + packet_count) * PACKET_BYTES);
+        demux_input(Framing::Datagrams, &input)
+            .contains(&build_video_loss(LossCause::MissingPackets))
+    };
+    assert!(is_loss_reported(15) && is_loss_reported(17));
+    assert!(is_loss_reported(16), "the loss of 16 packets is not reported");
+}

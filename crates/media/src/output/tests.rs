@@ -246,3 +246,35 @@ fn each_audio_codec_of_a_track_has_its_own_pid() {
     });
     assert!(pids[0] != pids[1] && pids[0] == pids[2], "pids={pids:?}");
 }
+
+#[test]
+#[should_panic(expected = "black replaces the still picture")]
+fn known_issue_a_still_picture_turns_black_after_3_s() {
+    let (mut output, mut bytes) = (MpegTsOutput::new(&[TrackKind::Video]).unwrap(), Vec::new());
+    let payload = build_payload(Codec::H264, 10);
+    output.handle_frame(SessionTimestamp(0), 0, &build_frame_metadata(0), &payload).unwrap();
+    for now in (0..5_000_000).step_by(50_000).map(SessionTimestamp) {
+        bytes.extend(output.take_output(now));
+    }
+    let frames = select_frames(Demuxer::new(Framing::ByteStream).handle_input(&bytes).unwrap());
+    let source_count = list_indices(&frames).len();
+    assert!(source_count > 0);
+    assert_eq!(frames.len(), source_count, "black replaces the still picture");
+}
+
+#[test]
+#[should_panic(expected = "the gain withholds the frame")]
+fn known_issue_a_gain_silences_aac_with_a_crc() {
+    // Both frames have the same mono AAC-LC block.
+    const FRAME_WITHOUT_CRC: &[u8] = b"\xff\xf1\x4c\x40\x01\x7f\xfc\x01\x40\x20\x07";
+    const FRAME_WITH_CRC: &[u8] = b"\xff\xf0\x4c\x40\x01\xbf\xfc\x4c\x5a\x01\x40\x20\x07";
+    let send_frame = |payload: &'static [u8]| {
+        let (now, operation) = (SessionTimestamp(0), EditOperation::Gain { gain_db: -6.0 });
+        let edit = AppliedEdit { id: EditId(7), target_timestamp_us: now, operation };
+        let metadata = FrameMetadata { edits: [edit].into_iter().collect(), ..build_metadata(now) };
+        let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
+        output.handle_frame(now, 0, &metadata, &payload.into())
+    };
+    assert_eq!(send_frame(FRAME_WITHOUT_CRC), Ok(Codec::Aac));
+    assert_eq!(send_frame(FRAME_WITH_CRC), Ok(Codec::Aac), "the gain withholds the frame");
+}

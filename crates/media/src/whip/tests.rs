@@ -354,3 +354,17 @@ fn media_lines_may_give_one_payload_type_different_h264_profiles() {
         assert!(section.contains(&format!("profile-level-id={id}")), "{answer}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a truncated picture is emitted")]
+fn known_issue_the_first_picture_with_a_marker_on_each_slice_is_truncated_in_mid_stream() {
+    const LATER_SLICE: &[u8] = b"\x41\x40\x21";
+    let (mut assembler, now) = (PictureAssembler::default(), Instant::now());
+    assembler.handle_part(now, 0, 0, &join_units(&[SPS, PPS, IDR_SLICE]));
+    assembler.handle_part(now, 1, 1, &join_units(&[PREDICTED_SLICE, LATER_SLICE]));
+    for slice in [PREDICTED_SLICE, LATER_SLICE] {
+        assembler.handle_part(now, 2, 2, &join_units(&[slice]));
+    }
+    let truncated = Ok((2, join_units(&[PREDICTED_SLICE]).to_vec()));
+    assert!(!assembler.frames.contains(&truncated), "a truncated picture is emitted");
+}

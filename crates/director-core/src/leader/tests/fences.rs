@@ -365,3 +365,46 @@ fn a_fence_of_earlier_rules_replays_unchanged_and_holds_after_the_upgrade() {
     cluster.advance_ms(MAX_LEAD_MS);
     assert_eq!(settle_blank(&mut cluster).0, "accepted");
 }
+
+#[test]
+#[should_panic(expected = "the ended process may serve its local readers")]
+fn known_issue_an_edit_is_accepted_although_an_ended_process_may_have_local_readers() {
+    let mut cluster = Cluster::new(3);
+    // The directors cannot distinguish this from a partition in which the process keeps running.
+    cluster.crash_host(0);
+    cluster.advance_ms(6000);
+    cluster.start_instance(0, InstanceId(1));
+    (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+    cluster.advance_ms(MAX_LEAD_MS);
+    assert_ne!(
+        settle_blank(&mut cluster).0,
+        "accepted",
+        "the ended process may serve its local readers"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the processes of the deleted session may still run")]
+fn known_issue_a_session_that_is_created_again_has_no_fences() {
+    let mut cluster = Cluster::new(2);
+    (0..2).for_each(|index| cluster.crash_host(index));
+    cluster.replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+    cluster.replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+    cluster.replica.change_manifest(serde_json::json!([
+        {"op": "add_host", "host": "h0"},
+        {"op": "add_host", "host": "h1"},
+        {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
+        {"op": "subscribe", "host": "h1", "track": "h0/video"},
+    ]));
+    for index in 0..2 {
+        cluster.replica.invite_host(index);
+        cluster.start_instance(index, InstanceId(1));
+    }
+    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    let accepted = Verdict::Accepted { target: edit.target.unwrap() };
+    cluster.send_report(0, HostReport::EditsDecided(vec![(edit.id, accepted)]));
+    cluster.run_leader();
+    let session = cluster.replica.state.get_session(SessionId(1)).unwrap();
+    let verdict = session.edits.get(edit.id).unwrap().edit.verdict;
+    assert_ne!(verdict, accepted, "the processes of the deleted session may still run");
+}

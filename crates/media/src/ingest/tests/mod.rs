@@ -1,3 +1,4 @@
+mod known_issues;
 mod mapping;
 mod timing;
 mod video;

@@ -1,0 +1,136 @@
+//! Open bugs of publishing and of edits. Each test asserts the correct behavior, and fails.
+
+use trackmesh_host_core::{HostEvent, PublishError};
+use trackmesh_protocol::control::{DirectorMessage, SessionUpdate};
+use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::edits::build_edit;
+use crate::network::Network;
+use crate::subscriptions::{build_current_route, build_subscription, change_manifest};
+
+#[test]
+#[should_panic(expected = "frames after the blank have a payload")]
+fn known_issue_a_timestamp_10_s_ahead_delays_a_next_frame_blank() {
+    let count_exposed_frames = |lead_us: u64| {
+        let mut network = Network::new(2);
+        network.set_route(&[(1, 0, None)]);
+        network.publish_frames(5);
+        let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 + lead_us));
+        let metadata = PublishMetadata { keyframe: true, timestamp_us };
+        network.hosts[0]
+            .core
+            .publish_frame(network.now, "camera", None, metadata, b"shown")
+            .unwrap();
+        let blank = build_edit(&network, 1, None, EditOperation::Blank);
+        network.send_update(0, SessionUpdate::EditChanged(blank));
+        for _ in 0..30 {
+            network.advance_time(33);
+            let metadata =
+                PublishMetadata { keyframe: true, timestamp_us: Some(network.get_timestamp()) };
+            network.hosts[0]
+                .core
+                .publish_frame(network.now, "camera", None, metadata, b"hidden")
+                .unwrap();
+        }
+        network.hosts[1].frames.iter().filter(|frame| frame.payload[..] == b"hidden"[..]).count()
+    };
+    assert_eq!(count_exposed_frames(0), 0);
+    assert_eq!(count_exposed_frames(9_900_000), 0, "frames after the blank have a payload");
+}
+
+#[test]
+#[should_panic(expected = "the shed subscriber lacks the blank")]
+fn known_issue_a_shed_subscriber_without_a_link_to_the_publisher_gets_no_edit() {
+    let is_blank_received = |has_link: bool| {
+        let mut network = Network::new(3);
+        network.drop_rule =
+            Box::new(move |source, destination, _| !has_link && source + destination == 2);
+        change_manifest(&mut network, &[0, 1, 2], [1, 2].map(build_subscription));
+        for subscribers in [&[(1, 0, None), (2, 1, None)][..], &[(1, 0, None)]] {
+            let routes = vec![build_current_route(&mut network, 0, subscribers)];
+            network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+            network.publish_frames(60);
+        }
+        assert!(!network.hosts[2].frames.is_empty());
+        let blank = build_edit(&network, 1, Some(1000), EditOperation::Blank);
+        network.send_update(0, SessionUpdate::EditChanged(blank));
+        network.publish_frames(60);
+        network.hosts[2]
+            .events
+            .iter()
+            .any(|event| matches!(event, HostEvent::EditsChanged(it) if !it.edits.is_empty()))
+    };
+    assert!(is_blank_received(true));
+    assert!(is_blank_received(false), "the shed subscriber lacks the blank");
+}
+
+/// Steps the directors' clock by `step_us` just after a ping, and submits a blank with an offset
+/// of 100 ms. Returns the time until the subscriber delivers a blank frame.
+fn measure_blank_delay_ms(step_us: u64) -> u64 {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(5);
+    network.hosts[0].ping_count = 0;
+    while std::mem::take(&mut network.hosts[0].ping_count) == 0 {
+        network.advance_time(1);
+    }
+    for host in &mut network.hosts {
+        (host.answers_pings, host.ping_count) = (false, 0);
+    }
+    let read_clock = |network: &Network| SessionTimestamp(network.get_timestamp().0 + step_us);
+    let blank =
+        build_edit(&network, 1, Some(step_us.cast_signed() + 100_000), EditOperation::Blank);
+    let message = DirectorMessage::Update {
+        revision: network.revision + 1,
+        timestamp: read_clock(&network),
+        update: SessionUpdate::EditChanged(blank),
+        proof: Default::default(),
+    };
+    network.hosts[0].core.handle_director_message(network.now, message);
+    let delay_ms = (0..3000).find(|elapsed_ms| {
+        if elapsed_ms % 20 == 0 {
+            network.publish_frame(None, true, b"picture").unwrap();
+        }
+        network.advance_time(1);
+        let (now, timestamp) = (network.now, read_clock(&network));
+        for host in &mut network.hosts {
+            if std::mem::take(&mut host.ping_count) > 0 {
+                let pong = DirectorMessage::Pong { sent_at: now, timestamp, signature: 0 };
+                host.core.handle_director_message(now, pong);
+            }
+        }
+        network.hosts[1].frames.last().is_some_and(|frame| frame.payload.is_empty())
+    });
+    delay_ms.unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the blank is late")]
+fn known_issue_an_offset_edit_is_late_after_the_directors_clock_steps_forward() {
+    assert!(measure_blank_delay_ms(0) < 200);
+    let delay_ms = measure_blank_delay_ms(6_000_000);
+    assert!(delay_ms < 200, "the blank is late: delay_ms={delay_ms}");
+}
+
+#[test]
+#[should_panic(expected = "the accepted keyframe is lost")]
+fn known_issue_a_keyframe_just_under_the_uplink_size_limit_is_lost() {
+    let is_delivered = |limit_percent: usize| {
+        let mut network = Network::new(2);
+        network.set_route(&[(1, 0, None)]);
+        network.publish_frames(300);
+        let result = network.publish_frame(None, true, &vec![1; MAX_FRAME_BYTES]);
+        let Err(PublishError::FrameExceedsUplink { limit_bytes, .. }) = result else {
+            panic!("unexpected result={result:?}");
+        };
+        let payload = vec![1; limit_bytes * limit_percent / 100];
+        network.publish_frame(None, true, &payload).unwrap();
+        network.publish_frames(30);
+        network.hosts[1].frames.iter().any(|frame| frame.payload == payload)
+    };
+    assert!(is_delivered(50));
+    assert!(is_delivered(99), "the accepted keyframe is lost");
+}
