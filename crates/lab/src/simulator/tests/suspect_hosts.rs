@@ -45,3 +45,28 @@ fn uplink_stalls_that_get_hosts_declared_down_stop_no_track() {
     let report = check_faults("", "10s", faults);
     assert!(report.passed && report.metrics.missed_frames == 0, "{report}");
 }
+
+#[test]
+#[should_panic(expected = "max_freeze_ms=")]
+fn known_issue_a_host_that_keeps_one_of_four_links_causes_a_freeze() {
+    let text = r#"
+        duration = "8s"
+        host_defaults = { uplink = "4M" }
+        faults = [
+            { at = "1s", kind = "cut_inbound", victim.host = "host-00", peer.host = "host-02" },
+            { at = "1s", kind = "cut_inbound", victim.host = "host-00", peer.host = "host-03" },
+            { at = "1s", kind = "cut_inbound", victim.host = "host-00", peer.host = "host-04" },
+        ]
+        [[sessions]]
+        [sessions.generator]
+        host_count = 5
+        change_interval = "0s"
+        edit_interval = "0s"
+        tracks_per_host = { video = 1, audio = 0 }
+        video.bitrate = "400 kbps"
+    "#;
+    for seed in 1..=12 {
+        let max_freeze_ms = check_workload(&expand_text(text, seed)).metrics.max_freeze_ms;
+        assert!(max_freeze_ms < 2000.0, "seed={seed} max_freeze_ms={max_freeze_ms}");
+    }
+}
