@@ -305,9 +305,20 @@ fn nal_units_with_their_own_markers_are_joined_into_whole_pictures() {
 
 #[test]
 fn audio_whose_delay_looks_like_a_pause_states_that_delay_and_never_leads() {
+    check_delayed_audio(10_900);
+}
+
+#[test]
+#[should_panic(expected = "the stated capture time is too late")]
+fn known_issue_a_lasting_delay_of_whip_audio_counts_as_a_pause() {
+    check_delayed_audio(i64::MAX);
+}
+
+/// Audio arrives 900 ms late from 8 s until `end_ms`.
+fn check_delayed_audio(end_ms: i64) {
     let mut schedule = Vec::new();
     for time_ms in (0..15_000_i64).step_by(20) {
-        let delayed_ms = (time_ms + 900).min(time_ms.max(10_900));
+        let delayed_ms = (time_ms + 900).min(time_ms.max(end_ms));
         schedule.push((if time_ms > 8_000 { delayed_ms } else { time_ms }, 0, time_ms));
         schedule.push((time_ms, 1, time_ms));
     }
@@ -332,7 +343,10 @@ fn audio_whose_delay_looks_like_a_pause_states_that_delay_and_never_leads() {
         let source = build_frame(index, time_us, build_payload(Codec::Opus, 1));
         let mapped = pipeline.handle_frame(now, source).unwrap().unwrap();
         let stated_us = mapped.timestamp.0 - mapped.added_delay.as_micros() as u64;
-        assert!(stated_us <= captured_at.0, "time_ms={time_ms}");
+        assert!(
+            stated_us <= captured_at.0,
+            "the stated capture time is too late at time_ms={time_ms}"
+        );
         let lead_us = time_us - frame.arrival_us;
         assert!(lead_us <= 40_000, "lead_us={lead_us} time_ms={time_ms}");
     }
