@@ -28,18 +28,11 @@ export function buildTestPicture(color, height = 180) {
 /** Starts an ffmpeg that sends `camera` and `voice` of `host` to its MPEG-TS ingest. */
 export function startEncoder(
   host,
-  {
-    picture,
-    toneHz,
-    audioCodec = "libopus",
-    audioKbps = 64,
-    sampleRate = 48_000,
-    videoOptions = "",
-  },
+  { picture, toneHz, audioCodec = "libopus", sampleRate = 48_000, videoOptions = "" },
 ) {
   const options = `-c:v libx264 -preset veryfast -tune zerolatency -threads 1 -g 30 -pix_fmt yuv420p
     -colorspace smpte170m -color_primaries bt709 -color_trc iec61966-2-1 -color_range tv ${videoOptions}
-    -c:a ${audioCodec} -b:a ${audioKbps}k -muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts`;
+    -c:a ${audioCodec} -b:a 64k -muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts`;
   return startProcess("ffmpeg", [
     ...["-nostdin", "-loglevel", "error", "-filter_complex_threads", "1"],
     ...["-filter_complex", `${picture};sine=frequency=${toneHz}:sample_rate=${sampleRate}`],
