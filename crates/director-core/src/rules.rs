@@ -19,7 +19,9 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     /// Release 0.2.0.
     pub const V3: Self = Self(3);
-    pub const CURRENT: Self = Self::V3;
+    /// Release 0.2.1.
+    pub const V4: Self = Self(4);
+    pub const CURRENT: Self = Self::V4;
 }
 
 impl Default for RulesVersion {
