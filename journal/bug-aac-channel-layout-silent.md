@@ -7,3 +7,6 @@
 **Fix:** The decoder is configured with 2 and takes the layout from the frame.
 
 **Test:** "AAC with the channel layout quad in its frames is in the mix" in `web/tests/compositor/audio.test.js`.
+
+**A wrong suspicion:** A tone in all four channels of quad measured +3 dB on the page, where the sum gives +6 dB. ffmpeg 5.1 decodes the same
+stream to +3 dB, because its encoder lowers the back channels by 7.7 dB. The test now expects ffmpeg's own result within 0.5 dB.

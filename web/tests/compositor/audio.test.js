@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { retryAssertion } from "../support/wait.js";
@@ -65,17 +66,34 @@ test("the mix outlasts any sum of gains, and a failure of its decoding worker", 
   compositor.errors = compositor.errors.filter(({ message }) => !message.includes("injected"));
 });
 
-for (const layout of ["2.1", "quad"]) {
+/** Returns the gain of `source` in the left channel of a mix, if ffmpeg encodes and decodes it. */
+function measureReferenceGain(source, leftChannel) {
+  const runFfmpeg = (options, input) =>
+    execFileSync("ffmpeg", ["-loglevel", "error", ...options.split(" "), "-"], { input });
+  const adts = runFfmpeg(`-f lavfi -i ${source} -t 2 -c:a aac -b:a 64k -f adts`);
+  const output = runFfmpeg(`-i - -af pan=mono|c0=${leftChannel} -ss 0.5 -t 1 -f f32le`, adts);
+  const samples = new Float32Array(Uint8Array.from(output).buffer);
+  const power = samples.reduce((sum, sample) => sum + sample ** 2, 0) / samples.length;
+  return 10 * Math.log10(power / ((1 / 8) ** 2 / 2));
+}
+
+// ffmpeg's encoder changes the level of some of these channels by several decibels.
+for (const [layout, channels, leftChannel] of [
+  ["2.1", "FL=c0|FR=c0", "c0+0.5*c2"],
+  ["quad", "FL=c0|FR=c0|BL=c0|BR=c0", "c0+0.5*c2+0.5*c3"],
+]) {
   test(`AAC with the channel layout ${layout} in its frames is in the mix`, async (context) => {
+    const { toneHz } = SOURCES["host-00"];
+    const sampleRate = `48000,pan=${layout}|${channels}`;
+    const source = `sine=frequency=${toneHz}:sample_rate=${sampleRate}`;
+    const expectedDb = TONE_LEVEL_DB + measureReferenceGain(source, leftChannel);
     const show = await Show.start(context, { publishers: [] });
-    const sampleRate = `48000,pan=${layout}|FL=c0|FR=c0`;
     await show.startEncoder("host-00", { ...SOURCES["host-00"], audioCodec: "aac", sampleRate });
     await show.showSource("host-02", null, [{ track: "host-00/voice" }]);
     const compositor = await show.openPage("host-02");
     await retryAssertion(async () => {
-      const [levelDb] = await compositor.measureTones([SOURCES["host-00"].toneHz]);
-      // At this bitrate, ffmpeg's encoder itself lowers the tone by 5 dB in four channels.
-      assert(levelDb > TONE_LEVEL_DB - 10, `levelDb=${levelDb}`);
+      const [levelDb] = await compositor.measureTones([toneHz]);
+      assert(Math.abs(levelDb - expectedDb) <= 0.5, `levelDb=${levelDb}, expectedDb=${expectedDb}`);
     });
   });
 }

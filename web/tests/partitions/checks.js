@@ -1,5 +1,6 @@
 // Checks of a record. Those of right answers hold under any load; those of time allow for stalls.
 import { PROGRESS_TIMEOUT_MS } from "./record.js";
+import { isWithinLimit } from "./stalls.js";
 import { REPAIR_LIMIT_MS } from "./steps.js";
 
 const DEADLINE_MS = 400;
@@ -26,8 +27,6 @@ class Findings {
   coverage = {};
   wrongAnswers = [];
   exceededLimits = [];
-  /** Exceeded time limits that a stall may have caused. */
-  inconclusive = [];
   /** By name, the longest measured time in milliseconds. */
   longestTimes = {};
 
@@ -48,22 +47,20 @@ class Findings {
     this.wrongAnswers.push(this.#createFinding(check, time, detail));
   }
 
-  /** A stall can cost its own duration, and a repair because it looks like a failure. */
-  addExceededLimit(check, { start, end }, limitMs, detail) {
-    const stalledMs = this.record.stalls
-      .filter((stall) => stall.end > start - REPAIR_LIMIT_MS)
-      .filter((stall) => stall.end - stall.durationMs < end + DEADLINE_MS)
-      .reduce((sum, stall) => sum + stall.durationMs, 0);
-    const isExplained = stalledMs > 0 && end - start <= limitMs + stalledMs + REPAIR_LIMIT_MS;
-    const times = `${Math.round(end - start)} ms, limit ${limitMs} ms`;
-    const finding = this.#createFinding(check, start, `${detail}: ${times}`);
-    (isExplained ? this.inconclusive : this.exceededLimits).push(finding);
+  checkTimeLimit(check, interval, limitMs, detail, repairMs = REPAIR_LIMIT_MS) {
+    const durationMs = Math.round(interval.end - interval.start);
+    if (isWithinLimit(this.record.stalls, interval, limitMs, repairMs)) {
+      this.countCase("limitsExtendedByStalls");
+    } else {
+      const description = `${detail}: ${durationMs} ms, limit ${limitMs} ms`;
+      this.exceededLimits.push(this.#createFinding(check, interval.start, description));
+    }
   }
 
-  checkDuration(check, interval, limitMs, detail) {
+  checkDuration(check, interval, limitMs, detail, repairMs) {
     const durationMs = Math.round(interval.end - interval.start);
     this.longestTimes[check] = Math.max(this.longestTimes[check] ?? 0, durationMs);
-    if (durationMs > limitMs) this.addExceededLimit(check, interval, limitMs, detail);
+    if (durationMs > limitMs) this.checkTimeLimit(check, interval, limitMs, detail, repairMs);
   }
 }
 
@@ -116,7 +113,8 @@ function checkFrameAges({ frames, processes }, findings) {
     );
     if (spansPause) continue;
     const limitMs = DEADLINE_MS + CLIENT_DELAY_MS;
-    findings.checkDuration("frame age", interval, limitMs, describeFrame(frame));
+    // A repair skips frames, but delays none.
+    findings.checkDuration("frame age", interval, limitMs, describeFrame(frame), 0);
   }
 }
 
@@ -377,7 +375,7 @@ function checkFreezes({ frames, deliveryIntervals }, findings) {
       for (const { time, gap } of [...delivered, { time: end }]) {
         const interval = { start: previousTime, end: time };
         findings.checkDuration("freeze", interval, REPAIR_LIMIT_MS, name);
-        if (isLossless && gap) findings.addExceededLimit("lost frames", interval, 0, name);
+        if (isLossless && gap) findings.checkTimeLimit("lost frames", interval, 0, name);
         previousTime = time;
       }
       findings.countCase("freezeIntervals");

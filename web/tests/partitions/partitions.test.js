@@ -9,6 +9,7 @@ import test from "node:test";
 import v8 from "node:v8";
 
 import { checkRecord, summarizeFindings } from "./checks.js";
+import { sumDurations } from "./stalls.js";
 
 const { env } = process;
 env.PATH += ":/usr/sbin:/sbin";
@@ -74,7 +75,7 @@ test("the promises hold through partitions", { skip: findSkipReason() }, async (
   const recordFile = env.PARTITIONS_RECORD_FILE ?? (await recordShow(outputDirectory));
   const record = v8.deserialize(readFileSync(recordFile));
   const findings = checkRecord(record);
-  const stalledMs = Math.round(record.stalls.reduce((sum, stall) => sum + stall.durationMs, 0));
+  const stalledMs = Math.round(sumDurations(record.stalls));
   context.diagnostic(`seed=${record.seed} stalls=${record.stalls.length} stalledMs=${stalledMs}`);
   context.diagnostic(`coverage: ${JSON.stringify(findings.coverage)}`);
   context.diagnostic(`longest times in ms: ${JSON.stringify(findings.longestTimes)}`);
@@ -87,12 +88,13 @@ test("the promises hold through partitions", { skip: findSkipReason() }, async (
   await context.test("every answer is right", () => {
     requireEmpty(summarizeFindings(findings.wrongAnswers));
   });
-  await context.test("no time limit is exceeded without a stall", () => {
+  await context.test("no time limit is exceeded", () => {
     requireEmpty(summarizeFindings(findings.exceededLimits));
   });
-  const inconclusive = summarizeFindings(findings.inconclusive);
-  const todo = inconclusive.length > 0 && env.PARTITIONS_STRICT !== "1" && "INCONCLUSIVE";
-  await context.test("no stall hides a time check", { todo }, () => requireEmpty(inconclusive));
+  await context.test("stalls take at most a tenth of the run", () => {
+    const runMs = Math.round(record.end - record.steps[0].start);
+    requireEmpty(stalledMs > runMs / 10 ? [`stalledMs=${stalledMs}, runMs=${runMs}`] : []);
+  });
   await context.test("the checks have judged enough cases", () => {
     const minimums = record.isDefaultRun ? MINIMUM_COVERAGE_OF_DEFAULT_STEPS : MINIMUM_COVERAGE;
     requireEmpty(

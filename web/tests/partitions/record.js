@@ -2,6 +2,8 @@
 import { readFileSync, readdirSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { STALL_SAMPLE_INTERVAL_MS } from "./stalls.js";
+
 /** A wait of this length fails under any load. */
 export const PROGRESS_TIMEOUT_MS = 20_000;
 /** Half of the 100 ms that a frame's age may exceed its deadline: a host and this client share them. */
@@ -79,5 +81,5 @@ export function monitorStalls(getHostPids) {
       }
     }
     addStall(longestMs);
-  }, 200);
+  }, STALL_SAMPLE_INTERVAL_MS);
 }
