@@ -11,7 +11,10 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
+use trackmesh_director::DirectorState;
+use trackmesh_director::backup::read_backup_file;
 use trackmesh_lab::cluster::reserve_port;
+use trackmesh_protocol::codec::encode_stored;
 
 use crate::fixture::{EXECUTABLE, send_request, wait_until};
 
@@ -39,6 +42,26 @@ async fn oversized_commands_of_rules_version_2_keep_their_results() {
     check_oversized_archive("director-rules-2-oversized").await;
 }
 
+/// The snapshot has the session `earlier`, and the log the session `show`. Both had running hosts,
+/// a restore that lost changes and edits, refusals, and publishers that restarted, were replaced or
+/// were removed. Release 0.2.0 replayed the same directory into `backup`.
+#[tokio::test]
+async fn a_log_of_release_0_2_0_replays_to_the_state_that_release_had() {
+    let archive = Archive::extract("director-0.2.0").await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=offline")
+        .await;
+    let [expected_state, state] = ["backup", "offline"].map(|name| {
+        encode_stored(&read_backup_file::<DirectorState>(&archive.0.path().join(name)).unwrap())
+    });
+    assert!(state == expected_state, "an entry of rules version 3 was applied differently");
+    let expected = archive.read_expected_replies();
+    assert_eq!(expected.len(), 7);
+    let director = archive.start_director("group.toml", "data").await;
+    director.check_retries(&archive).await;
+    director.check_replies(expected).await;
+}
+
 async fn check_archive(name: &str) {
     let archive = Archive::extract(name).await;
     let expected = archive.read_expected_replies();
@@ -58,22 +81,7 @@ async fn check_oversized_archive(name: &str) {
     let mut expected = archive.read_expected_replies();
     assert_eq!(expected.len(), 8);
     let director = archive.start_director("group.toml", "data").await;
-    let retries: Vec<Value> = serde_json::from_str(&archive.read_file("retries.json")).unwrap();
-    assert!(retries.len() >= 30);
-    for retry in retries {
-        let [method, path, key] =
-            ["method", "path", "key"].map(|name| retry[name].as_str().unwrap());
-        let mut request =
-            director.build_request(method.parse().unwrap(), path).header("idempotency-key", key);
-        if !retry["body"].is_null() {
-            request = request.json(&retry["body"]);
-        }
-        let (status, reply) = send_request(request).await;
-        assert_eq!(status, retry["status"], "key={key} reply={reply}");
-        for (field, value) in retry["reply"].as_object().unwrap() {
-            assert_eq!(&reply[field], value, "key={key}");
-        }
-    }
+    director.check_retries(&archive).await;
     director.check_replies(expected.clone()).await;
 
     // A restore advances versions and revisions, and appends an entry to the history.
@@ -140,7 +148,11 @@ impl Archive {
             address,
             token: self.read_file("admin.token").trim().to_owned(),
         };
+        // From release 0.2.0 on, a group of one notices that the archive holds a copy.
+        let mut trust_disk =
+            self.build_command(&format!("trust-disk --group-file={group_file} {address}"));
         wait_until(async || {
+            trust_disk.output().await.unwrap();
             let reply = director.build_request(Method::GET, "/readyz").send().await;
             reply.is_ok_and(|reply| reply.status() == 200)
         })
@@ -159,6 +171,25 @@ impl Director {
     fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
         client.request(method, format!("http://{}{path}", self.address)).bearer_auth(&self.token)
+    }
+
+    async fn check_retries(&self, archive: &Archive) {
+        let retries: Vec<Value> = serde_json::from_str(&archive.read_file("retries.json")).unwrap();
+        assert!(retries.len() >= 30);
+        for retry in retries {
+            let [method, path, key] =
+                ["method", "path", "key"].map(|name| retry[name].as_str().unwrap());
+            let mut request =
+                self.build_request(method.parse().unwrap(), path).header("idempotency-key", key);
+            if !retry["body"].is_null() {
+                request = request.json(&retry["body"]);
+            }
+            let (status, reply) = send_request(request).await;
+            assert_eq!(status, retry["status"], "key={key} reply={reply}");
+            for (field, value) in retry["reply"].as_object().unwrap() {
+                assert_eq!(&reply[field], value, "key={key}");
+            }
+        }
     }
 
     /// Also checks that the director then accepts a change.
