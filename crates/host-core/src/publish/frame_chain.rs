@@ -21,6 +21,11 @@ impl FrameChain {
         }
     }
 
+    /// Forgets the frames up to `sequence`, which was not sent, so that the next one has a gap.
+    pub fn discard_frame(&mut self, sequence: u64) {
+        self.frames.retain(|other, _| *other > sequence);
+    }
+
     pub fn get_last_sequence(&self) -> Option<u64> {
         self.frames.keys().next_back().copied()
     }

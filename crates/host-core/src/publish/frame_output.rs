@@ -4,6 +4,7 @@ use bytes::Bytes;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -128,6 +129,7 @@ impl PublishedTrack {
         let stream = &mut self.streams[index];
         let is_excess = stream.meter.record_frame(now, payload.len(), bitrate_bps, keyframe);
         if Some(sequence) <= stream.last_sent_sequence {
+            stream.chain.discard_frame(sequence);
             return is_excess;
         }
         let last_sent_sequence = stream.last_sent_sequence.replace(sequence);
@@ -154,7 +156,11 @@ impl PublishedTrack {
         let output = &stream.stage_output;
         // Subscribers of other renditions are already past an earlier keyframe of the stage.
         let allows_switch = keyframe && (!output.is_active || output.has_switched_at(sequence));
+        if keyframe && !output.is_active && self.descriptor.kind == TrackKind::Video {
+            self.record_late_keyframe(index as u8, sequence);
+        }
         self.adopt_deferred_routes(now, allows_switch.then_some(index as u8));
+        self.streams[index].complete_handover();
         if index == 0 && context.has_local_readers {
             let payload = Bytes::copy_from_slice(payload);
             let (payload, format) = match frame.edits.removes_payload() {

@@ -51,6 +51,8 @@ pub(super) struct DeferredRoute {
     /// The oldest route that this deferral has kept from being adopted.
     pub first_route_id: RouteId,
     pub awaited_renditions: BTreeSet<u8>,
+    /// Those whose keyframe followed this stream's frame of the same number, so is a duplicate.
+    pub late_renditions: BTreeSet<u8>,
     pub expires_at: MonotonicTime,
 }
 
@@ -63,6 +65,8 @@ pub(super) struct PublishedStream {
     pub needs_keyframe: bool,
     /// Whether a subscriber waits for a keyframe for which no encoder was asked.
     pub is_keyframe_pending: bool,
+    /// New subscribers have another rendition's frames up to this one, and need a later keyframe.
+    pub handover_sequence: Option<u64>,
     pub chain: FrameChain,
     /// The latest sequence number and frame of the stream's own encoder.
     pub last_sequence: Option<u64>,
@@ -216,6 +220,17 @@ impl PublishedStream {
         self.stop_stage_output();
         (self.gate, self.opus_gate, self.chain, self.last_input_at) = Default::default();
         self.has_input_loss = true;
+        // The next encoder's frames get the numbers of the same pictures, also of sent ones.
+        self.last_sequence = None;
+    }
+
+    /// Asks for another keyframe, also just after a request, once it would follow the handover.
+    pub fn complete_handover(&mut self) {
+        let last_sent_sequence = self.last_sent_sequence;
+        if self.handover_sequence.take_if(|it| Some(*it) <= last_sent_sequence).is_some() {
+            (self.needs_keyframe, self.is_keyframe_pending) = (true, true);
+            self.last_keyframe_request_at = None;
+        }
     }
 
     /// Returns whether a keyframe request may be passed to the encoder now.

@@ -164,6 +164,7 @@ impl PublishedTrack {
                 route: route.clone(),
                 first_route_id,
                 awaited_renditions,
+                late_renditions: BTreeSet::new(),
                 expires_at,
             });
         }
@@ -196,17 +197,33 @@ impl PublishedTrack {
         }
     }
 
+    /// Records that the encoder of the stream `index` has sent the keyframe `sequence`.
+    pub fn record_late_keyframe(&mut self, index: u8, sequence: u64) {
+        for stream in self.streams.iter_mut().filter(|it| it.last_sent_sequence >= Some(sequence)) {
+            if let Some(deferred) = &mut stream.deferred
+                && deferred.awaited_renditions.contains(&index)
+            {
+                deferred.late_renditions.insert(index);
+            }
+        }
+    }
+
     /// Adopts each deferred route whose wait has ended. `keyframe_rendition` has just sent a keyframe.
     pub fn adopt_deferred_routes(&mut self, now: MonotonicTime, keyframe_rendition: Option<u8>) {
-        for stream in &mut self.streams {
+        for index in 0..self.streams.len() {
+            let stream = &mut self.streams[index];
             let ready = stream.deferred.take_if(|deferred| {
                 deferred
                     .awaited_renditions
                     .retain(|rendition| Some(*rendition) != keyframe_rendition);
                 deferred.awaited_renditions.is_empty() || deferred.expires_at <= now
             });
-            if let Some(deferred) = ready {
-                stream.route = Some(deferred.route);
+            let Some(deferred) = ready else { continue };
+            stream.route = Some(deferred.route);
+            let last_sent_sequence = stream.last_sent_sequence;
+            for rendition in deferred.late_renditions {
+                let handover_sequence = &mut self.streams[usize::from(rendition)].handover_sequence;
+                *handover_sequence = last_sent_sequence.max(*handover_sequence);
             }
         }
     }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::manifest::Rendition;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edits::build_edit;
 use crate::network::Network;
@@ -196,4 +198,85 @@ fn a_change_of_the_rendition_list_sets_no_gap_on_the_source() {
     network.publish_frames(3);
     network.assert_all_delivered(&[1]);
     assert!(network.hosts[1].frames[1..].iter().all(|frame| !frame.metadata.gap));
+}
+
+fn submit_picture(
+    network: &mut Network,
+    rendition: Option<&str>,
+    timestamp_us: u64,
+    keyframe: bool,
+) {
+    let metadata = PublishMetadata { keyframe, timestamp_us: Some(SessionTimestamp(timestamp_us)) };
+    let (now, core) = (network.now, &mut network.hosts[0].core);
+    core.publish_frame(now, "camera", rendition, metadata, &[0; 1000]).unwrap();
+}
+
+#[test]
+fn a_change_to_an_encoder_that_lags_and_answers_keyframe_requests_costs_no_picture() {
+    for (lag_frames, (old, new)) in [(0, (1, 0)), (0, (0, 1)), (3, (1, 0)), (3, (0, 1))] {
+        let mut network = Network::new(2);
+        let start_us = network.get_timestamp().0;
+        let mut is_keyframe_due = [true; 2];
+        for index in 0..70 {
+            if matches!(index, 0 | 40) {
+                let subscribed = if index == 0 { old } else { new };
+                let routes = Vec::from([0, 1].map(|rendition| {
+                    let nodes = Vec::from_iter((rendition == subscribed).then_some((1, 0, None)));
+                    network.build_route(rendition, &nodes)
+                }));
+                network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: vec![] });
+            }
+            for (rendition, picture) in
+                [(old, Some(index)), (new, u64::checked_sub(index, lag_frames))]
+            {
+                let name = (rendition == 1).then_some("low");
+                let is_request = |event: &mut HostEvent| {
+                    matches!(
+                        event,
+                        HostEvent::KeyframeRequested { rendition, .. } if rendition.as_deref() == name
+                    )
+                };
+                let is_due = &mut is_keyframe_due[usize::from(rendition)];
+                *is_due |= network.hosts[0].events.extract_if(.., is_request).count() > 0;
+                if let Some(picture) = picture {
+                    let timestamp_us = start_us + picture * 32_000;
+                    submit_picture(&mut network, name, timestamp_us, std::mem::take(is_due));
+                }
+                network.advance_time(16);
+            }
+        }
+        network.advance_time(100);
+        assert_eq!(network.get_sequences(1), Vec::from_iter(0..70 - lag_frames));
+        let frames = &network.hosts[1].frames[1..];
+        assert!(frames.iter().all(|frame| !frame.metadata.gap), "lag_frames={lag_frames}");
+        assert_eq!(frames.last().unwrap().metadata.rendition, new);
+    }
+}
+
+#[test]
+fn a_slower_encoder_at_the_same_rendition_index_repeats_no_timestamp() {
+    let mut network = Network::new(2);
+    let routes = vec![network.build_route(1, &[(1, 0, None)])];
+    network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: vec![] });
+    let start_us = network.get_timestamp().0;
+    for picture in 0..10 {
+        submit_picture(&mut network, Some("low"), start_us + picture * 33_000, picture == 0);
+        network.advance_time(33);
+    }
+    let renditions = vec![Rendition { name: "medium".into(), bitrate_bps: 900_000, size: None }];
+    let (track, bitrate_bps) = ("h0/camera".into(), 1_500_000);
+    change_manifest(
+        &mut network,
+        &[0],
+        [Operation::UpdateTrack { track, bitrate_bps, renditions }],
+    );
+    for picture in 7..14 {
+        submit_picture(&mut network, Some("medium"), start_us + picture * 33_000, picture == 7);
+        network.advance_time(33);
+    }
+    let frames = network.hosts[1].frames.iter().map(|frame| &frame.metadata);
+    assert_eq!(
+        Vec::from_iter(frames.map(|it| ((it.timestamp_us.0 - start_us) / 33_000, it.gap))),
+        Vec::from_iter((0..14).map(|picture| (picture, picture == 0 || picture == 10)))
+    );
 }
