@@ -205,6 +205,7 @@ impl Publisher {
             keyframe_requests,
             annotations: Mutex::new(FrameAnnotations {
                 starts_connection: true,
+                is_synthetic: host.has_synthetic_video && protocol.is_empty(),
                 ..Default::default()
             }),
             backlog: None,

@@ -258,7 +258,8 @@ impl HostCore {
         self.outputs.events.pop_event()
     }
 
-    /// Publishes one frame of this host's `track`, named without the host prefix.
+    /// Publishes one frame of this host's `track`, named without the host prefix, from a source that
+    /// has declared synthetic video.
     pub fn publish_frame(
         &mut self,
         now: MonotonicTime,
@@ -267,7 +268,7 @@ impl HostCore {
         metadata: PublishMetadata,
         payload: &[u8],
     ) -> Result<PublishReceipt, PublishError> {
-        let annotations = &FrameAnnotations::default();
+        let annotations = &FrameAnnotations { is_synthetic: true, ..Default::default() };
         self.publish_annotated_frame(now, track, rendition, metadata, payload, annotations)
     }
 

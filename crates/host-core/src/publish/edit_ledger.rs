@@ -1,11 +1,13 @@
 //! The publisher's decisions on the edit commands of one track.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use trackmesh_protocol::edit::{AppliedEdit, Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::compute_oldest_timestamp;
 use crate::edit_log::EditChange;
 use crate::edit_witness::refuse_if_late;
 
@@ -17,6 +19,8 @@ const BACKGROUND_EDIT_COUNT: usize = 20;
 const REMOVAL_DIVISOR: usize = 64;
 /// Exceeds the delay that ingest adds to a timestamp.
 const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
+/// How far B-frames or the encoder of another rendition usually put a frame behind an earlier one.
+const MAX_REORDER_US: u64 = 400_000;
 
 pub(super) struct EditLedger {
     incarnation: Incarnation,
@@ -42,6 +46,8 @@ pub(super) struct EditLedger {
     decisions: BTreeMap<EditId, Verdict>,
     /// Pending commands that an earlier incarnation may have accepted.
     inherited: BTreeMap<EditId, Edit>,
+    /// By target, when the first next-frame edit that hides content got that target in the future.
+    delayed_targets: BTreeMap<SessionTimestamp, SessionTimestamp>,
 }
 
 impl EditLedger {
@@ -59,6 +65,7 @@ impl EditLedger {
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
+            delayed_targets: BTreeMap::new(),
         }
     }
 
@@ -67,17 +74,12 @@ impl EditLedger {
     }
 
     /// Applies the committed state of `edit`. Returns this host's decision while it is pending.
-    ///
-    /// No later frame can have a timestamp before `oldest_timestamp`.
-    pub fn apply_edit(
-        &mut self,
-        edit: &Edit,
-        oldest_timestamp: SessionTimestamp,
-    ) -> Option<Verdict> {
+    pub fn apply_edit(&mut self, edit: &Edit, session_time: SessionTimestamp) -> Option<Verdict> {
+        let oldest_timestamp = compute_oldest_timestamp(session_time);
         if edit.verdict != Verdict::Pending {
             self.decisions.remove(&edit.id);
             self.inherited.remove(&edit.id);
-            self.enforce_verdict(edit, edit.verdict);
+            self.enforce_verdict(edit, edit.verdict, session_time);
             if matches!(edit.verdict, Verdict::Indeterminate { .. }) {
                 self.indeterminate.insert(edit.id);
             }
@@ -105,11 +107,11 @@ impl EditLedger {
             None => Verdict::Accepted { target },
         };
         let verdict = *self.decisions.entry(edit.id).or_insert(new_verdict);
-        self.enforce_verdict(edit, verdict);
+        self.enforce_verdict(edit, verdict, session_time);
         Some(verdict)
     }
 
-    fn enforce_verdict(&mut self, edit: &Edit, verdict: Verdict) {
+    fn enforce_verdict(&mut self, edit: &Edit, verdict: Verdict, session_time: SessionTimestamp) {
         let Edit { id, operation, .. } = *edit;
         let applied = (verdict.effective_target()).map(|target_timestamp_us| AppliedEdit {
             id,
@@ -125,6 +127,11 @@ impl EditLedger {
         self.scheduled.insert((applied.target_timestamp_us, id));
         if let EditOperation::Clear { edit_id } = operation {
             self.clears.insert((applied.target_timestamp_us, id), edit_id);
+        } else if edit.target.is_none()
+            && applied.target_timestamp_us > session_time
+            && !matches!(operation, EditOperation::Gain { .. })
+        {
+            self.delayed_targets.entry(applied.target_timestamp_us).or_insert(session_time);
         }
     }
 
@@ -223,6 +230,22 @@ impl EditLedger {
             .map(|(id, _)| *id)
     }
 
+    /// Returns the target of a next-frame edit if a frame at `timestamp` was captured after the
+    /// command, and still precedes that target. The frame may neither have the edit nor be shown.
+    pub fn find_delayed_target(
+        &self,
+        timestamp: SessionTimestamp,
+        session_time: SessionTimestamp,
+    ) -> Option<SessionTimestamp> {
+        let mut later = self.delayed_targets.range((Excluded(timestamp), Unbounded));
+        let found = later.find(|(target, decided_at)| {
+            let is_reordered = target.0 - timestamp.0 <= MAX_REORDER_US
+                && session_time.0.saturating_sub(decided_at.0) <= MAX_REORDER_US;
+            timestamp > **decided_at && !is_reordered
+        });
+        found.map(|(target, _)| *target)
+    }
+
     /// Records a frame, and returns the changes that the log needs before it.
     pub fn record_frame(&mut self, timestamp: SessionTimestamp) -> Vec<EditChange> {
         self.newest_timestamp = self.newest_timestamp.max(Some(timestamp));
@@ -247,6 +270,7 @@ impl EditLedger {
         }
         let retained_from = session_time.0.saturating_sub(ENDED_EDIT_RETENTION_US);
         self.ended.retain(|(target, _), _| target.0 >= retained_from);
+        self.delayed_targets.retain(|target, _| *target >= oldest_timestamp);
         let mut changes = self.take_changes(session_time, usize::MAX);
         let near_timestamp = SessionTimestamp(session_time.0.saturating_add(LOOKAHEAD_US));
         changes.extend(self.take_changes(near_timestamp, BACKGROUND_EDIT_COUNT));

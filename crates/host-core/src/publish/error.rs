@@ -34,6 +34,10 @@ pub enum PublishError {
     UnknownFrameAge,
     #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
     EditUnsettled { edit: EditId },
+    #[error(
+        "frame withheld until timestamp_us={target}, where an edit for the next frame starts because an earlier frame had a timestamp that far ahead"
+    )]
+    PrecedesNextFrameEdit { target: SessionTimestamp },
     #[error("frame withheld, because it may show what an edit hides, and {0}")]
     StageUnavailable(StageError),
 }

@@ -45,7 +45,12 @@ impl PublishedTrack {
         let (sequence, kind) = self.record_input(now, input, submitted, timestamp);
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
             .and_then(|()| estimate_capture_time(now, submitted, timestamp))
-            .inspect_err(|_| self.refuse_frame(context, input, submitted, kind, timestamp))?;
+            .inspect_err(|error| {
+                if matches!(error, PublishError::PrecedesNextFrameEdit { .. }) {
+                    self.streams[input].gate.record_hidden_frame();
+                }
+                self.refuse_frame(context, input, submitted, kind, timestamp)
+            })?;
         let size_check =
             self.streams[input].validate_size(submitted.payload.len(), context.uplink_limit_bps);
         // The stage may still make smaller pictures of an H.264 frame.
@@ -113,7 +118,7 @@ impl PublishedTrack {
         }
         let kind = match self.descriptor.kind {
             TrackKind::Video => {
-                stream.gate.classify_payload(payload, metadata.keyframe, annotations.codec)
+                stream.gate.classify_payload(payload, metadata.keyframe, annotations)
             }
             TrackKind::Audio => PayloadKind::Opaque,
         };
@@ -431,6 +436,9 @@ fn validate_frame(
     }
     if let Some(edit) = edits.find_unsettled_edit(timestamp) {
         return Err(PublishError::EditUnsettled { edit });
+    }
+    if let Some(target) = edits.find_delayed_target(timestamp, frame.session_time) {
+        return Err(PublishError::PrecedesNextFrameEdit { target });
     }
     Ok(())
 }

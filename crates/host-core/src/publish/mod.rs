@@ -13,6 +13,7 @@ mod source_gate;
 mod stage_output;
 mod stage_session;
 mod stream;
+mod synthetic_payload;
 mod track;
 mod video_signature;
 
@@ -76,6 +77,8 @@ pub struct FrameAnnotations {
     pub added_delay: Duration,
     /// What the source's frames have proven, also before the host joined or the track was added.
     pub codec: Option<VideoCodec>,
+    /// The source has declared that its video payloads in no known format have no picture.
+    pub is_synthetic: bool,
 }
 
 impl FrameAnnotations {
@@ -365,7 +368,7 @@ impl Publisher {
     /// Applies the committed state of `edit`. Returns this host's decision while it is pending.
     pub fn apply_edit(&mut self, edit: &Edit, session_time: SessionTimestamp) -> Option<Verdict> {
         if let Some(track) = self.tracks.get_mut(&edit.track) {
-            return track.edits.apply_edit(edit, compute_oldest_timestamp(session_time));
+            return track.edits.apply_edit(edit, session_time);
         }
         if edit.verdict != Verdict::Pending || edit.incarnation != self.incarnation {
             self.removed_decisions.remove(&edit.id);

@@ -6,7 +6,9 @@
 use trackmesh_protocol::stage::is_annex_b;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::FrameAnnotations;
 use super::edit_ledger::EditLedger;
+use super::synthetic_payload::is_synthetic_payload;
 use super::video_signature::{has_long_start_code, has_video_signature};
 
 const MAX_REFUSED_IDR_COUNT: u32 = 2;
@@ -80,6 +82,13 @@ pub(super) struct SourceGate {
     previous_codec: Option<VideoCodec>,
     /// Whether the connection has flagged a keyframe. Until then, each signature counts as one.
     flags_keyframes: bool,
+    /// Whether the connection has sent a payload in no known format that may have a picture. None of
+    /// its later frames is `Opaque`.
+    has_unknown_format: bool,
+    /// Whether any connection has flagged a keyframe.
+    has_flagged_keyframe: bool,
+    /// Whether an edit has touched the frames since the latest keyframe.
+    is_group_edited: bool,
     /// The consecutive IDR pictures that were refused.
     refused_idr_count: u32,
 }
@@ -87,7 +96,7 @@ pub(super) struct SourceGate {
 impl SourceGate {
     /// Prepares for a connection whose format may be another.
     pub fn start_connection(&mut self) {
-        self.flags_keyframes = false;
+        (self.flags_keyframes, self.has_unknown_format) = (false, false);
         self.previous_codec = self.codec.take().or(self.previous_codec);
         if self.format == StreamFormat::Opaque {
             self.format = StreamFormat::Unknown;
@@ -96,16 +105,16 @@ impl SourceGate {
         self.close();
     }
 
-    /// `source_codec` is `FrameAnnotations::codec`.
     pub fn classify_payload(
         &mut self,
         payload: &[u8],
         keyframe: bool,
-        source_codec: Option<VideoCodec>,
+        annotations: &FrameAnnotations,
     ) -> PayloadKind {
         let detected_codec = VideoCodec::detect(payload);
-        self.codec = detected_codec.or(source_codec).or(self.codec);
+        self.codec = detected_codec.or(annotations.codec).or(self.codec);
         self.flags_keyframes |= keyframe;
+        self.has_flagged_keyframe |= keyframe;
         self.previous_codec.take_if(|_| keyframe);
         let codec = self.codec.or(self.previous_codec);
         let is_h264 = match (codec, self.format) {
@@ -125,7 +134,7 @@ impl SourceGate {
                     keyframe: keyframe || detected_codec.is_some() && !self.flags_keyframes,
                 }
             } else {
-                PayloadKind::Opaque
+                self.classify_unknown_payload(payload, keyframe, annotations.is_synthetic)
             };
         }
         if std::mem::replace(&mut self.format, StreamFormat::H264) != StreamFormat::H264 {
@@ -133,6 +142,24 @@ impl SourceGate {
         }
         let (slice_type, _) = inspect_units(payload);
         if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
+    }
+
+    fn classify_unknown_payload(
+        &mut self,
+        payload: &[u8],
+        keyframe: bool,
+        is_declared_synthetic: bool,
+    ) -> PayloadKind {
+        self.has_unknown_format = self.has_unknown_format
+            || !payload.is_empty() && !is_synthetic_payload(payload, is_declared_synthetic);
+        if !self.has_unknown_format {
+            return PayloadKind::Opaque;
+        }
+        // Only an edit makes such a stream wait for a keyframe, and only if its source flags them.
+        let awaits_keyframe = self.is_group_edited && self.has_flagged_keyframe;
+        PayloadKind::Undecodable {
+            keyframe: keyframe || self.unedited_since.is_none() && !awaits_keyframe,
+        }
     }
 
     /// Returns whether the frame may pass, unless it is `Opaque`.
@@ -145,12 +172,15 @@ impl SourceGate {
     ) -> bool {
         if !matches!(kind, PayloadKind::Dependent | PayloadKind::Undecodable { keyframe: false }) {
             (self.unedited_since, self.newest_timestamp) = (Some(timestamp), None);
-            self.refused_idr_count = 0;
+            (self.refused_idr_count, self.is_group_edited) = (0, false);
         }
         let newest = self.newest_timestamp.map_or(timestamp, |newest| newest.max(timestamp));
         self.newest_timestamp = Some(newest);
         // An edit that has ended may have covered a frame that was lost, or a B-frame to come.
-        self.unedited_since.take_if(|first| is_edited || ledger.has_clear_between(*first, newest));
+        let is_touched = is_edited
+            || self.unedited_since.is_some_and(|first| ledger.has_clear_between(first, newest));
+        self.is_group_edited |= is_touched;
+        self.unedited_since.take_if(|_| is_touched);
         self.unedited_since.is_some()
     }
 
@@ -164,6 +194,12 @@ impl SourceGate {
     /// the delivery deadline, so that each request only freezes the track.
     pub fn may_open_at_idr(&self) -> bool {
         self.refused_idr_count < MAX_REFUSED_IDR_COUNT
+    }
+
+    /// Records a frame that was withheld because of an edit, and that later ones may refer to.
+    pub fn record_hidden_frame(&mut self) {
+        self.is_group_edited = true;
+        self.close();
     }
 
     /// Lets no frame pass until the next IDR picture.

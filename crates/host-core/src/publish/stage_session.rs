@@ -30,7 +30,9 @@ pub enum StageError {
     Overloaded,
     #[error("the media stage failed: {0}")]
     Failed(String),
-    #[error("the media stage decodes only H.264 in Annex B")]
+    #[error(
+        "the media stage decodes only H.264 in Annex B (for test frames without a picture, start the host with --synthetic-video)"
+    )]
     UnsupportedCodec,
 }
 

@@ -1,4 +1,4 @@
-//! Tells encoded video from synthetic payloads, which have no pixels to hide.
+//! Recognizes encoded video, also from a source that has declared synthetic payloads.
 //!
 //! Each signature has about 32 bits or more, so that no checksum or counter matches it.
 

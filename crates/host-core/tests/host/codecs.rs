@@ -87,7 +87,8 @@ fn malformed_keyframes_let_no_h264_pass_a_mask() {
         network.advance_time(40);
     }
     // Another source may send synthetic frames.
-    let annotations = FrameAnnotations { starts_connection: true, ..Default::default() };
+    let annotations =
+        FrameAnnotations { starts_connection: true, is_synthetic: true, ..Default::default() };
     let (now, metadata) = (network.now, PublishMetadata { keyframe: true, timestamp_us: None });
     let core = &mut network.hosts[0].core;
     core.publish_annotated_frame(now, "camera", None, metadata, b"new", &annotations).unwrap();
@@ -133,15 +134,72 @@ fn an_opus_packet_with_a_copy_of_muted_audio_is_withheld() {
     }
 }
 
-/// Nothing tells raw pixels from a synthetic payload.
-#[test]
-#[should_panic(expected = "raw pixels passed a mask")]
-fn known_issue_raw_pixels_pass_a_mask() {
+/// Publishes 12 frames with a mask on the frames 3 to 6. Returns the delivered sequence numbers.
+fn publish_across_mask(payload: &[u8], is_synthetic: bool, keyframe_indexes: &[u64]) -> Vec<u64> {
     let mut network = Network::new(2);
     network.set_route(&[(1, 0, None)]);
-    send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION));
-    // A refusal would be right.
-    let _ = network.publish_frame(None, true, &[128; 16 * 16 * 3 / 2]);
-    network.advance_time(100);
-    assert!(list_sequences_with_payload(&network).is_empty(), "raw pixels passed a mask");
+    for index in 0..12 {
+        match index {
+            3 => send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION)),
+            7 => send_edit(&mut network, "h0/camera", 2, CLEAR),
+            _ => {}
+        }
+        let annotations =
+            FrameAnnotations { starts_connection: index == 0, is_synthetic, ..Default::default() };
+        let keyframe = keyframe_indexes.contains(&index);
+        let metadata = PublishMetadata { keyframe, timestamp_us: None };
+        let (now, core) = (network.now, &mut network.hosts[0].core);
+        let result =
+            core.publish_annotated_frame(now, "camera", None, metadata, payload, &annotations);
+        network.advance_time(40);
+        assert_eq!(result.is_ok(), list_sequences_with_payload(&network).contains(&index));
+    }
+    list_sequences_with_payload(&network)
+}
+
+fn build_random_bytes(length: usize) -> Vec<u8> {
+    let states = std::iter::successors(Some(7u64), |state| {
+        Some(state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1))
+    });
+    states.skip(1).take(length).map(|state| (state >> 56) as u8).collect()
+}
+
+#[test]
+fn only_a_payload_that_is_known_to_have_no_picture_passes_a_mask() {
+    let noise = build_random_bytes(64 * 48 * 3);
+    let build_picture = |pixel_bytes: usize| {
+        Vec::from_iter(noise.iter().enumerate().map(|(index, noise)| {
+            (index / pixel_bytes % 64 + index / 200 + index % pixel_bytes * 60) as u8 + noise % 4
+        }))
+    };
+    let mut slide = vec![235; 64 * 48];
+    slide[1500..1510].fill(16);
+    let pad_header = |pattern: &[u8]| [&noise[..24], &pattern.repeat(200)].concat();
+    let counter = Vec::from_iter((0..5000).map(|index| index as u8));
+    // Each payload, and whether it passes without and with the declaration of synthetic video.
+    for (name, payload, expected) in [
+        ("gray pixels", build_picture(1), [false, false]),
+        ("RGB pixels", build_picture(3), [false, false]),
+        ("slide", slide, [false, false]),
+        ("one color", vec![128; 16 * 16 * 3 / 2], [false, true]),
+        ("compressed or random", noise.clone(), [false, true]),
+        ("short", noise[..40].to_vec(), [false, true]),
+        ("counter and checksum", [&counter, &noise[..4]].concat(), [false, true]),
+        ("padded header", pad_header(b"x"), [true, true]),
+        ("repeated digest", pad_header(&noise[32..64]), [true, true]),
+    ] {
+        for (is_synthetic, passes) in [false, true].into_iter().zip(expected) {
+            let expected =
+                Vec::from_iter((0..12).filter(|index| passes || !(3..10).contains(index)));
+            let actual = publish_across_mask(&payload, is_synthetic, &[0, 5, 10]);
+            assert_eq!(actual, expected, "name={name} is_synthetic={is_synthetic}");
+        }
+    }
+}
+
+#[test]
+fn video_in_an_unknown_format_needs_a_keyframe_only_after_an_edit_and_if_its_source_flags_them() {
+    let payload = build_random_bytes(2000);
+    assert_eq!(publish_across_mask(&payload, false, &[]), [0, 1, 2, 7, 8, 9, 10, 11]);
+    assert_eq!(publish_across_mask(&payload, false, &[2, 9]), [0, 1, 2, 9, 10, 11]);
 }

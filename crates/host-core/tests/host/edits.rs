@@ -303,3 +303,44 @@ fn a_next_frame_edit_of_an_idle_track_gets_a_recent_target() {
     let edit = build_edit(&network, 1, None, EditOperation::Blank);
     assert_eq!(decide_edit(&mut network, edit), Verdict::Accepted { target });
 }
+
+#[test]
+fn a_timestamp_far_ahead_exposes_no_frame_after_a_next_frame_blank() {
+    // The lead of one frame, and that of all later ones.
+    for (lead_us, steady_lead_us) in [(0, 0), (1_000_000, 0), (9_900_000, 0), (9_900_000, 100_000)]
+    {
+        let mut network = Network::new(2);
+        network.set_route(&[(1, 0, None)]);
+        network.publish_frames(5);
+        publish_with_lead(&mut network, lead_us, b"shown");
+        let blank = build_edit(&network, 1, None, EditOperation::Blank);
+        network.send_update(0, SessionUpdate::EditChanged(blank));
+        for _ in 0..330 {
+            network.advance_time(33);
+            publish_with_lead(&mut network, steady_lead_us, b"hidden");
+        }
+        let frames = &network.hosts[1].frames;
+        assert!(frames.iter().all(|frame| frame.payload != b"hidden"[..]), "lead_us={lead_us}");
+        assert!(frames.last().unwrap().payload.is_empty(), "lead_us={lead_us}");
+    }
+}
+
+#[test]
+fn a_next_frame_blank_withholds_no_b_frame_of_an_encoder_that_leads() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    assert!(publish_with_lead(&mut network, 2_100_000, b"P"));
+    let blank = build_edit(&network, 1, None, EditOperation::Blank);
+    network.send_update(0, SessionUpdate::EditChanged(blank));
+    for _ in 0..5 {
+        network.advance_time(33);
+        assert!(publish_with_lead(&mut network, 2_000_000, b"B"));
+    }
+}
+
+/// Returns whether the frame was published.
+fn publish_with_lead(network: &mut Network, lead_us: u64, payload: &[u8]) -> bool {
+    let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 + lead_us));
+    let metadata = PublishMetadata { keyframe: true, timestamp_us };
+    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, payload).is_ok()
+}

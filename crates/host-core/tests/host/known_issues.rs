@@ -3,43 +3,12 @@
 use trackmesh_host_core::{HostEvent, PublishError};
 use trackmesh_protocol::control::{DirectorMessage, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
-use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edits::build_edit;
 use crate::network::Network;
 use crate::subscriptions::{build_current_route, build_subscription, change_manifest};
-
-#[test]
-#[should_panic(expected = "frames after the blank have a payload")]
-fn known_issue_a_timestamp_10_s_ahead_delays_a_next_frame_blank() {
-    let count_exposed_frames = |lead_us: u64| {
-        let mut network = Network::new(2);
-        network.set_route(&[(1, 0, None)]);
-        network.publish_frames(5);
-        let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 + lead_us));
-        let metadata = PublishMetadata { keyframe: true, timestamp_us };
-        network.hosts[0]
-            .core
-            .publish_frame(network.now, "camera", None, metadata, b"shown")
-            .unwrap();
-        let blank = build_edit(&network, 1, None, EditOperation::Blank);
-        network.send_update(0, SessionUpdate::EditChanged(blank));
-        for _ in 0..30 {
-            network.advance_time(33);
-            let metadata =
-                PublishMetadata { keyframe: true, timestamp_us: Some(network.get_timestamp()) };
-            network.hosts[0]
-                .core
-                .publish_frame(network.now, "camera", None, metadata, b"hidden")
-                .unwrap();
-        }
-        network.hosts[1].frames.iter().filter(|frame| frame.payload[..] == b"hidden"[..]).count()
-    };
-    assert_eq!(count_exposed_frames(0), 0);
-    assert_eq!(count_exposed_frames(9_900_000), 0, "frames after the blank have a payload");
-}
 
 #[test]
 #[should_panic(expected = "the shed subscriber lacks the blank")]

@@ -98,6 +98,7 @@ impl From<HostError> for Problem {
             }
             HostError::Publish(
                 PublishError::EditUnsettled { .. }
+                | PublishError::PrecedesNextFrameEdit { .. }
                 | PublishError::StageUnavailable(_)
                 | PublishError::UnknownFrameAge,
             ) => (503, "frame_withheld"),
