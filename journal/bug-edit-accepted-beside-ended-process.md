@@ -19,3 +19,23 @@ fences.
 **Test:** `a_publisher_that_is_removed_and_added_again_keeps_its_fences`,
 `a_replacement_does_not_confirm_a_fence_for_the_process_that_it_replaced`,
 `the_crew_can_confirm_that_either_replaced_process_has_stopped`.
+
+## The process's own readers, deleted sessions and spares after a restore
+
+**Found by:** A review of that fix (by a model). All three were left as its limits.
+
+**Cause:** Settlement ignored the ended process itself, although its compositor may still broadcast the track, and its fence was
+forgotten after a minute. Deleting a session deleted its fences. After a restore, any join under a subscriber's name counted as the end
+of that name's unknown process.
+
+**Fix:** An edit is `accepted` only if each ended process of the publisher is known to have stopped, and rules version 4 keeps the
+fence until then. A deleted session leaves the list of its running processes to the next one with its name; their exit reports still
+count after the deletion. The join of a new process ends no process of the lost history. Merging two fences keeps the tracks of either.
+
+**Cost:** After a crash with a reboot, a move to a spare machine, a crash on another system than Linux, or a restore that predates the
+process, a host's edits are `indeterminate`, and in force, until `edit confirm-stopped`. Seven tests expected `accepted` there. They now
+expect exactly the publisher in `exposed_hosts`, and `accepted` after the confirmation.
+
+**Test:** `an_edit_is_not_accepted_while_an_ended_process_may_have_local_readers`,
+`a_session_that_is_created_again_awaits_the_processes_of_the_deleted_one`,
+`a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history`.

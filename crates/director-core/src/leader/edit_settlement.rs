@@ -325,7 +325,7 @@ impl PendingEdit {
     ) -> Option<Verdict> {
         let Verdict::Accepted { target } = decision else { return Some(decision) };
         let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
-        if exposures.iter().all(|exposure| exposure.is_publisher) {
+        if exposures.iter().all(|exposure| exposure.has_stopped) {
             return Some(decision);
         }
         let mut awaited =

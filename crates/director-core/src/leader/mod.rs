@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use trackmesh_planner::PlanViolation;
+use trackmesh_protocol::control::HostReport;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::time::MonotonicTime;
@@ -24,7 +25,9 @@ use trackmesh_protocol::time::MonotonicTime;
 pub use self::plan_job::{PlanJob, PlanOutcome};
 use self::plan_schedule::PlanPriority;
 use self::session_leader::SessionLeader;
-use crate::{Action, DirectorState, ForwardedReport, Notice, Session, SessionId};
+use crate::{
+    Action, DirectorState, ForwardedReport, MemberChange, MemberUpdate, Notice, Session, SessionId,
+};
 
 /// The measurements of the hosts that are up.
 pub type Measurements = BTreeMap<HostId, Arc<HostMeasurement>>;
@@ -118,6 +121,17 @@ impl Leader {
 
     /// Pass all applied commands first, because a report of an unknown incarnation is ignored.
     pub fn handle_report(&mut self, now: MonotonicTime, report: ForwardedReport) {
+        if let ForwardedReport { session, host, incarnation, report: HostReport::Left(timestamps) } =
+            report
+            && self.shard.contains_session(session)
+            && !self.sessions.contains_key(&session)
+        {
+            // A later session with the same name would otherwise await this exit.
+            let updates =
+                vec![MemberUpdate { host, incarnation, change: MemberChange::Left(timestamps) }];
+            let action = Action::UpdateMembers { session, updates };
+            return self.outputs.push_back(LeaderOutput::Propose(action));
+        }
         self.update_session(report.session, |leader, outputs| {
             leader.handle_report(now, report, outputs)
         });

@@ -183,7 +183,12 @@ impl EditStore {
     /// Removes the records of the pending edits that were submitted up to `timestamp`.
     pub(super) fn discard_pending_edits(&mut self, timestamp: SessionTimestamp) {
         let discarded = self.list_pending().filter(|record| record.submitted_at <= timestamp);
-        for Edit { id, track, .. } in Vec::from_iter(discarded.map(|record| record.edit)) {
+        self.discard_edits(Vec::from_iter(discarded.map(|record| record.edit)));
+    }
+
+    /// Removes the records of `edits`, whose true verdicts may be lost.
+    pub(super) fn discard_edits(&mut self, edits: Vec<Edit>) {
+        for Edit { id, track, .. } in edits {
             self.pending.remove(&id);
             self.finish_edits(track, vec![id]);
             self.records.remove(&id);

@@ -1,7 +1,7 @@
 //! Tracks the processes that may deliver frames of a publisher's ended incarnation.
 //!
 //! A process that is cut off from the directors keeps publishing to the processes that are cut off
-//! with it, and learns of no later edit. An edit is `accepted` only if each of them is known to have
+//! with it and to its own readers, and learns of no later edit. An edit is `accepted` only if each of them is known to have
 //! delivered no frame at or after its target. See `journal/edit-settlement.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -123,6 +123,11 @@ impl Fence {
         self.is_exact = true;
     }
 
+    /// Returns whether the process may still give its own tracks to readers on its machine.
+    fn may_serve_local_readers(&self) -> bool {
+        self.sent_through == UNBOUNDED && !self.process.is_relay && !self.lacks_tracks
+    }
+
     /// Returns the greatest timestamp for which this fence can affect a verdict.
     fn find_greatest_bound(&self) -> SessionTimestamp {
         let bounds = self.receivers.iter().map(|(_, bound)| self.sent_through.min(*bound));
@@ -135,8 +140,8 @@ pub(crate) struct Exposure {
     pub name: Arc<str>,
     /// Whether it is a process of the publisher, whose own readers get the frame.
     pub is_publisher: bool,
-    /// Whether a later incarnation of the publisher has taken over from that process.
-    is_superseded: bool,
+    /// Whether that process of the publisher is known to send no more frames.
+    pub has_stopped: bool,
     /// The joined host whose confirmation may still rule it out.
     pub awaited_host: Option<HostId>,
     /// The ID of the process, if its answer to a query covers the frames of this fence.
@@ -151,6 +156,7 @@ impl Session {
     /// Returns false if a fence may have changed since the earlier state `previous`.
     pub fn has_same_fences(&self, previous: &Self) -> bool {
         self.fences.as_ref().map(Arc::as_ptr) == previous.fences.as_ref().map(Arc::as_ptr)
+            && Arc::ptr_eq(&self.earlier_processes, &previous.earlier_processes)
     }
 
     /// `host` must be a member.
@@ -183,7 +189,7 @@ impl Session {
         first_excluded: Incarnation,
         target: SessionTimestamp,
     ) -> Vec<Exposure> {
-        let mut exposures = Vec::new();
+        let mut exposures = self.list_earlier_exposures(publisher);
         for fence in self.get_fences().iter().filter(|fence| {
             fence.concerns_host(publisher)
                 && fence.incarnation < first_excluded
@@ -201,7 +207,7 @@ impl Session {
                 name: fence.process.name.clone(),
                 is_publisher: true,
                 awaited_host: may_report.then_some(fence.successor),
-                is_superseded: fence.is_confirmed_by_successor,
+                has_stopped: fence.sent_through < UNBOUNDED,
                 witness: None,
             });
             let receivers = fence.receivers.iter().filter(|(process, _)| !process.is_relay);
@@ -210,13 +216,40 @@ impl Session {
                 exposures.push(Exposure {
                     name: process.name.clone(),
                     is_publisher: false,
-                    is_superseded: false,
+                    has_stopped: false,
                     awaited_host: host.filter(|_| *bound == UNBOUNDED),
                     witness: process.id.filter(|_| fence.publisher == publisher),
                 });
             }
         }
         exposures
+    }
+
+    /// Lists the processes of deleted sessions, if one of them has the name of `publisher`.
+    fn list_earlier_exposures(&self, publisher: HostId) -> Vec<Exposure> {
+        let Some(host) = self.manifest.hosts.get(&publisher) else { return Vec::new() };
+        let mut exposures = Vec::from_iter(self.earlier_processes.iter().map(|earlier| Exposure {
+            name: earlier.process.name.clone(),
+            is_publisher: fold_name(&earlier.process.name) == fold_name(&host.name),
+            has_stopped: false,
+            awaited_host: None,
+            witness: None,
+        }));
+        if !exposures.iter().any(|exposure| exposure.is_publisher) {
+            exposures.clear();
+        }
+        exposures
+    }
+
+    /// Lists the performers' processes that have joined this session and may still run.
+    pub(super) fn list_running_processes(&self) -> BTreeSet<Process> {
+        let joined = self.members.iter().filter(|(_, member)| member.status.is_joined());
+        let fences = self.get_fences();
+        let ended = fences.iter().filter(|fence| fence.sent_through == UNBOUNDED);
+        (joined.map(|(host, _)| self.describe_process(*host)))
+            .chain(ended.map(|fence| fence.process.clone()))
+            .filter(|process| !process.is_relay)
+            .collect()
     }
 
     /// Returns whether `target` is too old for any further frame of `publisher`, and an ended
@@ -261,8 +294,7 @@ impl Session {
             return Vec::new();
         }
         let first_excluded = Incarnation(record.edit.incarnation.0.saturating_add(1));
-        let mut exposures = self.list_exposures(record.publisher, first_excluded, UNBOUNDED);
-        exposures.retain(|exposure| !exposure.is_superseded);
+        let exposures = self.list_exposures(record.publisher, first_excluded, UNBOUNDED);
         let names = record.exposed_hosts.iter();
         names.filter(|name| exposures.iter().any(|other| *other.name == **name)).cloned().collect()
     }
@@ -314,8 +346,10 @@ impl Session {
         if self.fences.replace(fences.clone()).is_none() {
             self.remove_legacy_fences();
         }
+        let retains_running = self.rules_version >= RulesVersion::V4;
         let is_obsolete = |fence: &Fence, now: SessionTimestamp| {
             fence.find_greatest_bound().0.saturating_add(BOUND_RETENTION_US) < now.0
+                && !(retains_running && fence.may_serve_local_readers())
         };
         if !fences.iter().any(|fence| is_obsolete(fence, self.updated_at)) {
             return;
@@ -398,7 +432,7 @@ impl Session {
             && member.status != MemberStatus::Expired;
         let fences = Arc::make_mut(self.fences.get_or_insert_default());
         fences.push(Arc::new(fence));
-        merge_oldest_fences(fences, publisher);
+        merge_oldest_fences(fences, publisher, self.rules_version);
         let removed = list_indexes(fences, |fence| !self.members.contains_key(&fence.successor));
         if removed.len() > MAX_FENCES_OF_REMOVED_HOSTS {
             fences.remove(removed[0]);
@@ -442,12 +476,12 @@ impl Session {
                 others,
                 None,
             )));
-            merge_oldest_fences(fences, host);
+            merge_oldest_fences(fences, host, self.rules_version);
         }
     }
 
-    /// Call it when `host` gets a new invitation. Its next join may then come from another machine,
-    /// so it no longer shows that a process of the lost commands has stopped.
+    /// Call it when `host` gets a new invitation, or a new process joins. Its join may then come from
+    /// another machine, so it no longer shows that a process of the lost commands has stopped.
     pub(super) fn record_new_invitation(&mut self, host: HostId) {
         let is_unknown = |process: &Process| process.id == Some((host, Incarnation(0)));
         let is_selected = |fence: &Fence| {
@@ -513,6 +547,10 @@ impl Session {
         has_stopped: impl Fn(&Process) -> bool,
         timestamps: Option<FinalTimestamps>,
     ) {
+        if self.earlier_processes.iter().any(|earlier| has_stopped(&earlier.process)) {
+            Arc::make_mut(&mut self.earlier_processes)
+                .retain(|earlier| !has_stopped(&earlier.process));
+        }
         let max_timestamp = self.compute_max_timestamp();
         let received_through = timestamps
             .map_or(max_timestamp, |timestamps| timestamps.received_through.unwrap_or_default());
@@ -549,8 +587,10 @@ impl Session {
             |fence| fence.successor != host && fold_name(&fence.process.name) == folded_name,
             |fence| fence.successor = host,
         );
-        if !is_rejoin {
-            // A publisher of the lost commands may still run on another machine with the same key.
+        // A process of the lost commands may still run on another machine with the same key.
+        if !is_rejoin && self.rules_version >= RulesVersion::V4 {
+            self.record_new_invitation(host);
+        } else if !is_rejoin {
             self.update_fences(
                 |fence| fence.process.id == Some((host, Incarnation(0))),
                 |fence| fence.process.id = None,
@@ -580,9 +620,11 @@ impl Session {
     /// Records the crew's statement that no replaced or removed process of the host `name` runs.
     pub(super) fn confirm_stopped_processes(&mut self, name: &str) -> CommandResult {
         let (fences, folded_name) = (self.get_fences(), fold_name(name));
+        let earlier_processes = self.earlier_processes.clone();
         let processes = fences
             .iter()
             .flat_map(|fence| fence.list_unconfirmed_receivers().chain([&fence.process]))
+            .chain(earlier_processes.iter().map(|earlier| &earlier.process))
             .filter(|process| self.find_joined_host(process).is_none());
         let mut ended = BTreeSet::from_iter(processes);
         ended.retain(|process| fold_name(&process.name) == folded_name);
@@ -598,7 +640,11 @@ fn list_indexes(fences: &[Arc<Fence>], predicate: impl Fn(&Fence) -> bool) -> Ve
     (0..fences.len()).filter(|index| predicate(&fences[*index])).collect()
 }
 
-fn merge_oldest_fences(fences: &mut Vec<Arc<Fence>>, publisher: HostId) {
+fn merge_oldest_fences(
+    fences: &mut Vec<Arc<Fence>>,
+    publisher: HostId,
+    rules_version: RulesVersion,
+) {
     let indexes = list_indexes(fences, |fence| {
         fence.publisher == publisher && fence.sent_through == UNBOUNDED
     });
@@ -609,6 +655,7 @@ fn merge_oldest_fences(fences: &mut Vec<Arc<Fence>>, publisher: HostId) {
     let merged = Arc::make_mut(&mut fences[indexes[0]]);
     merged.process = Process::from_name(&later.process.name);
     merged.revision = later.revision;
+    merged.lacks_tracks &= later.lacks_tracks || rules_version < RulesVersion::V4;
     merged.reported_through = merged.reported_through.max(later.reported_through);
     merged.received_through = merged.received_through.max(later.received_through);
     merged.receivers.extend_from_slice(&later.receivers);

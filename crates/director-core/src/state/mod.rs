@@ -6,6 +6,7 @@
 mod bounded_log;
 mod changes;
 mod credential_merge;
+mod earlier_processes;
 mod edit_store;
 mod edits;
 mod ended_sessions;
@@ -66,6 +67,8 @@ pub struct DirectorState {
     /// The refusals of requests for sessions that did not exist.
     #[serde(default)]
     missing_session_keys: idempotency::IdempotencyTable,
+    #[serde(default)]
+    detached_processes: earlier_processes::DetachedProcesses,
     clock_floor: SessionTimestamp,
     #[serde(default)]
     signer: CheckpointSigner,
@@ -204,6 +207,12 @@ impl DirectorState {
                     }
                     Ok(Response::Done)
                 }),
+            Action::UpdateMembers { session, updates }
+                if command.rules_version >= RulesVersion::V4
+                    && !self.sessions.contains_key(session) =>
+            {
+                self.record_earlier_exits(command, *session, updates)
+            }
             Action::UpdateMembers { session, updates } => {
                 self.update_session(command, *session, |session| {
                     updates.iter().for_each(|update| session.update_member(update));
@@ -260,6 +269,7 @@ impl DirectorState {
             created_at: now,
             updated_at: now,
             signer: self.signer,
+            earlier_processes: self.take_detached_processes(name),
             ..Session::default()
         };
         self.session_ids.insert(session.name.clone(), id);
@@ -270,6 +280,9 @@ impl DirectorState {
     fn end_session(&mut self, command: &Command, name: &str) -> Outcome {
         let id = self.resolve_session(name)?;
         self.detach_keys(command.rules_version, id);
+        if command.rules_version >= RulesVersion::V4 {
+            self.detach_processes(id);
+        }
         self.record_ended_session(id);
         self.session_ids.remove(name);
         self.sessions.remove(&id);

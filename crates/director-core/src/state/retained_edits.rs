@@ -12,6 +12,7 @@ use trackmesh_protocol::manifest::TrackKind;
 
 use super::epoch::EPOCH_AUTHOR;
 use super::{Audience, EditRecord, Session};
+use crate::RulesVersion;
 
 impl Session {
     /// Reinstates the retained edits of each track that the manifest has.
@@ -34,21 +35,29 @@ impl Session {
     }
 
     /// Repeats each edit that `publisher` still applies although an `indeterminate` clear from before
-    /// its checkpoint has ended it. The lost commands may have refused that clear.
+    /// its checkpoint has ended it. The lost commands may have refused that clear, so it is discarded.
     pub(super) fn reinstate_cleared_edits(&mut self, publisher: HostId, retained: &RetainedState) {
-        let cleared_tracks = BTreeMap::from_iter(self.edits.list_records().filter_map(|record| {
+        let clears = BTreeMap::from_iter(self.edits.list_records().filter_map(|record| {
             let EditOperation::Clear { edit_id } = record.edit.operation else { return None };
             let Verdict::Indeterminate { target } = record.edit.verdict else { return None };
             (self.find_publisher(record.edit.track) == Some(publisher)
                 && record.submitted_at <= retained.checkpoint.timestamp
                 && target <= self.updated_at)
-                .then_some((edit_id, record.edit.track))
+                .then_some((edit_id, record.edit))
         }));
         for edit in retained.tracks.values().flat_map(|track| &track.edits).take(MAX_RETAINED_EDITS)
         {
-            if let Some(&track) = cleared_tracks.get(&edit.id)
+            if let Some(&clear @ Edit { track, .. }) = clears.get(&edit.id)
                 && self.find_operation(track, edit.id) == Some(edit.operation)
             {
+                if self.rules_version >= RulesVersion::V4 {
+                    self.edits.discard_edits(vec![clear]);
+                    if self.edits.find_active(track, edit.id).is_some()
+                        && self.edits.find_latest_clear(track, edit.id).is_none()
+                    {
+                        continue;
+                    }
+                }
                 self.reinstate_edit(Edit { track, ..*edit });
             }
         }

@@ -14,6 +14,7 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::changes::NameCache;
+use super::earlier_processes::EarlierProcesses;
 use super::ended_sessions::EndObservers;
 use super::epoch::RecoveryState;
 use super::fences::Fences;
@@ -81,6 +82,9 @@ pub struct Session {
     /// `None` until the first command of `RulesVersion::V3`.
     #[serde(default)]
     pub(super) fences: Option<Fences>,
+    /// Those of deleted sessions with the same name.
+    #[serde(default)]
+    pub(super) earlier_processes: EarlierProcesses,
     pub edits: EditStore,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,

@@ -488,6 +488,9 @@ fn the_join_of_a_new_process_does_not_show_that_a_publisher_of_the_lost_history_
         replica.connect_host(&if is_new_process { create_join(0, 2) } else { rejoin }).unwrap();
         assert_eq!(is_subscriber_exposed(&replica), is_new_process);
         replica.connect_host(&create_join(1, 1)).unwrap();
+        assert_eq!(is_subscriber_exposed(&replica), is_new_process);
+        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h1".into() };
+        replica.apply_action(action).unwrap();
         assert!(!is_subscriber_exposed(&replica));
     }
 }
@@ -537,8 +540,7 @@ fn roll_back_to_pending_clear() -> (Replica, Edit) {
 }
 
 #[test]
-#[should_panic(expected = "the refused clear has a second verdict")]
-fn known_issue_a_rollback_can_list_a_refused_clear_as_indeterminate() {
+fn a_rollback_does_not_list_a_refused_clear_as_indeterminate() {
     let (replica, clear) = roll_back_to_pending_clear();
     let verdict = replica.get_session().edits.get(clear.id).map(|record| record.edit.verdict);
     assert!(
@@ -550,13 +552,14 @@ fn known_issue_a_rollback_can_list_a_refused_clear_as_indeterminate() {
 #[test]
 fn a_clear_that_was_pending_at_a_rollback_does_not_end_a_blank_that_its_publisher_retains() {
     let (replica, clear) = roll_back_to_pending_clear();
-    let newest = *list_video_edits(&replica).last().unwrap();
-    assert!(newest.id > clear.id && newest.operation == EditOperation::Blank, "newest={newest:?}");
+    let edits = list_video_edits(&replica);
+    let [blank] = edits[..] else { panic!("expected only the blank, got edits={edits:?}") };
+    assert_eq!(clear.operation, EditOperation::Clear { edit_id: blank.id });
+    assert!(matches!(blank.verdict, Verdict::Accepted { .. }), "blank={blank:?}");
 }
 
 #[test]
-#[should_panic(expected = "is_subscriber_exposed")]
-fn known_issue_a_spare_with_a_copied_key_ends_the_exposure_of_a_subscriber_of_the_lost_history() {
+fn a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history() {
     let mut replica = Replica::new(2);
     let backup = replica.state.clone();
     (0..2).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());

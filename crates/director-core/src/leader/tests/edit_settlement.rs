@@ -77,6 +77,15 @@ fn answer_given_before_the_publisher_restarted_does_not_count() {
     assert_eq!(read_verdict_after(&mut cluster, 4000), Verdict::Pending);
     cluster.get_host(3).has_director_link = true;
     assert_eq!(read_verdict_after(&mut cluster, 2000), TOO_LATE);
+
+    // Nor does it count later: without a new answer, the verdict names the host.
+    let (mut cluster, target) = create_cluster_with_edit();
+    cluster.advance_ms(1000);
+    cluster.get_host(3).has_director_link = false;
+    cluster.start_host(0);
+    assert_eq!(read_verdict_after(&mut cluster, 4990), Verdict::Pending);
+    assert_eq!(read_verdict_after(&mut cluster, 5010), Verdict::Indeterminate { target });
+    assert_eq!(get_exposed_hosts(&cluster), ["h0", "h3"]);
 }
 
 #[test]

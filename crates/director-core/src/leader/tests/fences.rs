@@ -67,7 +67,7 @@ fn an_edit_after_a_replacement_is_not_accepted_until_every_host_has_the_fence() 
     confirm_fences(&mut cluster, 3, Some(delivered_through));
     assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h3".into()]));
     cluster.advance_ms(1100);
-    assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
+    assert_only_publisher_is_exposed(&mut cluster);
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_restart_of_the_replacement_keeps_the_fence_and_a_restart_of_the_subscriber_
     assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h3".into()]));
     cluster.start_host(3);
     cluster.advance_ms(MAX_LEAD_MS);
-    assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
+    assert_only_publisher_is_exposed(&mut cluster);
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_removal_that_the_publisher_has_confirmed_does_not_affect_its_replacement() 
     cluster.advance_ms(MAX_LEAD_MS);
     cluster.start_instance(0, InstanceId(1));
     confirm_fences(&mut cluster, 1, None);
-    assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
+    assert_only_publisher_is_exposed(&mut cluster);
 }
 
 #[test]
@@ -160,6 +160,13 @@ fn assert_exposed(cluster: &mut Cluster, name: &str) {
     assert!(names.iter().any(|other| other == name), "names={names:?}");
 }
 
+/// Only the readers on the machine of a replaced process of host 0 may lack an edit.
+fn assert_only_publisher_is_exposed(cluster: &mut Cluster) {
+    assert_eq!(settle_blank(cluster), ("indeterminate", vec!["h0".into()]));
+    confirm_stopped(cluster, "h0");
+    assert_eq!(settle_blank(cluster), ("accepted", vec![]));
+}
+
 /// Removes host 0, adds it again with its video track, and starts it as another instance.
 fn replace_publisher_by_removal(cluster: &mut Cluster) {
     cluster.replica.change_manifest(serde_json::json!([
@@ -187,7 +194,7 @@ fn a_publisher_that_is_removed_and_added_again_keeps_its_fences() {
         confirm_fences(&mut cluster, 3, None);
         cluster.start_instance(0, InstanceId(2));
         (0..4).for_each(|index| confirm_fences(&mut cluster, index, None));
-        assert_eq!(settle_blank(&mut cluster).0, "accepted");
+        assert_only_publisher_is_exposed(&mut cluster);
     }
 }
 
@@ -217,7 +224,7 @@ fn a_replacement_that_the_publisher_has_confirmed_does_not_affect_its_own() {
         (0..4).for_each(|index| confirm_fences(&mut cluster, index, None));
     }
     cluster.advance_ms(MAX_LEAD_MS);
-    assert_eq!(settle_blank(&mut cluster).0, "accepted");
+    assert_only_publisher_is_exposed(&mut cluster);
 }
 
 #[test]
@@ -261,9 +268,14 @@ fn the_crew_can_confirm_that_either_replaced_process_has_stopped() {
         confirm_stopped(&mut cluster, host).unwrap();
         let session = cluster.replica.get_session();
         let record = session.list_changed_edits(&previous).next().unwrap();
-        assert_eq!(previous.list_unconfirmed_hosts(record), ["h3"]);
-        assert!(session.list_unconfirmed_hosts(record).is_empty());
-        assert_eq!(settle_blank(&mut cluster).0, "accepted");
+        assert_eq!(previous.list_unconfirmed_hosts(record), ["h0", "h3"]);
+        if host == "h0" {
+            assert!(session.list_unconfirmed_hosts(record).is_empty());
+            assert_eq!(settle_blank(&mut cluster).0, "accepted");
+        } else {
+            assert_eq!(session.list_unconfirmed_hosts(record), ["h0"]);
+            assert_only_publisher_is_exposed(&mut cluster);
+        }
     }
 
     // The statement does not cover a process that is only down.
@@ -363,48 +375,98 @@ fn a_fence_of_earlier_rules_replays_unchanged_and_holds_after_the_upgrade() {
     // The upgraded hosts derive other instances.
     (0..4).for_each(|index| cluster.start_instance(index, InstanceId(2)));
     cluster.advance_ms(MAX_LEAD_MS);
-    assert_eq!(settle_blank(&mut cluster).0, "accepted");
+    assert_only_publisher_is_exposed(&mut cluster);
 }
 
-#[test]
-#[should_panic(expected = "the ended process may serve its local readers")]
-fn known_issue_an_edit_is_accepted_although_an_ended_process_may_have_local_readers() {
-    let mut cluster = Cluster::new(3);
-    // The directors cannot distinguish this from a partition in which the process keeps running.
-    cluster.crash_host(0);
-    cluster.advance_ms(6000);
-    cluster.start_instance(0, InstanceId(1));
-    (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+fn confirm_stopped(cluster: &mut Cluster, host: &str) {
+    let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into() };
+    cluster.replica.apply_action(action).unwrap();
     cluster.advance_ms(MAX_LEAD_MS);
-    assert_ne!(
-        settle_blank(&mut cluster).0,
-        "accepted",
-        "the ended process may serve its local readers"
-    );
 }
 
 #[test]
-#[should_panic(expected = "the processes of the deleted session may still run")]
-fn known_issue_a_session_that_is_created_again_has_no_fences() {
-    let mut cluster = Cluster::new(2);
-    (0..2).for_each(|index| cluster.crash_host(index));
-    cluster.replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
-    cluster.replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
-    cluster.replica.change_manifest(serde_json::json!([
-        {"op": "add_host", "host": "h0"},
-        {"op": "add_host", "host": "h1"},
-        {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
-        {"op": "subscribe", "host": "h1", "track": "h0/video"},
-    ]));
-    for index in 0..2 {
-        cluster.replica.invite_host(index);
-        cluster.start_instance(index, InstanceId(1));
+fn an_edit_is_not_accepted_while_an_ended_process_may_have_local_readers() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::new(3);
+        // The directors cannot distinguish this from a partition in which the process keeps running.
+        cluster.crash_host(0);
+        cluster.advance_ms(6000);
+        if is_removed {
+            cluster
+                .replica
+                .change_manifest(serde_json::json!([{"op": "remove_host", "host": "h0"}]));
+            (1..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+            cluster.advance_ms(100_000);
+            cluster.replica.change_manifest(serde_json::json!([{"op": "add_host", "host": "h0"}]));
+            replace_publisher_by_removal(&mut cluster);
+        } else {
+            cluster.start_instance(0, InstanceId(1));
+        }
+        (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+        for duration_ms in [MAX_LEAD_MS, 100_000] {
+            cluster.advance_ms(duration_ms);
+            assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into()]));
+        }
+        let session = cluster.replica.get_session();
+        assert_eq!(
+            session.list_unconfirmed_hosts(session.edits.list_records().last().unwrap()),
+            ["h0"]
+        );
+        confirm_stopped(&mut cluster, "h0");
+        assert_eq!(settle_blank(&mut cluster).0, "accepted");
     }
-    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
-    let accepted = Verdict::Accepted { target: edit.target.unwrap() };
-    cluster.send_report(0, HostReport::EditsDecided(vec![(edit.id, accepted)]));
-    cluster.run_leader();
-    let session = cluster.replica.state.get_session(SessionId(1)).unwrap();
-    let verdict = session.edits.get(edit.id).unwrap().edit.verdict;
-    assert_ne!(verdict, accepted, "the processes of the deleted session may still run");
+}
+
+#[test]
+fn a_session_that_is_created_again_awaits_the_processes_of_the_deleted_one() {
+    let exposed = Vec::from(["h0", "h1"].map(String::from));
+    for (evidence, expected) in [
+        ("none", exposed.clone()),
+        ("second deletion", exposed),
+        ("exit before the creation", vec![]),
+        ("exit after the creation", vec![]),
+        ("same instance", vec![]),
+        ("confirmation", vec![]),
+    ] {
+        let mut cluster = Cluster::new(2);
+        let report_exit = |cluster: &mut Cluster| {
+            cluster.send_report(0, HostReport::Left(FinalTimestamps::default()));
+            cluster.run_leader();
+        };
+        for _ in 0..if evidence == "second deletion" { 2 } else { 1 } {
+            let session = || SESSION_NAME.into();
+            cluster.replica.apply_action(Action::EndSession { session: session() }).unwrap();
+            if evidence == "exit before the creation" {
+                report_exit(&mut cluster);
+            }
+            let stored = trackmesh_protocol::codec::encode_stored(&cluster.replica.state);
+            cluster.replica.state = trackmesh_protocol::codec::decode(&stored).unwrap();
+            cluster.replica.apply_action(Action::CreateSession { session: session() }).unwrap();
+        }
+        cluster.replica.change_manifest(serde_json::json!([
+            {"op": "add_host", "host": "h0"},
+            {"op": "add_host", "host": "h1"},
+            {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
+            {"op": "subscribe", "host": "h1", "track": "h0/video"},
+        ]));
+        if evidence == "exit after the creation" {
+            report_exit(&mut cluster);
+        }
+        for index in 0..2 {
+            cluster.replica.invite_host(index);
+            cluster.start_instance(index, InstanceId((evidence != "same instance").into()));
+        }
+        if evidence == "confirmation" {
+            let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+            cluster.replica.apply_action(action).unwrap();
+        }
+        let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        let accepted = Verdict::Accepted { target: edit.target.unwrap() };
+        cluster.send_report(0, HostReport::EditsDecided(vec![(edit.id, accepted)]));
+        cluster.run_leader();
+        let record =
+            cluster.replica.state.find_session(SESSION_NAME).unwrap().edits.get(edit.id).unwrap();
+        assert_eq!(record.exposed_hosts, expected, "evidence={evidence}");
+        assert_eq!(record.edit.verdict == accepted, expected.is_empty(), "evidence={evidence}");
+    }
 }
