@@ -14,3 +14,17 @@ publishes sooner. A shorter gap is not verified, because holding frames after ea
 still on time; such a jump is slewed away within 10 s.
 
 **Test.** `a_director_or_a_peer_tells_a_short_jump_of_the_monotonic_clock_from_a_pause`.
+
+## Jumps under 500 ms
+
+**Fix.** A timeout that is over 50 ms late causes a ping, and no frame waits for it. If an exchange puts the directors' clock 30 to 500 ms
+behind the previous ones, the host takes that back at once, as far as no client has read it, and the rest at half speed.
+
+**Other options.** Holding the clock until the answer would delay timestamps after every scheduling stall, which is far more common than
+a jump. The system clock is no witness, because the kernel derives both clocks from one counter.
+
+**Limit.** Until a round trip has passed, a jump and a stall have the same inputs. A lead that clients have read then lasts for twice its
+length, or 20 times without a director.
+
+**Test.** `a_clock_jump_under_500_ms_does_not_move_the_session_clock`,
+`a_short_jump_that_a_client_has_seen_is_given_up_within_twice_its_length_and_a_stall_is_kept`.

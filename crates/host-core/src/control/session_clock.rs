@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 /// The clock runs at most 1/20 fast or slow.
 const SLEW_DIVISOR: i64 = 20;
@@ -19,6 +19,12 @@ const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
 const MAX_TIMEOUT_GAP: Duration = Duration::from_millis(500);
 /// Without an exchange within this time, or half the gap, the gap is taken to be a pause.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A timeout that is later than this may follow a short jump, so the host asks for the time.
+const MAX_TIMEOUT_DELAY: Duration = Duration::from_millis(50);
+/// Exceeds the change of the directors' clock between two exchanges, unless it steps.
+const MIN_JUMP_US: i64 = 30_000;
+/// While the clock gives up a short jump, it runs at 1/2 of its rate.
+const CATCH_UP_DIVISOR: i64 = 2;
 
 /// A gap after which no client has read the clock, which may therefore still be set back.
 #[derive(Clone, Copy)]
@@ -44,6 +50,10 @@ pub(crate) struct SessionClock {
     last_timeout_at: MonotonicTime,
     /// The greatest timestamp that has been read.
     last_reading_us: AtomicU64,
+    /// The same for the timestamps that frames and clients may have.
+    last_verified_us: AtomicU64,
+    /// When a short jump was taken back, and the least offset that the earlier readings allowed then.
+    min_offset: Option<(MonotonicTime, i64)>,
     gap: Option<UnverifiedGap>,
     has_new_gap: bool,
 }
@@ -58,12 +68,14 @@ impl SessionClock {
             samples: VecDeque::new(),
             last_timeout_at: now,
             last_reading_us: timestamp.0.into(),
+            last_verified_us: timestamp.0.into(),
+            min_offset: None,
             gap: None,
             has_new_gap: false,
         }
     }
 
-    /// Stands still during an unverified gap.
+    /// Stands still during an unverified gap. It can decrease by a short jump that no client has seen.
     pub fn get_timestamp(&self, now: MonotonicTime) -> SessionTimestamp {
         self.find_gap(now).map_or_else(|| self.convert_time(now), |gap| gap.last_timestamp)
     }
@@ -71,7 +83,22 @@ impl SessionClock {
     /// Returns `None` during an unverified gap. A timestamp from a clock that has jumped by an hour
     /// would commit this host to that lead, which takes 20 hours to slew away.
     pub fn get_verified_timestamp(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
-        self.find_gap(now).is_none().then(|| self.convert_time(now))
+        let timestamp = self.find_gap(now).is_none().then(|| self.convert_time(now))?;
+        self.last_verified_us.fetch_max(timestamp.0, Ordering::Relaxed);
+        Some(timestamp)
+    }
+
+    /// Returns whether a timeout that was due at `due_at` may follow a jump of the monotonic clock.
+    pub fn is_timeout_late(&self, now: MonotonicTime, due_at: MonotonicTime) -> bool {
+        now - due_at.max(self.last_timeout_at).min(now) > MAX_TIMEOUT_DELAY
+    }
+
+    /// Returns whether the directors' clock, which has reached `timestamp`, has stepped forward since
+    /// the last exchange.
+    pub fn has_missed_step(&self, now: MonotonicTime, timestamp: SessionTimestamp) -> bool {
+        self.find_best_sample().is_some_and(|best| {
+            compute_offset(timestamp, now).saturating_sub(best.upper_us) > MIN_JUMP_US
+        })
     }
 
     /// Call it at least twice per `MAX_TIMEOUT_GAP`.
@@ -127,6 +154,8 @@ impl SessionClock {
             lower_us: compute_offset(timestamp, now),
             upper_us: compute_offset(timestamp, sent_at.min(now)),
         };
+        let jump_us =
+            self.find_best_sample().map_or(0, |best| best.lower_us.saturating_sub(sample.upper_us));
         // A sample that contradicts the new one predates a step of the director's clock.
         self.samples
             .retain(|old| old.lower_us <= sample.upper_us && sample.lower_us <= old.upper_us);
@@ -136,7 +165,7 @@ impl SessionClock {
         self.samples.push_back(sample);
 
         let best = self.find_best_sample().unwrap_or(sample);
-        self.start_offset_us = self.get_offset(now);
+        self.start_offset_us = self.get_slewed_offset(now);
         if sample.lower_us.saturating_sub(self.start_offset_us) > MAX_SLEWED_LAG_US {
             self.start_offset_us = sample.lower_us;
         }
@@ -144,6 +173,12 @@ impl SessionClock {
         if let Some(gap) = self.gap.take_if(|gap| gap.ended_at <= sent_at) {
             let max_offset_us = sample.upper_us.max(compute_offset(gap.last_timestamp, now));
             self.start_offset_us = self.start_offset_us.min(max_offset_us);
+            self.min_offset = None;
+        } else if (MIN_JUMP_US..=to_microseconds(MAX_TIMEOUT_GAP)).contains(&jump_us) {
+            let lead_us = self.start_offset_us.saturating_sub(sample.upper_us);
+            self.start_offset_us -= lead_us.clamp(0, jump_us);
+            let last_timestamp = SessionTimestamp(self.last_verified_us.load(Ordering::Relaxed));
+            self.min_offset = Some((now, compute_offset(last_timestamp, now)));
         }
         self.slew_started_at = now;
         self.target_offset_us =
@@ -172,6 +207,7 @@ impl SessionClock {
             self.target_offset_us = self.start_offset_us;
             self.slew_started_at = now;
             self.samples.clear();
+            self.min_offset = None;
         }
     }
 
@@ -183,6 +219,12 @@ impl SessionClock {
     }
 
     fn get_offset(&self, now: MonotonicTime) -> i64 {
+        let min_offset_us = (self.min_offset)
+            .map(|(since, offset_us)| offset_us - (now.0 - since.0).max(0) / CATCH_UP_DIVISOR);
+        min_offset_us.into_iter().fold(self.get_slewed_offset(now), i64::max)
+    }
+
+    fn get_slewed_offset(&self, now: MonotonicTime) -> i64 {
         let max_change_us = (now.0 - self.slew_started_at.0).max(0) / SLEW_DIVISOR;
         let change_us = self.target_offset_us.saturating_sub(self.start_offset_us);
         self.start_offset_us + change_us.clamp(-max_change_us, max_change_us)

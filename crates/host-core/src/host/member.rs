@@ -280,6 +280,9 @@ impl Member {
     }
 
     pub fn handle_timeout(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        if self.clock.is_timeout_late(now, self.poll_timeout()) {
+            outputs.director.direct.schedule_ping(now);
+        }
         self.clock.handle_timeout(now);
         self.endpoint.handle_timeout(now);
         self.process_transport_events(outputs, now);

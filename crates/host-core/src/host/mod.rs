@@ -131,6 +131,11 @@ impl HostCore {
             self.start_timestamp = self.start_timestamp.max(Some(SessionTimestamp(start_us)));
             self.rejoin_deadline = self.rejoin_deadline.min(now + REJOIN_PERIOD);
         }
+        if let DirectorMessage::Update { timestamp, .. } = message
+            && self.member.as_ref().is_some_and(|it| it.clock.has_missed_step(now, timestamp))
+        {
+            self.outputs.director.direct.schedule_ping(now);
+        }
         match message {
             DirectorMessage::Rejected(rejection) => return self.handle_rejection(now, rejection),
             _ if self.previous.as_ref().is_some_and(|ended| ended.is_reverted_by(&message)) => {

@@ -344,3 +344,50 @@ fn publish_with_lead(network: &mut Network, lead_us: u64, payload: &[u8]) -> boo
     let metadata = PublishMetadata { keyframe: true, timestamp_us };
     network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, payload).is_ok()
 }
+
+/// Steps the directors' clock by `step_us` just after a ping, and submits a blank with an offset
+/// of 100 ms. Returns the time until the subscriber delivers a blank frame.
+fn measure_blank_delay_ms(step_us: u64) -> u64 {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(5);
+    network.hosts[0].ping_count = 0;
+    while std::mem::take(&mut network.hosts[0].ping_count) == 0 {
+        network.advance_time(1);
+    }
+    for host in &mut network.hosts {
+        (host.answers_pings, host.ping_count) = (false, 0);
+    }
+    let read_clock = |network: &Network| SessionTimestamp(network.get_timestamp().0 + step_us);
+    let blank =
+        build_edit(&network, 1, Some(step_us.cast_signed() + 100_000), EditOperation::Blank);
+    let message = DirectorMessage::Update {
+        revision: network.revision + 1,
+        timestamp: read_clock(&network),
+        update: SessionUpdate::EditChanged(blank),
+        proof: Default::default(),
+    };
+    network.hosts[0].core.handle_director_message(network.now, message);
+    let delay_ms = (0..3000).find(|elapsed_ms| {
+        if elapsed_ms % 20 == 0 {
+            network.publish_frame(None, true, b"picture").unwrap();
+        }
+        network.advance_time(1);
+        let (now, timestamp) = (network.now, read_clock(&network));
+        for host in &mut network.hosts {
+            if std::mem::take(&mut host.ping_count) > 0 {
+                let pong = DirectorMessage::Pong { sent_at: now, timestamp, signature: 0 };
+                host.core.handle_director_message(now, pong);
+            }
+        }
+        network.hosts[1].frames.last().is_some_and(|frame| frame.payload.is_empty())
+    });
+    delay_ms.unwrap()
+}
+
+#[test]
+fn an_offset_edit_is_on_time_after_the_directors_clock_steps_forward() {
+    assert!(measure_blank_delay_ms(0) < 200);
+    let delay_ms = measure_blank_delay_ms(6_000_000);
+    assert!(delay_ms < 200, "the blank is late: delay_ms={delay_ms}");
+}

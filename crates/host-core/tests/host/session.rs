@@ -175,8 +175,7 @@ fn a_director_or_a_peer_tells_a_short_jump_of_the_monotonic_clock_from_a_pause()
 }
 
 #[test]
-#[should_panic(expected = "the session clock leads")]
-fn known_issue_a_clock_jump_under_500_ms_moves_the_session_clock() {
+fn a_clock_jump_under_500_ms_does_not_move_the_session_clock() {
     let mut network = Network::new(2);
     network.hosts[0].clock_jump = Duration::from_millis(300);
     network.advance_time(100);
@@ -184,6 +183,30 @@ fn known_issue_a_clock_jump_under_500_ms_moves_the_session_clock() {
     let timestamp = host.core.get_session_timestamp(network.now + host.clock_jump).unwrap();
     let lead_us = timestamp.0.saturating_sub(network.get_timestamp().0);
     assert!(lead_us <= 50_000, "the session clock leads by lead_us={lead_us}");
+}
+
+#[test]
+fn a_short_jump_that_a_client_has_seen_is_given_up_within_twice_its_length_and_a_stall_is_kept() {
+    for is_jump in [true, false] {
+        let mut network = Network::new(2);
+        if is_jump {
+            network.hosts[0].clock_jump = Duration::from_millis(300);
+        } else {
+            network.hosts[0].is_paused = true;
+            network.advance_time(300);
+            network.hosts[0].is_paused = false;
+        }
+        let leads_us = Vec::from_iter((0..650).map(|_| {
+            let host = &network.hosts[0];
+            let timestamp = host.core.get_session_timestamp(network.now + host.clock_jump).unwrap();
+            let lead_us = timestamp.0.cast_signed() - network.get_timestamp().0.cast_signed();
+            network.advance_time(1);
+            lead_us
+        }));
+        assert!(leads_us.windows(2).all(|pair| pair[0] - pair[1] <= 1000), "the clock decreased");
+        let settled = if is_jump { &leads_us[610..] } else { &leads_us[..] };
+        assert!(settled.iter().all(|lead_us| lead_us.abs() <= 1000), "leads_us={settled:?}");
+    }
 }
 
 #[test]
