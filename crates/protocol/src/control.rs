@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::edit::{Edit, Verdict};
 use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId};
 use crate::keys::{PublicKey, Secret};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, TrackKind};
 use crate::measurement::HostMeasurement;
 use crate::operation::Operation;
 use crate::proxy::Envelope;
@@ -62,6 +62,9 @@ pub struct RetainedState {
     /// Whether the host's last manifest made it private.
     #[serde(default)]
     pub is_private: bool,
+    /// The host's tracks in its last manifest that are not in `tracks`.
+    #[serde(default)]
+    pub unedited_tracks: Vec<String>,
 }
 
 /// Bounds the size of a `Hello`.
@@ -73,6 +76,13 @@ pub struct RetainedEdits {
     pub edits: Vec<Edit>,
     /// The greatest ID and the earliest target of the edits that hide media and are not in `edits`.
     pub omitted: Option<(EditId, SessionTimestamp)>,
+}
+
+impl RetainedEdits {
+    /// Returns false if the edits were made for a track of another kind.
+    pub fn matches_kind(&self, kind: TrackKind) -> bool {
+        self.edits.first().is_none_or(|edit| edit.operation.validate_for_track("", kind).is_ok())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -143,6 +143,7 @@ impl Session {
         self.recovery.retained_edits.entry(host).or_default().extend(retained.tracks.clone());
         self.reinstate_cleared_edits(host, retained);
         self.reinstate_edits();
+        self.copy_edits_of_lost_tracks(host, retained);
         self.refuse_missed_edits(host, checkpoint);
         if retained.is_private && !self.manifest.hosts[&host].private {
             let host = self.manifest.hosts[&host].name.clone();

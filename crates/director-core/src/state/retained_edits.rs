@@ -24,6 +24,8 @@ impl Session {
         let mut by_host = std::mem::take(&mut self.recovery.retained_edits);
         for (id, track) in &manifest.tracks {
             if let Some(tracks) = by_host.get_mut(&track.publisher)
+                && (self.rules_version < RulesVersion::V4
+                    || tracks.get(track.local_name()).is_some_and(|it| it.matches_kind(track.kind)))
                 && let Some(retained) = tracks.remove(track.local_name())
             {
                 self.reinstate_track_edits(*id, &retained);
@@ -32,6 +34,34 @@ impl Session {
         self.recovery.retained_edits = (by_host.into_iter())
             .filter(|(host, tracks)| manifest.hosts.contains_key(host) && !tracks.is_empty())
             .collect();
+    }
+
+    /// Gives the edits of each track that the manifest lacks to the tracks that `publisher` no longer
+    /// had. The lost commands may have renamed one of those, and its encoder then returns to it.
+    pub(super) fn copy_edits_of_lost_tracks(
+        &mut self,
+        publisher: HostId,
+        retained: &RetainedState,
+    ) {
+        if self.rules_version < RulesVersion::V4 {
+            return;
+        }
+        let manifest = self.manifest.clone();
+        let tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == publisher);
+        let lost = retained.tracks.iter().filter(|(name, edits)| {
+            !(tracks.clone()).any(|(_, it)| it.local_name() == *name && edits.matches_kind(it.kind))
+        });
+        for (_, edits) in lost.take(MAX_RETAINED_EDITS) {
+            for (id, track) in tracks.clone() {
+                let name = track.local_name();
+                if edits.matches_kind(track.kind)
+                    && !retained.tracks.get(name).is_some_and(|it| it.matches_kind(track.kind))
+                    && !retained.unedited_tracks.iter().any(|other| other == name)
+                {
+                    self.reinstate_track_edits(*id, edits);
+                }
+            }
+        }
     }
 
     /// Repeats each edit that `publisher` still applies although an `indeterminate` clear from before

@@ -29,8 +29,13 @@ impl EndedIncarnation {
         let edits = member.publisher.list_uncleared_edits(timestamp).collect();
         let tracks = select_edits(edits, &member.lost_tracks);
         let is_private = member.manifest.hosts.get(&member.host).is_some_and(|host| host.private);
+        let unedited_tracks = (member.manifest.tracks.values())
+            .filter(|track| track.publisher == member.host)
+            .map(|track| track.local_name().to_owned())
+            .filter(|name| !tracks.contains_key(name))
+            .collect();
         Some(Self {
-            state: RetainedState { checkpoint, tracks, is_private },
+            state: RetainedState { checkpoint, tracks, is_private, unedited_tracks },
             ended_at: now,
             timestamp,
             first_incarnation: member.first_incarnation,

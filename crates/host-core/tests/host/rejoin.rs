@@ -135,7 +135,9 @@ fn a_host_retains_the_edits_of_a_lost_track_until_a_manifest_has_that_track() {
     assert_eq!(expire_host(&mut network).retained.unwrap().tracks, expected);
     network.manifest = manifest;
     admit_host(&mut network, 3, 6, timestamp);
-    assert!(expire_host(&mut network).retained.unwrap().tracks.is_empty());
+    let retained = expire_host(&mut network).retained.unwrap();
+    assert!(retained.tracks.is_empty());
+    assert_eq!(retained.unedited_tracks, ["camera"]);
 }
 
 #[test]

@@ -54,7 +54,12 @@ fn restore_backup(replica: &mut Replica, backup: &DirectorState, start_id: u32) 
 fn create_rejoin(replica: &Replica, retained: RetainedEdits) -> Hello {
     let (checkpoint, tracks) = (replica.create_checkpoint(0), [("video".into(), retained)].into());
     Hello {
-        retained: Some(RetainedState { checkpoint, tracks, is_private: false }),
+        retained: Some(RetainedState {
+            checkpoint,
+            tracks,
+            is_private: false,
+            unedited_tracks: vec![],
+        }),
         ..create_join(0, 1000)
     }
 }
@@ -239,8 +244,12 @@ fn a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_ho
     for checkpoint in checkpoints {
         let resume = Hello { intent: HelloIntent::Resume(checkpoint), ..create_join(0, 0) };
         assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
-        let retained =
-            Some(RetainedState { checkpoint, tracks: Default::default(), is_private: false });
+        let retained = Some(RetainedState {
+            checkpoint,
+            tracks: Default::default(),
+            is_private: false,
+            unedited_tracks: vec![],
+        });
         let mut rejoined = replica.clone();
         rejoined.connect_host(&Hello { retained, ..create_join(0, 2) }).unwrap();
         assert_eq!(rejoined.get_session().manifest.version, lost.0);
@@ -445,7 +454,8 @@ fn a_second_epoch_keeps_the_retained_blank_of_a_lost_track() {
     for (start_id, tracks) in [(2, tracks), (3, Default::default())] {
         let (checkpoint, backup) = (replica.create_checkpoint(0), replica.state.clone());
         restore_backup(&mut replica, &backup, start_id);
-        let retained = Some(RetainedState { checkpoint, tracks, is_private: false });
+        let retained =
+            Some(RetainedState { checkpoint, tracks, is_private: false, unedited_tracks: vec![] });
         replica.connect_host(&Hello { retained, ..create_join(0, start_id.into()) }).unwrap();
     }
     replica.change_manifest(
@@ -570,4 +580,39 @@ fn a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lo
         replica.connect_host(&spare).unwrap();
     }
     assert!(is_subscriber_exposed(&replica));
+}
+
+/// Restores a backup while host 0 has a blank on `track`. Its other tracks are `unedited_tracks`.
+fn restore_with_blank(track: &str, unedited_tracks: &[&str]) -> Replica {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let edits = RetainedEdits { edits: vec![accept_blank(&mut replica)], omitted: None };
+    let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
+    let retained = rejoin.retained.as_mut().unwrap();
+    retained.tracks = [(track.into(), edits)].into();
+    retained.unedited_tracks = unedited_tracks.iter().map(ToString::to_string).collect();
+    replica.timestamp.0 += SECOND_US;
+    restore_backup(&mut replica, &backup, 1);
+    replica.connect_host(&rejoin).unwrap();
+    replica
+}
+
+#[test]
+fn a_restore_that_undoes_a_rename_keeps_the_blank_on_the_earlier_name() {
+    for (unedited_tracks, expected_count) in [(&["audio"][..], 1), (&["audio", "video"], 0)] {
+        let edits = list_video_edits(&restore_with_blank("face", unedited_tracks));
+        assert_eq!(edits.len(), expected_count, "unedited_tracks={unedited_tracks:?}");
+        assert!(edits.iter().all(|edit| edit.operation == EditOperation::Blank));
+    }
+}
+
+#[test]
+fn a_retained_blank_waits_while_its_track_has_another_kind() {
+    let mut replica = restore_with_blank("audio", &["video"]);
+    replica.change_manifest(json!([
+        {"op": "remove_track", "track": "h0/audio"},
+        {"op": "add_track", "track": "h0/audio", "kind": "video", "bitrate_bps": 100_000},
+    ]));
+    let session = replica.get_session();
+    let edits = session.edits.list_active(session.manifest.find_track("h0/audio").unwrap());
+    assert_eq!(Vec::from_iter(edits.map(|edit| edit.operation)), [EditOperation::Blank]);
 }
