@@ -247,6 +247,18 @@ export const MUTATIONS = {
       ({ verdict }) => verdict === "accepted",
       (edit) => (edit.verdict = "refused"),
     ),
+    "a removed track of a host that was never removed": mutateLast(
+      "finalEdits",
+      ({ verdict, track }, { faults }) =>
+        verdict === "accepted" &&
+        !faults.some(({ host, removedMs }) => removedMs && track.startsWith(`${host}/`)),
+      (edit) => (edit.track_removed = true),
+    ),
+    "an unconfirmed host that is not exposed": mutateLast(
+      "finalEdits",
+      ({ verdict }) => verdict === "accepted",
+      (edit) => (edit.unconfirmed_hosts = ["host-00"]),
+    ),
   },
   checkEditedFrames: {
     "a frame without its edit": mutateLast("deliveries", hasEdits, ({ edits }) => edits.pop()),

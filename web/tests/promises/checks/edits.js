@@ -27,6 +27,27 @@ function omitCurrentState(view) {
   return { ...view, track_removed: undefined, unconfirmed_hosts: undefined };
 }
 
+/**
+ * Returns whether those fields change only as documented: a track counts as removed only after its
+ * host's removal and from then on, and `unconfirmed_hosts` starts within `exposed_hosts` and only shrinks.
+ * @param {object} record
+ * @param {object[]} views In the order in which they were read.
+ */
+function hasValidCurrentState(record, views) {
+  return views.every((view, index) => {
+    const previous = views[index - 1];
+    const isSettled = previous !== undefined && previous.verdict !== "pending";
+    const allowedHosts = (isSettled ? previous.unconfirmed_hosts : view.exposed_hosts) ?? [];
+    const mayBeRemoved = record.faults.some(
+      ({ host, removedMs }) => removedMs && view.track.startsWith(`${host}/`),
+    );
+    return (
+      (view.track_removed ? mayBeRemoved : !previous?.track_removed) &&
+      (view.unconfirmed_hosts ?? []).every((host) => allowedHosts.includes(host))
+    );
+  });
+}
+
 export function* checkVerdictsAreFinal(record) {
   for (const edit of record.edits) {
     const views = listResponses(edit).map(({ body }) => body);
@@ -39,7 +60,7 @@ export function* checkVerdictsAreFinal(record) {
         : isDeepStrictEqual(omitCurrentState(view), omitCurrentState(last));
     const { target_timestamp_us: targetUs = last.target_timestamp_us } = edit.request;
     const isFinal = views.at(-1).verdict !== "pending" && views.every(isConsistent);
-    if (!isFinal || targetUs !== last.target_timestamp_us) {
+    if (!isFinal || !hasValidCurrentState(record, views) || targetUs !== last.target_timestamp_us) {
       yield `edit=${JSON.stringify(edit.request)} has responses=${JSON.stringify(views)}`;
     }
   }
