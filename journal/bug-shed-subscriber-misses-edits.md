@@ -11,3 +11,16 @@ every second. This needs a link between the two.
 to 170 bytes, for hosts that have no picture.
 
 **Test:** `a_subscriber_without_a_route_learns_each_edit_and_no_other_host_does`.
+
+## Without a link to the publisher
+
+**Found by:** A review of that fix (by a model). It affects each private host.
+
+**Fix:** For 10 s after a route drops a child, its parent keeps sending it the log's changes, and repeats them each second. The parent gets
+them in the same way if it was dropped too. If the whole route is removed, the publisher sends them down that route.
+
+**Other option:** Polling by the subscriber would cost traffic on an overloaded uplink while there are no edits.
+
+**Cost:** A dropped subscriber that has both links gets each change twice for 10 s.
+
+**Test:** `a_shed_subscriber_without_a_link_to_the_publisher_gets_each_edit`.

@@ -19,6 +19,7 @@ use crate::event::{DeliveredFrame, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
 use crate::message::{FrameType, Signal, assemble_frame};
 use crate::relay::CachedFrame;
+use crate::relay::former_children::FormerChildren;
 use crate::segment::Segment;
 
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -120,6 +121,7 @@ pub(crate) struct Delivery {
     ended_incarnations: BTreeMap<HostId, Incarnation>,
     tracks: SmallMap<TrackId, Box<TrackDelivery>>,
     pub edit_logs: EditLogs,
+    pub former_children: FormerChildren,
     keyframe_requests: Vec<StreamId>,
     /// The tracks that need a keyframe and have delivered no frame since.
     unrequested_keyframes: BTreeSet<TrackId>,
@@ -134,6 +136,7 @@ impl Delivery {
             ended_incarnations: BTreeMap::new(),
             tracks: SmallMap::default(),
             edit_logs: EditLogs::default(),
+            former_children: FormerChildren::new(),
             keyframe_requests: Vec::new(),
             unrequested_keyframes: BTreeSet::new(),
         }

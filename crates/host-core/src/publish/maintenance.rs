@@ -9,13 +9,10 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::frame_output::SendContext;
 use super::track::PublishedTrack;
+use crate::relay::former_children::{EDIT_REPETITION_INTERVAL, PICTURE_HOLD_TIME};
 
 /// After this long without a frame, a keyframe request does not wait for the next one.
 const KEYFRAME_IDLE_TIME: Duration = Duration::from_millis(500);
-/// How often subscribers without a route get the changes of the edit log.
-const EDIT_REPETITION_INTERVAL: Duration = Duration::from_secs(1);
-/// For this long after its last route, a subscriber may hold a picture, and gets each change at once.
-const PICTURE_HOLD_TIME: Duration = Duration::from_secs(10);
 
 /// What the subscribers without a route have been sent of the edit log.
 #[derive(Default)]

@@ -292,6 +292,10 @@ impl Publisher {
             for stream in track.streams.iter_mut().filter(|_| edit_version > 0 || is_unannounced) {
                 stream.send_idle_segment(links, relay, self.incarnation, edit_version);
             }
+            // No segment ends a route that is removed, so its members still pass the changes on.
+            if edit_version > 0 && track.streams.iter().all(|stream| stream.route.is_none()) {
+                relay.forward_edit_pages(links, self.host, *id, self.incarnation);
+            }
         }
         let mut context = self.build_context(links, relay);
         for track in self.tracks.values_mut() {
@@ -300,6 +304,7 @@ impl Publisher {
         // The relay's own timer runs only while it has streams.
         relay.send_edit_requests(links);
         relay.delivery.send_idle_keyframe_requests(links);
+        relay.delivery.send_edits_to_former_children(links);
         relay.delivery.edit_logs.report_changes(links, manifest, session_time);
     }
 

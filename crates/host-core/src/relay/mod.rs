@@ -3,6 +3,7 @@
 mod admission;
 mod backlog;
 mod edit_pages;
+pub(crate) mod former_children;
 mod forwarder;
 mod frame_window;
 mod offload;

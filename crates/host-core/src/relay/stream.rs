@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
@@ -166,6 +167,13 @@ impl Stream {
         delivery.record_segment(&segment, is_subscriber && !was_subscriber);
         if was_subscriber && !is_subscriber {
             delivery.end_subscription(self.id, started_at);
+        }
+
+        for output in previous_position.iter().flat_map(|position| &position.outputs) {
+            if route.kind == TrackKind::Video && route.find_index(output.host).is_none() {
+                let log = (self.id.track, self.incarnation);
+                delivery.record_former_child(links.now, log, output.host);
+            }
         }
 
         // Protected hosts learn the route even if their parent has failed, and the neighbors in

@@ -8,8 +8,8 @@ use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::PublishMetadata;
-use trackmesh_protocol::ids::EditId;
-use trackmesh_protocol::manifest::Rendition;
+use trackmesh_protocol::ids::{EditId, StreamId};
+use trackmesh_protocol::manifest::{HostRole, Rendition};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -279,4 +279,50 @@ fn a_slower_encoder_at_the_same_rendition_index_repeats_no_timestamp() {
         Vec::from_iter(frames.map(|it| ((it.timestamp_us.0 - start_us) / 33_000, it.gap))),
         Vec::from_iter((0..14).map(|picture| (picture, picture == 0 || picture == 10)))
     );
+}
+
+#[test]
+fn a_shed_subscriber_without_a_link_to_the_publisher_gets_each_edit() {
+    // The last route keeps the subscriber's parent, or drops it too.
+    for (is_parent_relay_node, last_route) in [
+        (false, &[(1, 0, None)][..]),
+        (false, &[(3, 0, None)]),
+        (true, &[(3, 0, None)]),
+        (true, &[]),
+    ] {
+        let mut network = Network::new(4);
+        network.drop_rule = Box::new(|source, destination, _| {
+            [source, destination].contains(&2) && ![source, destination].contains(&1)
+        });
+        let (role, host) = (Some(HostRole::Relay), "h1".into());
+        let parent = match is_parent_relay_node {
+            true => Operation::UpdateHost { host, role, private: None, uplink_bps: None },
+            false => build_subscription(1),
+        };
+        change_manifest(
+            &mut network,
+            &[0, 1, 2, 3],
+            [parent, build_subscription(2), build_subscription(3)],
+        );
+        for subscribers in [&[(1, 0, None), (2, 1, None)][..], last_route] {
+            if subscribers.is_empty() {
+                let stream = StreamId { track: network.get_track_id(), rendition: 0 };
+                let update = SessionUpdate::RoutesChanged { routes: vec![], removed: vec![stream] };
+                network.send_update(0, update);
+            } else {
+                set_current_route(&mut network, subscribers);
+            }
+            network.publish_frames(60);
+        }
+        assert!(!network.hosts[2].frames.is_empty());
+        let blank = build_edit(&network, 1, Some(1000), EditOperation::Blank);
+        network.send_update(0, SessionUpdate::EditChanged(blank));
+        network.publish_frames(8);
+        let mut events = network.hosts[2].events.iter();
+        assert!(
+            events
+                .any(|event| matches!(event, HostEvent::EditsChanged(it) if !it.edits.is_empty())),
+            "is_parent_relay_node={is_parent_relay_node} last_route={last_route:?}"
+        );
+    }
 }
