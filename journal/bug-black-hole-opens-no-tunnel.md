@@ -6,3 +6,12 @@
   connection that leaves such an address does not follow the peer's last packets back to it.
 - **Cost.** A tunnel can outlast the fault by 5 minutes. If the fault remains, each return to UDP interrupts the link until it is detected again.
 - **Test:** `connection_does_not_return_to_the_address_of_a_black_hole`.
+
+## The tunnel outlasted the black hole
+
+- **Found by** a review of that fix, whose cost broke the promise to return to UDP when it works.
+- **Cause.** Small checks could not test the path, so only a timer ended the exclusion.
+- **Fix.** After a black hole, both ends pad their checks to the full datagram size and ignore small ones. The timer is gone, and with it
+  the interruption every 5 minutes.
+- **Cost.** About 10 kbps for each address of such a peer. The padding follows the STUN message, so release 0.2.0 cannot parse these checks.
+- **Test:** `a_tunnel_around_a_black_hole_ends_with_the_black_hole`.

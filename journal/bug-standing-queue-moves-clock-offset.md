@@ -5,6 +5,15 @@
 - **Cause.** Each direction's minimum transit time rose by 1 ms a second to follow drift, so half of the queue became clock offset.
 - **Fix.** A minimum that rises by 10 ms without a packet reaching it follows added delay, not drift. That delay is attributed to its
   direction, and the other direction keeps tracking the drift.
-- **Cost and limits.** Delay that grows by under 1 ms a second still reads as drift. Drift is not tracked while both minimums rise.
+- **Cost and limits.** Drift is not tracked while both minimums rise.
 - **Test:** `standing_queue_does_not_move_the_offset` (each direction and both, with drift).
-- **Still open:** `known_issue_slowly_growing_delay_reads_as_clock_drift`.
+
+## Delay that grows by under 1 ms a second
+
+- **Found by** a review of that fix. After 100 ms of growth at 0.5 ms a second, frames looked 50 ms too young.
+- **Cause.** Packets keep reaching a minimum that rises so slowly, so the growth counted as symmetric.
+- **Fix.** Drift leaves the round trip constant. Each 5 ms of its growth is divided by how the two minimums moved.
+- **Cost.** Drift and slow growth cannot be told apart exactly, so what 100 ppm of drift could hide counts as inbound delay. While the
+  outbound delay grows, frames can look too old by up to 0.2 ms for each second of growth. A learned drift rate was not built: it is
+  unknown on a link whose delay grows from its start.
+- **Tests:** `slowly_growing_delay_does_not_read_as_clock_drift`, `slowly_growing_delay_in_any_direction_makes_no_message_look_younger`.

@@ -143,7 +143,7 @@ impl LinkClock {
         self.latest_inbound_transit = now.0 - peer_send_time;
         let queue_delay =
             self.inbound.record_sample(now, self.latest_inbound_transit, &mut self.outbound);
-        self.update_asymmetry(INBOUND, self.latest_inbound_transit);
+        self.update_asymmetry(now, INBOUND, self.latest_inbound_transit);
         queue_delay
     }
 
@@ -160,7 +160,7 @@ impl LinkClock {
             return Duration::ZERO;
         }
         let queue_delay = self.outbound.record_sample(now, transit, &mut self.inbound);
-        self.update_asymmetry(OUTBOUND, transit);
+        self.update_asymmetry(now, OUTBOUND, transit);
         let smoothed = self.smoothed_round_trip.unwrap_or(self.sum_minimums());
         // The clamp bounds the effect of a sample that spans a pause of either process.
         let max_sample = smoothed + MAX_ROUND_TRIP_INCREASE;
@@ -204,12 +204,12 @@ impl LinkClock {
         to_duration(self.latest_inbound_transit - self.inbound.value)
     }
 
-    fn update_asymmetry(&mut self, direction: usize, transit: i64) {
+    fn update_asymmetry(&mut self, now: MonotonicTime, direction: usize, transit: i64) {
         let minimums = [self.inbound.value, self.outbound.value];
         if self.inbound.inferred || self.outbound.inferred {
             self.asymmetry.handle_step(minimums);
         } else {
-            self.asymmetry.record_sample(direction, transit, minimums);
+            self.asymmetry.record_sample(now, direction, transit, minimums);
         }
     }
 

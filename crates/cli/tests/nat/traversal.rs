@@ -155,6 +155,25 @@ fn a_host_without_udp_uses_tls_to_a_relay_node_and_follows_changes_of_its_firewa
 }
 
 #[test]
+fn a_tunnel_around_a_black_hole_ends_with_the_black_hole() {
+    run_isolated(async || {
+        let mut show = create_show([Nat::PortPreserving; 2], "private = true", &[RELAY]);
+        let [alice_ip, relay_ip] = ["alice", "relay"].map(|name| show.homes[name].get_public_ip());
+        let exchange = Exchange::start(&mut show).await;
+        let capture = Capture::start();
+        let is_tunneled = async |event| {
+            exchange.wait_for_frames(event, Instant::now()).await;
+            let mut packets = capture.take_packets().into_iter();
+            packets.any(|packet| !packet.is_udp && packet.find_peer(alice_ip) == Some(relay_ip))
+        };
+        show.homes["alice"].drop_packets("meta l4proto udp meta length > 1000");
+        wait_until("the tunnel is open", async || is_tunneled("black hole").await).await;
+        show.homes["alice"].stop_dropping_packets();
+        wait_until("the tunnel is closed", async || !is_tunneled("UDP allowed").await).await;
+    });
+}
+
+#[test]
 fn a_private_host_exchanges_packets_only_with_relay_nodes_and_directors() {
     run_isolated(async || {
         let others = [("carol", Nat::None, "subscriptions = ['alice/camera']"), RELAY];

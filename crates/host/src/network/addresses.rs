@@ -21,7 +21,7 @@ pub fn find_default_listen_address() -> SocketAddr {
     let dual_stack = (Ipv6Addr::UNSPECIFIED, 0).into();
     let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
     let [ipv4_name, ipv6_name] = DEFAULT_ROUTE_IPS.map(|ip| {
-        let source_ip = find_source_ip((ip, 1).into())?;
+        let source_ip = find_source_ip((ip, 1).into()).filter(|ip| !is_carried_over_ipv6(*ip))?;
         Some(&interfaces.iter().find(|interface| interface.ip() == source_ip)?.name)
     });
     let is_split = ipv4_name.zip(ipv6_name).is_some_and(|(ipv4, ipv6)| ipv4 != ipv6);
@@ -36,6 +36,12 @@ pub fn find_default_listen_address() -> SocketAddr {
         return (Ipv4Addr::UNSPECIFIED, 0).into();
     }
     dual_stack
+}
+
+/// Returns whether `ip` is in 192.0.0.0/29, which RFC 7335 reserves for 464XLAT and DS-Lite. Their
+/// IPv4 interface sends through IPv6, so it hides no address.
+fn is_carried_over_ipv6(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V4(ip) if matches!(ip.octets(), [192, 0, 0, 0..8]))
 }
 
 /// Validates `configured`. Returns `None` if the addresses must be discovered.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use is::stun::{StunMessage, TransId};
 use itertools::Itertools;
 use tokio::sync::watch;
+use trackmesh_host_core::has_same_prefix;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_support::WarningThrottle;
 use trackmesh_support::stun::{BindingClient, MIN_REQUEST_BYTES};
@@ -77,15 +78,13 @@ impl Discovery {
 
     /// Returns whether a peer that advertises `address` has this host's NAT or IPv6 subnet.
     pub fn is_behind_same_router(&self, address: SocketAddr) -> bool {
-        let mut local_ips = self.local_addresses.iter().map(SocketAddr::ip);
+        let mut local_addresses = self.local_addresses.iter();
         match address.ip() {
             ip if ip.is_loopback() => false,
-            IpAddr::V6(ip) => local_ips.any(|local_ip| {
-                matches!(local_ip, IpAddr::V6(local_ip) if local_ip.segments()[..4] == ip.segments()[..4])
-            }),
+            IpAddr::V6(_) => local_addresses.any(|local| has_same_prefix(*local, address)),
             ip => {
                 self.mappings.iter().any(|(_, mapped)| mapped.ip() == ip)
-                    && local_ips.all(|local_ip| local_ip != ip)
+                    && local_addresses.all(|local| local.ip() != ip)
             }
         }
     }

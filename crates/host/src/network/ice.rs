@@ -7,6 +7,7 @@ use is::stun::{StunMessage, StunPacket};
 use is::{Candidate, IceAgent, IceAgentEvent, IceCreds, Protocol};
 use itertools::Itertools;
 use ring::hmac;
+use trackmesh_host_core::select_peer_addresses;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_support::stun::Sha1Hmac;
 
@@ -22,6 +23,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_COUNT: usize = 12;
 /// Bounds the candidates that checks from unlisted addresses create.
 const MAX_SOURCE_COUNT: u64 = 16;
+const STUN_HEADER_BYTES: usize = 20;
 const USERNAME_PREFIX: &str = "host";
 
 pub struct IceSession {
@@ -37,6 +39,12 @@ pub struct IceSession {
 pub fn parse_sender(message: &StunMessage) -> Option<HostId> {
     let (_, sender) = message.split_username().filter(|_| message.is_binding_request())?;
     sender.strip_prefix(USERNAME_PREFIX)?.parse().ok().map(HostId)
+}
+
+/// Returns `datagram` without the padding that follows the STUN message in a full-size check.
+pub fn strip_padding(datagram: &[u8]) -> Option<&[u8]> {
+    let &[_, _, high, low, ..] = datagram else { return None };
+    datagram.get(..STUN_HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
 }
 
 fn derive_credentials(key: &hmac::Key, host: HostId) -> IceCreds {
@@ -72,7 +80,8 @@ impl IceSession {
             .unique_by(|candidate| candidate.addr().is_ipv4())
             .filter_map(|candidate| agent.add_local_candidate(candidate).map(Candidate::addr))
             .collect();
-        for candidate in peer_addresses.iter().copied().filter_map(create_remote_candidate) {
+        let peer_addresses = select_peer_addresses(local_addresses, peer_addresses);
+        for candidate in peer_addresses.into_iter().filter_map(create_remote_candidate) {
             agent.add_remote_candidate(candidate);
         }
         Self { agent, local_candidates, timeout: None, nominated_address: None }
@@ -124,8 +133,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "a check goes to the host's own LAN")]
-    fn known_issue_the_private_address_of_a_peer_at_another_site_is_checked() {
+    fn the_private_address_of_a_peer_at_another_site_is_not_checked() {
         let [local_addresses, peer_addresses] =
             [["192.168.1.2:7400", "203.0.113.1:7400"], ["192.168.1.50:7400", "198.51.100.1:7400"]]
                 .map(|texts| texts.map(|text| text.parse::<SocketAddr>().unwrap()));

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use is::stun::StunMessage;
 use trackmesh_host_core::{
-    HostConfig, HostCore, Neighbor, PeerPath, Topology, decode_tunnel_address,
-    encode_tunnel_address,
+    HostConfig, HostCore, MAX_DATAGRAM_BYTES, Neighbor, PeerPath, Topology, decode_tunnel_address,
+    encode_tunnel_address, has_same_prefix, select_peer_addresses,
 };
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::discovery::Discovery;
-use super::ice::{IceSession, SESSION_LIFETIME, parse_sender};
+use super::ice::{IceSession, SESSION_LIFETIME, parse_sender, strip_padding};
 use super::peer_keys::PeerKeys;
 use super::tunnel::{TunnelEvent, Tunnels};
 use crate::clock::Clock;
@@ -27,9 +27,6 @@ const CHECK_DELAY: Duration = Duration::from_millis(200);
 const FORCED_CHECK_DURATION: Duration = Duration::from_millis(200);
 /// How long a link to a relay node lacks a UDP path before this host opens a tunnel.
 const TUNNEL_DELAY: Duration = Duration::from_millis(600);
-/// How long a link with another path avoids an address that dropped full-size datagrams. Checks
-/// are small and cannot test it, so each return to it may interrupt the link.
-const BLACK_HOLE_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 
 struct PeerState {
     neighbor: Neighbor,
@@ -39,8 +36,8 @@ struct PeerState {
     /// When `session` expires, and the next one may start.
     next_session_at: MonotonicTime,
     forced_until: MonotonicTime,
-    /// The addresses whose checks are ignored, and until when.
-    black_holes: BTreeMap<SocketAddr, MonotonicTime>,
+    /// Whether checks are padded and small ones ignored, because those would pass a black hole.
+    uses_full_size_checks: bool,
 }
 
 impl PeerState {
@@ -52,7 +49,7 @@ impl PeerState {
             session: None,
             next_session_at: now,
             forced_until: now,
-            black_holes: BTreeMap::new(),
+            uses_full_size_checks: false,
         }
     }
 
@@ -61,22 +58,20 @@ impl PeerState {
         self.forced_until = now + FORCED_CHECK_DURATION;
     }
 
-    /// Excludes `black_hole_address` from the checks. A link without any path may use every address.
-    fn update_black_holes(
-        &mut self,
-        now: MonotonicTime,
-        reachable_address: Option<SocketAddr>,
-        black_hole_address: Option<SocketAddr>,
-    ) {
-        self.black_holes
-            .retain(|address, expires_at| now < *expires_at && Some(*address) != reachable_address);
-        if let Some(address) = black_hole_address {
-            if self.black_holes.insert(address, now + BLACK_HOLE_RETRY_INTERVAL).is_none() {
+    /// Requires full-size checks from a black hole until UDP works or the link has no path at all.
+    fn update_check_size(&mut self, now: MonotonicTime, is_reachable: bool, has_black_hole: bool) {
+        if has_black_hole {
+            if !std::mem::replace(&mut self.uses_full_size_checks, true) {
                 (self.session, self.next_session_at) = (None, now + CHECK_DELAY);
             }
-        } else if reachable_address.is_none() && now >= self.next_session_at {
-            self.black_holes.clear();
+        } else if self.outage_started_at.is_none() || (!is_reachable && now >= self.next_session_at)
+        {
+            self.uses_full_size_checks = false;
         }
+    }
+
+    fn accepts_check(&self, is_full_size: bool) -> bool {
+        is_full_size || !self.uses_full_size_checks
     }
 
     /// Returns true if an outage starts.
@@ -134,16 +129,17 @@ impl Traversal {
     }
 
     pub fn handle_stun_datagram(&mut self, now: MonotonicTime, source: SocketAddr, bytes: &[u8]) {
-        let Ok(message) = StunMessage::parse(bytes) else { return };
+        let Some(Ok(message)) = strip_padding(bytes).map(StunMessage::parse) else { return };
+        let is_full_size = bytes.len() >= MAX_DATAGRAM_BYTES;
         let instant = self.clock.to_instant(now).into_std();
         let mut sessions = self
             .peers
             .values_mut()
-            .filter(|peer| !peer.black_holes.contains_key(&source))
+            .filter(|peer| peer.accepts_check(is_full_size))
             .filter_map(|peer| peer.session.as_mut());
         if self.discovery.as_mut().is_some_and(|state| state.handle_message(source, &message))
             || sessions.any(|session| session.handle_message(instant, source, message))
-            || self.accept_session(now, source, message).is_some()
+            || self.accept_session(now, source, message, is_full_size).is_some()
         {
             self.timeout = now;
         }
@@ -193,9 +189,11 @@ impl Traversal {
             if peer.update_outage(now, address) {
                 self.discovery.iter_mut().for_each(Discovery::request_refresh);
             }
-            peer.update_black_holes(now, address, core.get_black_hole_address(*id));
+            let has_black_hole = core.get_black_hole_address(*id).is_some();
+            peer.update_check_size(now, address.is_some(), has_black_hole);
         }
         self.run_discovery(now, core, director);
+        core.set_lan_peers(&self.list_lan_peers());
         for id in Vec::from_iter(self.peers.keys().copied()) {
             let nominated_address = self.run_checks(now, id);
             core.set_peer_path(now, id, self.select_path(now, id, nominated_address));
@@ -240,15 +238,6 @@ impl Traversal {
         let Some(discovery) = &mut self.discovery else { return };
         self.outgoing.extend(discovery.handle_timeout(now));
         self.timeout = self.timeout.min(discovery.poll_timeout());
-        let lan_peers = self.peers.iter().filter(|(_, state)| {
-            state
-                .neighbor
-                .peer
-                .addresses
-                .iter()
-                .any(|address| discovery.is_behind_same_router(*address))
-        });
-        core.set_lan_peers(&Vec::from_iter(lan_peers.map(|(id, _)| *id)));
         let addresses = discovery.list_addresses();
         if addresses == self.addresses {
             return;
@@ -263,6 +252,20 @@ impl Traversal {
         self.peers.values_mut().for_each(|peer| peer.restart_checks(now));
     }
 
+    fn list_lan_peers(&self) -> Vec<HostId> {
+        let is_behind_same_router = |address: &SocketAddr| match &self.discovery {
+            Some(discovery) => discovery.is_behind_same_router(*address),
+            None => {
+                !address.ip().is_loopback()
+                    && self.addresses.iter().any(|local| has_same_prefix(*local, *address))
+            }
+        };
+        (self.peers.iter())
+            .filter(|(_, state)| state.neighbor.peer.addresses.iter().any(is_behind_same_router))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
     fn create_session(&self, id: HostId) -> Option<IceSession> {
         let remote = (id, self.peers.get(&id)?.neighbor.peer.addresses.as_slice());
         Some(IceSession::new(&self.keys.get_key(id)?, (self.host, &self.addresses), remote))
@@ -274,11 +277,12 @@ impl Traversal {
         now: MonotonicTime,
         source: SocketAddr,
         message: StunMessage,
+        is_full_size: bool,
     ) -> Option<()> {
         let id = parse_sender(&message)?;
         (self.peers.get(&id))
             .filter(|peer| peer.outage_started_at.is_some() && peer.session.is_none())
-            .filter(|peer| !peer.black_holes.contains_key(&source))?;
+            .filter(|peer| peer.accepts_check(is_full_size))?;
         let mut session = self.create_session(id)?;
         let peer = self.peers.get_mut(&id)?;
         session.handle_message(self.clock.to_instant(now).into_std(), source, message).then(|| {
@@ -303,7 +307,13 @@ impl Traversal {
         }
         self.timeout = self.timeout.min(peer.next_session_at);
         let session = peer.session.as_mut()?;
+        let first_index = self.outgoing.len();
         let delay = session.run_checks(self.clock.to_instant(now).into_std(), &mut self.outgoing);
+        if peer.uses_full_size_checks {
+            for (_, datagram) in &mut self.outgoing[first_index..] {
+                datagram.resize(MAX_DATAGRAM_BYTES, 0);
+            }
+        }
         self.timeout = self.timeout.min(now + delay);
         session.nominated_address
     }
@@ -325,7 +335,11 @@ impl Traversal {
             _ if !may_connect => {}
             None => self.tunnels.close_tunnel(id),
             Some(connect_at) if now < connect_at => self.timeout = self.timeout.min(connect_at),
-            Some(_) => self.tunnels.maintain_tunnel(self.host, id, &peer.neighbor.peer.addresses),
+            Some(_) => {
+                let addresses =
+                    select_peer_addresses(&self.addresses, &peer.neighbor.peer.addresses);
+                self.tunnels.maintain_tunnel(self.host, id, &addresses);
+            }
         }
         if peer.outage_started_at.is_some() && self.tunnels.is_open(id) {
             PeerPath::Selected(encode_tunnel_address(id))

@@ -6,6 +6,12 @@ use crate::MessageClass;
 /// Asserts that node 1 places the origin of a message from node 0 within `tolerance_us`.
 #[track_caller]
 fn assert_origin_time(network: &mut Network, pause_ms: i64, tolerance_us: i64) {
+    let error_us = measure_origin_error_us(network, pause_ms);
+    assert!(error_us.abs() <= tolerance_us, "error_us={error_us}");
+}
+
+/// The result is positive if the message looks too young.
+fn measure_origin_error_us(network: &mut Network, pause_ms: i64) -> i64 {
     let expected = network.get_local_time(1);
     network.send_message(0, 1, MessageClass::Audio, vec![1]);
     network.nodes[1].paused = true;
@@ -13,8 +19,7 @@ fn assert_origin_time(network: &mut Network, pause_ms: i64, tolerance_us: i64) {
     network.nodes[1].paused = false;
     network.advance_ms(300);
     let (_, message) = network.nodes[1].messages.pop().expect("the message arrived");
-    let error_us = message.origin_time.0 - expected.0;
-    assert!(error_us.abs() <= tolerance_us, "error_us={error_us}");
+    message.origin_time.0 - expected.0
 }
 
 #[test]
@@ -101,12 +106,38 @@ fn standing_queue_does_not_move_the_offset() {
 }
 
 #[test]
-#[should_panic(expected = "error_us=")]
-fn known_issue_slowly_growing_delay_reads_as_clock_drift() {
+fn slowly_growing_delay_does_not_read_as_clock_drift() {
     let mut network = Network::create_connected(2);
     for _ in 0..200 {
         network.nodes[0].extra_delay_us += 500;
         network.advance_ms(1000);
     }
     assert_origin_time(&mut network, 0, 6000);
+}
+
+#[test]
+fn slowly_growing_delay_in_any_direction_makes_no_message_look_younger() {
+    const DURATION_S: i64 = 200;
+    for rates_ppm in [[500, 0], [0, 500], [250, 250], [100, 0], [0, 100], [900, 100]] {
+        for drift_ppm in [-90, 0, 90] {
+            let mut network = Network::new(2);
+            (network.nodes[0].drift_ppm, network.jitter_us) = (drift_ppm, 1000.0);
+            network.advance_ms(5000);
+            for _ in 0..DURATION_S {
+                network.nodes[0].extra_delay_us += rates_ppm[0];
+                network.nodes[1].extra_delay_us += rates_ppm[1];
+                network.advance_ms(1000);
+            }
+            // The hidden drift and the real one add up to less than 200 ppm.
+            let min_error_us = -6000 - DURATION_S * rates_ppm[1].min(200);
+            let error_us = measure_origin_error_us(&mut network, 0);
+            assert!(
+                (min_error_us..=6000).contains(&error_us),
+                "rates_ppm={rates_ppm:?} drift_ppm={drift_ppm} error_us={error_us}"
+            );
+            network.nodes.iter_mut().for_each(|node| node.extra_delay_us = 0);
+            network.advance_ms(5000);
+            assert_origin_time(&mut network, 0, 3000);
+        }
+    }
 }

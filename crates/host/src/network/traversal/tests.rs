@@ -138,8 +138,7 @@ async fn host_with_discovered_addresses_detects_a_bottleneck_beside_a_lan_peer()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "estimate_bps=25000000")]
-async fn known_issue_host_with_advertised_address_recognizes_no_lan_peer() {
+async fn host_with_advertised_address_detects_a_bottleneck_beside_a_lan_peer() {
     let estimate_bps = measure_uplink_estimate(true).await;
     assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
 }
