@@ -6,7 +6,13 @@
 
 **Fix:** Each codec of a track has its own PID. The recording has all 480 pictures.
 
-**Remains:** ffmpeg ignores the new stream, so the recording has no audio while the other codec lasts. That needs an AAC encoder.
-The one in `oxideav-aac` computes two million cosines for each frame and channel.
+ffmpeg ignored the new stream, however, so the recording had no audio while the other codec lasted. The output now converts Opus, and AAC-LC in mono or
+stereo, to its first format. That also covers a change of the sample rate or the channels, which `-c copy` cannot follow either.
 
-**Test:** `each_audio_codec_of_a_track_has_its_own_pid`; `known_issue_a_recording_loses_its_audio_at_a_change_of_codec`.
+**Options:** the AAC encoder and decoder of `oxideav-aac` compute two million cosines for each frame and channel. FDK AAC's licence is not the project's.
+Symphonia decodes, `rubato` resamples, and a small encoder on `rustdct` spends 225 kbps a channel instead of modelling hearing.
+
+**Cost:** converted audio is encoded twice. Surround or Main profile AAC after another format is not converted.
+
+**Test:** `a_recording_keeps_its_audio_at_a_change_of_format`, `converted_audio_is_silent_under_a_mute`,
+`an_audio_codec_that_cannot_be_converted_has_its_own_pid`.

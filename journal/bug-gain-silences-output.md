@@ -8,8 +8,8 @@
 decoded and encoded again.
 
 **Cost:** two codec libraries parse peers' audio in the host process, for an open output under a `gain` only. About 600,000
-damaged frames caused no panic. Opus is 256 kbps and 2.5 ms later meanwhile. **Remains:** HE-AAC, and AAC with a CRC, still become
-silence.
+damaged frames caused no panic. Opus is 256 kbps and 2.5 ms later meanwhile. HE-AAC, and AAC with a CRC, still became
+silence. The CRC is now removed, and HE-AAC's high band, which does not follow `global_gain`, is marked as padding.
 
-**Test:** `a_gain_changes_the_level_of_the_output`, `damaged_audio_under_a_gain_never_panics`. Two tests that expected silence
+**Test:** `a_gain_changes_the_level_of_he_aac_and_of_aac_with_a_crc`, `a_gain_changes_the_level_of_the_output`, `damaged_audio_under_a_gain_never_panics`. Two tests that expected silence
 under a `gain` now use `mute`.

@@ -54,9 +54,10 @@ impl SourceOutput {
             return Err(Problem::new(404, "not_subscribed", detail));
         }
         let kinds: Vec<_> = tracks.iter().map(|track| track.kind).collect();
-        let output = MpegTsOutput::new(&kinds).map_err(|error| {
+        let mut output = MpegTsOutput::new(&kinds).map_err(|error| {
             Problem::new(422, "too_many_tracks", format!("{error}; select some with ?track="))
         })?;
+        output.requires_all_tracks = !selection.is_empty();
         let track_names: Vec<_> = tracks.iter().map(|track| track.name.clone()).collect();
         let origin = if is_local { FrameOrigin::Published } else { FrameOrigin::Subscribed };
         let track_filter = track_names.iter().cloned().collect();

@@ -1,4 +1,4 @@
-//! The channel layout of AAC in ADTS (ISO/IEC 14496-3, section 4.4), and frames of silence.
+//! The channel layout of AAC in ADTS (ISO/IEC 14496-3, section 4.4), and frames with that layout.
 
 use adts_reader::{AdtsHeader, ProtectionIndicator};
 use bytes::Bytes;
@@ -9,6 +9,9 @@ const PROTECTION_ABSENT_FLAG: u8 = 1;
 const MAX_FRAME_BYTES: usize = (1 << 13) - 1;
 /// The `adts_buffer_fullness` of a variable bitrate.
 const VARIABLE_BITRATE: u64 = 0x7ff;
+
+/// A channel without scale factor bands.
+const SILENT_CHANNEL: BitField = (22, 0);
 
 /// Values of `id_syn_ele`.
 const SINGLE_CHANNEL: u8 = 0;
@@ -85,8 +88,31 @@ fn build_frame(template: &[u8], block_count: u8, parts: [&[u8]; 2]) -> Option<By
     (frame_bytes <= MAX_FRAME_BYTES).then(|| [&header, parts[0], parts[1]].concat().into())
 }
 
+/// Returns `frame` without a CRC, or `None` if checksums and offsets separate its blocks.
+pub fn remove_checksum(frame: &[u8]) -> Option<Bytes> {
+    let header = parse_header(frame)?;
+    let block_count = header.number_of_raw_data_blocks_in_frame();
+    if block_count > 1 && header.protection() == ProtectionIndicator::CrcPresent {
+        return None;
+    }
+    build_frame(frame, block_count, [&[], header.payload().ok()?])
+}
+
 /// Returns one block of silence with the sample rate and channels of `frame`.
 pub fn build_silent_frame(frame: &[u8]) -> Option<Bytes> {
+    build_frame_with_layout(frame, |_| None)
+}
+
+/// The length in bits and the value of a syntax element.
+pub type BitField = (u32, u32);
+
+/// Returns one block with the sample rate and channels of `frame`. `encode_channel` returns the
+/// `individual_channel_stream` that has the given weights of a left and a right input. It is called
+/// for the first channel pair or, without one, for the first channel. The others are silent.
+pub fn build_frame_with_layout(
+    frame: &[u8],
+    mut encode_channel: impl FnMut([f32; 2]) -> Option<Vec<BitField>>,
+) -> Option<Bytes> {
     let header = parse_header(frame)?;
     let (program_config, elements) = match u8::from(header.channel_configuration()).checked_sub(1) {
         Some(index) => (&[][..], STANDARD_LAYOUTS.get(usize::from(index))?.to_vec()),
@@ -94,10 +120,22 @@ pub fn build_silent_frame(frame: &[u8]) -> Option<Bytes> {
     };
     let mut block = Vec::new();
     let mut bits = BitWriter::new(&mut block);
-    for (element_id, tag) in elements {
+    let audible_index = elements.iter().position(|(id, _)| *id == CHANNEL_PAIR).unwrap_or(0);
+    for (index, (element_id, tag)) in elements.into_iter().enumerate() {
         bits.write::<7, _>(element_id << 4 | tag).ok()?;
-        // A channel without scale factor bands is 22 bits of 0. A pair adds `common_window`.
-        bits.write_var(if element_id == CHANNEL_PAIR { 45 } else { 22 }, 0_u64).ok()?;
+        let channel_weights: &[_] = if element_id == CHANNEL_PAIR {
+            // `common_window`.
+            bits.write_bit(false).ok()?;
+            &[[1.0, 0.0], [0.0, 1.0]]
+        } else {
+            &[[0.5, 0.5]]
+        };
+        for weights in channel_weights {
+            let fields = (index == audible_index).then(|| encode_channel(*weights)).flatten();
+            for (bit_count, value) in fields.unwrap_or_else(|| vec![SILENT_CHANNEL]) {
+                bits.write_var(bit_count, value).ok()?;
+            }
+        }
     }
     // The stop bit of the trailing bits is the last bit of `END`.
     bits.write::<2, _>(END >> 1).and_then(|()| bits.write_rbsp_trailing_bits()).ok()?;

@@ -1,5 +1,9 @@
 //! `gain` edits, as a player decodes them.
 
+use std::f64::consts::TAU;
+
+use oxideav_aac::adts_crc::protect_adts_stream;
+use oxideav_aac::he_aac_encoder::{HeAacConfig, HeAacEncoder};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,7 +23,11 @@ const AUDIO_OPTIONS: [&str; 7] = [
 fn measure_levels_db(stream: &[u8]) -> Vec<f64> {
     let command = "ffmpeg -v error -f mpegts -i - -ss 0.5 -to 3.5 -ac 1 -ar 48000 -f f32le -";
     let (bytes, log) = run_tool(command, stream);
-    assert_eq!(log, "");
+    // ffmpeg logs once that the high band of HE-AAC has ended.
+    assert!(
+        log.is_empty() || log.ends_with("sbr_dequant.\n") && log.lines().count() == 1,
+        "log={log}"
+    );
     let square_sample = |sample: &[u8; 4]| f64::from(f32::from_le_bytes(*sample)).powi(2);
     let windows = bytes.as_chunks().0.as_chunks::<12_000>().0.iter();
     windows.map(|window| 10.0 * window.iter().map(square_sample).sum::<f64>().log10()).collect()
@@ -88,5 +96,32 @@ fn a_gain_changes_the_level_of_opus_packets_over_60_ms() {
         for change_db in measure_changes_db(&options, -20.0) {
             assert!((change_db + 20.0).abs() < 0.8, "change_db={change_db} for {options:?}");
         }
+    }
+}
+
+#[test]
+fn a_gain_changes_the_level_of_he_aac_and_of_aac_with_a_crc() {
+    require_program!("ffmpeg");
+    let compute_sample = |index: i32| {
+        let tones = [440.0, 12_000.0].map(|hertz| (f64::from(index) * hertz * TAU / 48e3).sin());
+        (8_000.0 * tones[0] + 2_000.0 * tones[1]) as i16
+    };
+    let mut encoder = HeAacEncoder::new(HeAacConfig::new(48_000, 1, 32_000)).unwrap();
+    let he_aac = encoder.encode_all(&Vec::from_iter((0..60_000).map(compute_sample))).unwrap();
+    let (plain, _) =
+        run_tool("ffmpeg -v error -f lavfi -i sine=r=48000:d=1.3 -ac 2 -f adts -", &[]);
+    for adts in [he_aac, protect_adts_stream(&plain).unwrap()] {
+        let (clip, _) =
+            run_tool("ffmpeg -v error -f aac -i - -c copy -pes_payload_size 0 -f mpegts -", &adts);
+        let frames = Ingest::receive_in_real_time(&clip).published;
+        // The gain starts in mid-stream, when the decoder has detected HE-AAC.
+        let start = frames[5].frame.timestamp;
+        let [source_db, output_db] =
+            [None, Some(EditOperation::Gain { gain_db: -30.0 })].map(|edit| {
+                measure_levels_db(&write_output(&frames, |it| {
+                    edit.filter(|_| it.frame.timestamp >= start)
+                }))[0]
+            });
+        assert!((output_db - source_db + 30.0).abs() < 0.8, "levels_db={source_db},{output_db}");
     }
 }

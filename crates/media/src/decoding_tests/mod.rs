@@ -1,6 +1,7 @@
 //! Sends streams of real encoders through the demuxer, the pipeline and the output in virtual
 //! time, and compares what ffmpeg decodes from the input and from the output.
 
+mod conversion;
 mod filler;
 mod gain;
 mod perturbation;

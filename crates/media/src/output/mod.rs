@@ -1,9 +1,12 @@
 //! Turns the delivered frames of some tracks into one transport stream.
 
+mod aac_encoder;
+mod converter;
 mod decode_time;
 mod filler;
 mod gain;
 mod gate;
+mod opus;
 mod stream;
 
 use std::time::Duration;
@@ -33,6 +36,8 @@ const TABLE_INTERVAL_US: u64 = 100_000;
 /// Readers expect all streams in the first PMT, and ffmpeg fails on one that stays empty. Only a
 /// frame shows that a track has an encoder, and which codec that uses.
 const CODEC_DETECTION_TIMEOUT_US: u64 = 500_000;
+/// ffmpeg ignores a stream that appears after its probe of 5 s.
+const REQUIRED_TRACK_TIMEOUT_US: u64 = 2_000_000;
 
 /// Send what `take_output` returns after `handle_frame`, and after each [`IDLE_INTERVAL`] without it.
 pub struct MpegTsOutput {
@@ -43,6 +48,8 @@ pub struct MpegTsOutput {
     started_at: Option<SessionTimestamp>,
     last_clock_at: Option<SessionTimestamp>,
     next_tables_at: SessionTimestamp,
+    /// Whether a track without frames joins the program as black or silence.
+    pub requires_all_tracks: bool,
 }
 
 impl MpegTsOutput {
@@ -57,6 +64,7 @@ impl MpegTsOutput {
             started_at: None,
             last_clock_at: None,
             next_tables_at: SessionTimestamp(0),
+            requires_all_tracks: false,
         })
     }
 
@@ -133,6 +141,10 @@ impl MpegTsOutput {
         let is_detecting = now.0.abs_diff(started_at.0) < CODEC_DETECTION_TIMEOUT_US;
         for stream_index in 0..self.streams.len() {
             let stream = &mut self.streams[stream_index];
+            if self.requires_all_tracks && now.0.abs_diff(started_at.0) >= REQUIRED_TRACK_TIMEOUT_US
+            {
+                stream.start_output(now.0.cast_signed());
+            }
             if !is_detecting && stream.kind == TrackKind::Audio {
                 stream.assume_format();
             }

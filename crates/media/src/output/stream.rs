@@ -8,6 +8,7 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::stage::is_annex_b;
 
 use super::PRESENTATION_DELAY_US;
+use super::converter::{AudioConverter, AudioFormat};
 use super::decode_time::{DecodeTimeGenerator, MIN_INTERVAL_US};
 use super::filler::Filler;
 use super::gain::GainFilter;
@@ -39,6 +40,9 @@ pub(super) struct OutputStream {
     pub kind: TrackKind,
     gate: EditGate,
     gain_filter: GainFilter,
+    /// A silent frame in the first format of an audio track.
+    template: Option<Bytes>,
+    converter: Option<AudioConverter>,
     decode_times: DecodeTimeGenerator,
     /// `None` until a frame shows the track's format.
     filler: Option<Filler>,
@@ -61,6 +65,8 @@ impl OutputStream {
             kind,
             gate: EditGate::new(kind),
             gain_filter: GainFilter::default(),
+            template: None,
+            converter: None,
             decode_times: DecodeTimeGenerator::default(),
             filler: None,
             fill_at_us: None,
@@ -110,7 +116,14 @@ impl OutputStream {
         metadata: &FrameMetadata,
         payload: &Bytes,
     ) -> Result<Codec, WithholdReason> {
-        if let Some(filler) = Filler::from_audio_frame(payload) {
+        let template = self.template.clone();
+        let conversion = AudioFormat::parse(payload).zip(template).filter(|(format, template)| {
+            format.is_decodable() && Some(*format) != AudioFormat::parse(template)
+        });
+        if let Some(mut filler) =
+            Filler::from_audio_frame(conversion.as_ref().map_or(payload, |it| &it.1))
+        {
+            self.template.get_or_insert_with(|| filler.take_frame());
             if let Some(old) = self.filler.as_ref().filter(|old| old.codec == filler.codec)
                 && self.is_filling
             {
@@ -123,7 +136,8 @@ impl OutputStream {
             _ => None,
         });
         let gain_db = gains_db.reduce(|first, second| first + second);
-        // A withheld frame must leave no samples in the filter.
+        // A withheld frame must leave no samples in the filter or the converter.
+        let converter = self.converter.take();
         let mut filter = std::mem::take(&mut self.gain_filter);
         let scaled =
             gain_db.and_then(|gain_db| filter.apply_gain(payload, gain_db.min(MAX_GAIN_DB)));
@@ -134,10 +148,28 @@ impl OutputStream {
         let payload = scaled.as_ref().unwrap_or(payload);
         let codec = detect_audio_codec(payload).filter(|_| payload.len() <= MAX_AUDIO_FRAME_BYTES);
         let codec = codec.ok_or(WithholdReason::UnsupportedPayload)?;
-        self.write_frame(timestamp_us, codec, true, payload.clone());
-        let duration_us = parse_audio_duration_us(payload).unwrap_or(0);
-        (self.fill_at_us, self.is_filling) = (Some(self.newest_us + duration_us), false);
+        let Some((format, template)) = conversion else {
+            self.write_sound(timestamp_us, codec, payload.clone());
+            return Ok(codec);
+        };
+        let mut converter = (converter.filter(|it| it.is_continued_by(format, timestamp_us)))
+            .or_else(|| AudioConverter::new(format, &template))
+            .ok_or(WithholdReason::UnsupportedPayload)?;
+        let frames = converter.convert_frame(timestamp_us, payload);
+        let codec = detect_audio_codec(&template).unwrap_or(codec);
+        for (time_us, payload) in frames.ok_or(WithholdReason::UnsupportedPayload)? {
+            if time_us > self.newest_us {
+                self.write_sound(time_us, codec, payload);
+            }
+        }
+        (self.converter, self.is_filling) = (Some(converter), false);
         Ok(codec)
+    }
+
+    fn write_sound(&mut self, timestamp_us: i64, codec: Codec, payload: Bytes) {
+        let duration_us = parse_audio_duration_us(&payload).unwrap_or(0);
+        self.write_frame(timestamp_us, codec, true, payload);
+        (self.fill_at_us, self.is_filling) = (Some(self.newest_us + duration_us), false);
     }
 
     fn write_video_frame(
@@ -196,6 +228,11 @@ impl OutputStream {
         }
     }
 
+    /// Starts black or silence at `time_us`, unless the stream has started.
+    pub fn start_output(&mut self, time_us: i64) {
+        self.fill_at_us.get_or_insert(time_us);
+    }
+
     /// Fills the time for which no frame of the track can arrive any more.
     pub fn handle_timeout(&mut self, now_us: i64) {
         self.fill_until(now_us - self.clock_lag_us - DEADLINE_US);
@@ -210,8 +247,9 @@ impl OutputStream {
 
     /// Gives a stream that has started without a known format the default one.
     pub fn assume_format(&mut self) {
-        if self.fill_at_us.is_some() {
-            self.filler.get_or_insert_with(|| Filler::create_default(self.kind));
+        if self.fill_at_us.is_some() && self.filler.is_none() {
+            let filler = self.filler.insert(Filler::create_default(self.kind));
+            self.template = (self.kind == TrackKind::Audio).then(|| filler.take_frame());
         }
     }
 

@@ -172,11 +172,24 @@ fn program_lists_only_tracks_that_have_had_a_frame() {
     output.handle_frame(now, 0, &metadata, &build_payload(Codec::H264, 10)).unwrap();
     assert_eq!(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US - 1), []);
     assert_eq!(select_frames(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US)).len(), 1);
-    for codec in [Codec::Opus, Codec::Aac] {
-        assert_eq!(output.handle_frame(now, 1, &metadata, &build_payload(codec, 10)), Ok(codec));
-        let expected = SourceEvent::Streams(vec![Codec::H264.into(), codec.into()]);
-        assert_eq!(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US)[0], expected);
+    let codec = Codec::Opus;
+    assert_eq!(output.handle_frame(now, 1, &metadata, &build_payload(codec, 10)), Ok(codec));
+    let expected = SourceEvent::Streams(vec![Codec::H264.into(), codec.into()]);
+    assert_eq!(demux_output(&mut output, CODEC_DETECTION_TIMEOUT_US)[0], expected);
+}
+
+#[test]
+fn required_tracks_without_frames_join_the_program_within_the_probe_of_a_reader() {
+    let kinds = [TrackKind::Audio, TrackKind::Video, TrackKind::Audio];
+    let (mut output, mut bytes) = (MpegTsOutput::new(&kinds).unwrap(), Vec::new());
+    output.requires_all_tracks = true;
+    let payload = build_payload(Codec::Opus, 10);
+    output.handle_frame(SessionTimestamp(0), 0, &build_frame_metadata(0), &payload).unwrap();
+    for now in (0..3_000_000).step_by(50_000).map(SessionTimestamp) {
+        bytes.extend(output.take_output(now));
     }
+    let frames = select_frames(Demuxer::new(Framing::ByteStream).handle_input(&bytes).unwrap());
+    assert!((0..3).all(|index| frames.iter().any(|frame| frame.stream_index == index)));
 }
 
 #[test]
@@ -237,11 +250,14 @@ fn video_starts_and_resumes_at_a_recovery_point_except_after_an_edit() {
 }
 
 #[test]
-fn each_audio_codec_of_a_track_has_its_own_pid() {
+fn an_audio_codec_that_cannot_be_converted_has_its_own_pid() {
     let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
-    let pids = [Codec::Aac, Codec::Opus, Codec::Aac].map(|codec| {
+    let (opus, mut surround_aac) =
+        (build_payload(Codec::Opus, 10), build_payload(Codec::Aac, 10).to_vec());
+    surround_aac[2] |= 1;
+    let pids = [opus.clone(), surround_aac.into(), opus].map(|payload| {
         let now = SessionTimestamp(0);
-        output.handle_frame(now, 0, &build_frame_metadata(0), &build_payload(codec, 10)).unwrap();
+        output.handle_frame(now, 0, &build_frame_metadata(0), &payload).unwrap();
         Packet::new(output.take_output(now).last_chunk::<{ Packet::SIZE }>().unwrap()).pid()
     });
     assert!(pids[0] != pids[1] && pids[0] == pids[2], "pids={pids:?}");
@@ -263,8 +279,7 @@ fn known_issue_a_still_picture_turns_black_after_3_s() {
 }
 
 #[test]
-#[should_panic(expected = "the gain withholds the frame")]
-fn known_issue_a_gain_silences_aac_with_a_crc() {
+fn a_gain_applies_to_aac_with_a_crc() {
     // Both frames have the same mono AAC-LC block.
     const FRAME_WITHOUT_CRC: &[u8] = b"\xff\xf1\x4c\x40\x01\x7f\xfc\x01\x40\x20\x07";
     const FRAME_WITH_CRC: &[u8] = b"\xff\xf0\x4c\x40\x01\xbf\xfc\x4c\x5a\x01\x40\x20\x07";
