@@ -10,7 +10,8 @@ which added delay.
 counts only if it ends in real time.
 
 **Cost:** see [the slow encoder](bug-slow-encoder-stays-off-air.md), which a first attempt took off the air. **Remains:**
-lateness that is steady, or rises for 10 s, cannot be told from a paused or slow clock, and still moves the mapping.
+lateness that is steady, or rises for 10 s, cannot be told from a paused or slow clock, and still moves the mapping. [A later fix](bug-late-input-passes-clear.md)
+keeps it from passing a `clear`, as it does for the smaller delays below.
 
 Two stalls in a row look like a buffering encoder, whose timestamps are delayed by up to 2 s. Each frame states that delay. If it
 exceeds the deadline, the publisher withholds a frame with a `clear` between its capture and its timestamp. A smaller delay, such as

@@ -9,6 +9,6 @@ added delay of its frames.
 correction is reverted.
 
 **Cost:** After a real pause, a `clear` in those 5 s withholds audio for the length of the pause. A delay of under 400
-ms, or one that lasts longer, still looks like delay inside the encoder.
+ms, or one that lasts longer, still looked like delay inside the encoder, until [a later fix](bug-late-input-passes-clear.md).
 
 **Test:** `audio_whose_delay_looks_like_a_pause_states_that_delay_and_never_leads`.

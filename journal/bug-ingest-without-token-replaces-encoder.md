@@ -4,9 +4,11 @@
 
 **Cause:** The newest encoder always took the track.
 
-**Fix:** A UDP or TCP encoder gets `track_in_use` while a source with the token, or the pipe, sends the track.
+**Fix:** A UDP or TCP encoder gets `track_in_use` while any source sends the track. The first fix protected only sources with the token.
+UDP has no disconnection, so a restarted encoder would wait for 3 s. The host therefore drops a local source whose port is no longer bound,
+and a remote one that is silent when its machine starts another.
 
-**Cost:** such a source must stop before a UDP or TCP encoder takes over. Encoders without a token can still replace each other.
+**Cost:** a source must stop before a UDP or TCP encoder takes over.
 
-**Test:** "an encoder without a token gets a track only after the one with a token has stopped" in
-`web/tests/encoders/mpegts-recovery.test.js`.
+**Test:** "an encoder without a token gets a track only after the one with a token has stopped" and "a UDP encoder cannot replace a UDP encoder that sends" in
+`web/tests/encoders/mpegts-recovery.test.js`. "a new encoder replaces the old one on each transport" now restarts its UDP and TCP encoders.

@@ -8,8 +8,10 @@ its reference. A P-frame that was lost after a B-frame also set no `gap`.
 **Fix:** After a jump of the decode time, `frame_num` may not advance past a non-reference picture. Over UDP, a jump in
 which it may have wrapped counts as a loss.
 
-**Cost:** A stream with a variable frame rate may wait for a keyframe once. Later jumps therefore count as pauses, so a
-second such outage in one connection is missed.
+**Failed attempt:** only the first such jump counted, to spare variable frame rates, so a second outage was missed. Now each counts,
+unless another stream has continued through it, or a PAT with the next counter shares the picture's datagram.
+
+**Cost:** Video without audio and with a variable frame rate may wait for a keyframe once, because the PAT's counter can wrap too.
 
 **Test:** `no_picture_is_published_between_an_unreported_loss_and_the_next_keyframe`,
-`known_issue_a_second_outage_that_wraps_frame_num_is_missed`.
+`a_second_outage_that_wraps_frame_num_is_a_loss_too`, `recurring_pauses_of_the_video_over_udp_are_no_losses`.

@@ -7,7 +7,8 @@
 **Fix:** Units without a slice join the next picture. The first picture waits up to 50 ms for further slices. Once a slice has
 followed a marker, each picture waits for the next one.
 
-**Cost:** one frame of delay for such encoders. One that starts to split pictures later still has one truncated picture, followed
-by a reported loss.
+**Cost:** one frame of delay for such encoders. One slice after a picture with several waits like the first picture, because the encoder may have started to split
+them. **Remains:** an encoder that goes from one slice to several with markers truncates one picture, followed by a reported loss. Only parsing all its macroblocks, or delaying
+every picture, could tell.
 
-**Test:** `nal_units_with_their_own_markers_are_joined_into_whole_pictures`.
+**Test:** `nal_units_with_their_own_markers_are_joined_into_whole_pictures`, `an_encoder_may_start_to_mark_each_slice_in_mid_stream`.

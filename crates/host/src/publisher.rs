@@ -68,7 +68,8 @@ struct Registration {
     /// taking its stream back when it reconnects. Only its protocol identifies it then.
     replaced_protocol: Option<String>,
     last_frame_at: MonotonicTime,
-    is_authenticated: bool,
+    /// Whether it is no encoder and has sent pictures. It then keeps its stream while they stand still.
+    may_pause: bool,
 }
 
 /// Returns whether a source with `protocol` has the host's token or its standard input.
@@ -89,7 +90,6 @@ impl PublisherRegistry {
         &mut self,
         now: MonotonicTime,
         stream: Arc<StreamName>,
-        is_authenticated: bool,
     ) -> watch::Receiver<()> {
         let (keyframe_requests, receiver) = watch::channel(());
         self.registrations.retain(|_, registration| !registration.keyframe_requests.is_closed());
@@ -97,7 +97,7 @@ impl PublisherRegistry {
             keyframe_requests,
             replaced_protocol: None,
             last_frame_at: now,
-            is_authenticated,
+            may_pause: false,
         };
         self.registrations.insert(stream, registration);
         receiver
@@ -121,6 +121,12 @@ impl PublisherRegistry {
         }
     }
 
+    fn allow_pauses(&mut self, stream: &StreamName) {
+        if let Some(registration) = self.registrations.get_mut(stream) {
+            registration.may_pause = true;
+        }
+    }
+
     /// A pause of the host is no silence of its publishers.
     pub fn record_pause(&mut self, now: MonotonicTime) {
         self.registrations.values_mut().for_each(|registration| registration.last_frame_at = now);
@@ -134,7 +140,7 @@ impl PublisherRegistry {
         let stream = StreamName { track: target.track, rendition: target.rendition }.fold_names();
         (self.registrations.get(&stream))
             .filter(|registration| !registration.keyframe_requests.is_closed())
-            .filter(|registration| now - registration.last_frame_at < RESERVATION_TIMEOUT)
+            .filter(|it| it.may_pause || now - it.last_frame_at < RESERVATION_TIMEOUT)
     }
 
     /// Returns whether the publisher of `target` has disconnected or stopped.
@@ -143,11 +149,11 @@ impl PublisherRegistry {
     }
 
     /// Returns whether the publisher of `target` has not stopped, and either replaced one of
-    /// `protocol` that was still sending, or is authenticated while `protocol` is not.
+    /// `protocol` that was still sending, or `protocol` is not authenticated.
     pub fn is_reserved(&self, now: MonotonicTime, target: TrackTarget, protocol: &str) -> bool {
         self.find_active_registration(now, target).is_some_and(|registration| {
             registration.replaced_protocol.as_deref() == Some(protocol)
-                || registration.is_authenticated && !is_authenticated(protocol)
+                || !is_authenticated(protocol)
         })
     }
 
@@ -189,15 +195,13 @@ impl Publisher {
         rendition: Option<String>,
         protocol: String,
     ) -> Result<Self, HostError> {
-        let is_authenticated = is_authenticated(&protocol);
         let requested = StreamName { track, rendition };
         let stream = Arc::new(requested.fold_names());
         let spelling =
             StreamSpelling { stored: requested.clone(), requested, manifest_version: None };
         let key = stream.clone();
-        let keyframe_requests = host
-            .call(move |state, now| state.publishers.register_publisher(now, key, is_authenticated))
-            .await?;
+        let keyframe_requests =
+            host.call(move |state, now| state.publishers.register_publisher(now, key)).await?;
         Ok(Self {
             host: host.clone(),
             stream,
@@ -264,8 +268,12 @@ impl Publisher {
         }
         let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
         let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());
+        let may_pause = self.protocol.is_empty() && annotations.codec.is_some();
         let result = self.host.call(move |state, now| {
             state.publishers.record_frame(now, &stream);
+            if may_pause {
+                state.publishers.allow_pauses(&stream);
+            }
             annotations.max_wait =
                 backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
             let mut spelling = spelling.lock();

@@ -2,8 +2,11 @@
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { createSocket } from "node:dgram";
+import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+
+import WebSocket from "ws";
 
 import { startPublisher } from "../console/publisher.js";
 import { waitUntil } from "../support/wait.js";
@@ -70,14 +73,17 @@ test("a pause of the host returns no track to a replaced encoder", async (contex
     (await session.listConnections()).find(({ transport }) => /^udp/.test(transport)).streams[1];
   const { withheld_frames: withheldCount } = await getStream();
   await waitUntil("the encoder is replaced", async () => {
-    return (await getStream()).withheld_frames > withheldCount + 10;
+    const hasNewSource = session.frames.voice.at(-1).payload.length === 5000;
+    return hasNewSource && (await getStream()).withheld_frames > withheldCount + 10;
   });
   const { passed_frames: frameCount } = await getStream();
   // This thread sends no frame meanwhile, so the host reads those of the replaced encoder first.
   const { pid } = session.publisher;
   execSync(`kill -STOP ${pid}; sleep 1.8; kill -CONT ${pid}; sleep 0.4`);
+  const resumeIndex = session.frames.voice.length;
   await session.waitForFrames(["voice"], 10);
   assert.equal((await getStream()).passed_frames, frameCount);
+  assert(session.frames.voice.slice(resumeIndex).every(({ payload }) => payload.length === 5000));
 });
 
 test("a refused pipe is published once its track exists", async (context) => {
@@ -125,6 +131,48 @@ test("an encoder without a token gets a track only after the one with a token ha
   }
   await encoder.stop("SIGKILL");
   await session.waitForFrames(FIRST_TRACKS, 50);
+});
+
+for (const [firstIndex, secondIndex] of [
+  [0, 0],
+  [0, 1],
+  [1, 0],
+  [1, 1],
+]) {
+  const [first, second] = [firstIndex, secondIndex].map((index) => ["UDP", "TCP"][index]);
+  test(`a ${second} encoder cannot replace a ${first} encoder that sends`, async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const urls = await session.enableIngestListeners();
+    await startEncoder(session, urls[firstIndex]);
+    await session.waitForFrames(FIRST_TRACKS, 10);
+    await startEncoder(session, urls[secondIndex]);
+    const connections = await waitUntil("an encoder has an error", async () => {
+      const list = await session.listConnections();
+      return list.some(({ error }) => error) && list;
+    });
+    assert.match(connections.find(({ error }) => error).error, /two encoders/);
+    assert(connections.some(({ open, streams }) => open && streams[0]?.passed_frames >= 10));
+  });
+}
+
+test("a replaced encoder does not evict a slide show", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const [udpUrl] = await session.enableIngestListeners();
+  await startEncoder(session, udpUrl);
+  await session.waitForFrames(["camera"], 1);
+  const socket = new WebSocket(buildApiUrl(session.publisher, "/v1/publish/camera"));
+  session.addCleanup(() => socket.terminate());
+  await once(socket, "open");
+  const metadata = Buffer.from(JSON.stringify({ keyframe: true }));
+  const slide = session.frames.camera.find(({ keyframe }) => keyframe).payload;
+  socket.send(Buffer.concat([Buffer.from([0, 0, 0, metadata.length]), metadata, slide]));
+  await session.waitForFrames(["voice"], 25);
+  const frameCount = session.frames.camera.length;
+  // These frames last for over 3 s, which covers the encoder's timeout and its next keyframe.
+  await session.waitForFrames(["voice"], 150);
+  assert.equal(session.frames.camera.length, frameCount);
+  socket.close();
+  await session.waitForFrames(["camera"], 10);
 });
 
 test("a change of codec returns no track to a replaced encoder", async (context) => {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { retryAssertion, waitUntil } from "../support/wait.js";
 import {
@@ -38,12 +39,18 @@ test("a new encoder replaces the old one on each transport, and the output conti
   );
   assert.match(udpUrl, /^udp:\/\/127\.0\.0\.1:/);
   const recording = await startRecording(session.buildOutputUrl("track=screen&track=music"));
+  let encoder;
   for (const [index, url] of [udpUrl, udpUrl, tcpUrl, tcpUrl, pipePath].entries()) {
-    await session.startFfmpeg(`${ENCODER_OPTIONS} ${url}`);
+    // An encoder without a token follows only one that has stopped.
+    if (url !== pipePath) await encoder?.stop("SIGKILL");
+    if (index === 2) await setTimeout(1500);
+    encoder = await session.startFfmpeg(`${ENCODER_OPTIONS} ${url}`);
     await retryAssertion(async () => {
-      const closed = (await session.listConnections()).filter(({ open }) => !open);
+      const connections = await session.listConnections();
+      const closed = connections.filter(({ open }) => !open);
       assert.equal(closed.length, index);
-      closed.forEach(({ error }) => assert.match(error, /newer connection/));
+      assert(connections.every(({ error }) => !/two encoders/.test(error)));
+      if (url === pipePath) assert(closed.some(({ error }) => /newer connection/.test(error)));
     });
     await session.waitForFrames(["screen", "music"], 30);
   }

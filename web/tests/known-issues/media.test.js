@@ -74,20 +74,6 @@ test("a later media stage masks a stream with intra refresh", KNOWN_ISSUE, async
   );
 });
 
-test("an encoder without a token cannot replace another one", KNOWN_ISSUE, async (context) => {
-  const session = await EncoderSession.startForTest(context);
-  const [udpUrl, tcpUrl] = await session.enableIngestListeners();
-  await startEncoder(session, udpUrl);
-  await waitForCameraFrames(session, 1);
-  await startEncoder(session, tcpUrl);
-  let connection;
-  await assertWithinTimeout(async () => {
-    connection = (await session.listConnections()).find(({ transport }) => /^tcp/.test(transport));
-    return connection?.error || connection?.streams[0]?.passed_frames > 0;
-  }, "setup failed: the second encoder is neither refused nor published");
-  assert(connection.error, "the second encoder has taken the track");
-});
-
 /** Runs in the page. Publishes one video track of noise for each of `rotations`, in degrees. */
 async function publishVideoTracks({ url, rotations }) {
   const connection = (globalThis.connection = new RTCPeerConnection({

@@ -17,7 +17,7 @@ const LOOKAHEAD_US: u64 = 30_000_000;
 const BACKGROUND_EDIT_COUNT: usize = 20;
 /// That call removes at most this fraction of the clears, so that removal keeps up with any rate.
 const REMOVAL_DIVISOR: usize = 64;
-/// Exceeds the delay that ingest adds to a timestamp.
+/// Exceeds the delay that ingest adds to a timestamp, except during a longer backlog.
 const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
 /// How far B-frames or the encoder of another rendition usually put a frame behind an earlier one.
 const MAX_REORDER_US: u64 = 400_000;
@@ -40,6 +40,8 @@ pub(super) struct EditLedger {
     newest_removed_clear: Option<SessionTimestamp>,
     /// The operations that those clears ended recently, by the clear's target and the edit's ID.
     ended: BTreeMap<(SessionTimestamp, EditId), EditOperation>,
+    /// The greatest target that has left `ended`.
+    newest_expired_clear: Option<SessionTimestamp>,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
     /// Decisions whose verdict is not committed yet.
@@ -62,6 +64,7 @@ impl EditLedger {
             clears: BTreeMap::new(),
             newest_removed_clear: None,
             ended: BTreeMap::new(),
+            newest_expired_clear: None,
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
@@ -161,7 +164,7 @@ impl EditLedger {
     }
 
     /// Lists the operations that may have ended after `first` and at or before `last`, other than
-    /// gains that a later gain has replaced.
+    /// gains that a later gain has replaced. One that is no longer known counts as a `blank`.
     pub fn list_ended_operations(
         &self,
         first: SessionTimestamp,
@@ -178,6 +181,7 @@ impl EditLedger {
             .chain(self.ended.range(range).map(|((_, id), operation)| (*id, *operation)))
             .filter(|(id, operation)| !is_gain(*operation) || newest_gain <= Some(*id))
             .map(|(_, operation)| operation)
+            .chain((self.newest_expired_clear >= Some(first)).then_some(EditOperation::Blank))
             .collect()
     }
 
@@ -269,7 +273,10 @@ impl EditLedger {
             self.remove_edit(id);
         }
         let retained_from = session_time.0.saturating_sub(ENDED_EDIT_RETENTION_US);
-        self.ended.retain(|(target, _), _| target.0 >= retained_from);
+        let expired =
+            self.ended.extract_if(..(SessionTimestamp(retained_from), EditId(0)), |_, _| true);
+        self.newest_expired_clear =
+            expired.map(|((target, _), _)| target).max().max(self.newest_expired_clear);
         self.delayed_targets.retain(|target, _| *target >= oldest_timestamp);
         let mut changes = self.take_changes(session_time, usize::MAX);
         let near_timestamp = SessionTimestamp(session_time.0.saturating_add(LOOKAHEAD_US));

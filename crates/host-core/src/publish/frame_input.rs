@@ -373,15 +373,14 @@ impl PublishedTrack {
     }
 }
 
-/// Lists the ended edits under which `frame` may have been captured, if it would be past its
-/// deadline without its added delay.
+/// Lists the ended edits under which `frame` may have been captured.
 fn list_passed_operations(
     frame: &SubmittedFrame,
     timestamp: SessionTimestamp,
     edits: &EditLedger,
 ) -> Vec<EditOperation> {
     let added_delay = frame.annotations.added_delay;
-    if added_delay <= FRAME_LIFETIME {
+    if added_delay.is_zero() {
         return Vec::new();
     }
     let captured_at = SessionTimestamp(timestamp.0.saturating_sub(added_delay.as_micros() as u64));

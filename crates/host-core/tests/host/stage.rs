@@ -529,6 +529,25 @@ fn a_delayed_timestamp_moves_no_frame_past_the_clear_of_its_edit() {
 }
 
 #[test]
+fn a_delay_of_any_length_moves_no_frame_past_a_clear() {
+    for delay_count in [3, 30_000 / INTERVAL_MS] {
+        let mut show = Show::start(false);
+        show.schedule_edit(EditOperation::Blank, 1, 10);
+        let added_delay = Duration::from_millis(delay_count * INTERVAL_MS);
+        let annotations = FrameAnnotations { added_delay, ..Default::default() };
+        for index in 0..delay_count + 15 {
+            let metadata =
+                PublishMetadata { keyframe: true, timestamp_us: Some(show.get_timestamp(index)) };
+            let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+            let result =
+                core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
+            assert_eq!(result.is_err(), (10..10 + delay_count).contains(&index), "index={index}");
+            show.network.advance_time(INTERVAL_MS);
+        }
+    }
+}
+
+#[test]
 fn a_delayed_picture_keeps_a_cleared_mask_instead_of_being_withheld() {
     let mut show = Show::start(false);
     show.schedule_edit(MASK, 1, 10);

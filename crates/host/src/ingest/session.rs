@@ -18,6 +18,8 @@ use crate::publisher::{Publisher, RESERVATION_TIMEOUT};
 
 /// Headers, other tracks, relays and retransmissions may need the rest of the delivery deadline.
 const LARGE_FRAME_TRANSFER_TIME: Duration = Duration::from_millis(200);
+/// An encoder that restarts may connect before the host has read the end of its last connection.
+const DISCONNECT_DETECTION_TIME: Duration = Duration::from_millis(100);
 
 pub fn convert_ingest_error(error: IngestError) -> Problem {
     let (status, code) = match error {
@@ -90,6 +92,9 @@ impl IngestSession {
             SourceEvent::AssumedPause { stream_index, duration_us } => {
                 self.pipeline.handle_assumed_pause(stream_index, duration_us);
             }
+            SourceEvent::Continuity { stream_index, decode_time_us } => {
+                self.pipeline.handle_continuity(stream_index, decode_time_us);
+            }
             SourceEvent::Warning(warning) => self.record.record_warning(warning),
             SourceEvent::DataLoss { stream_index, cause } => {
                 self.pipeline.handle_data_loss(stream_index, cause);
@@ -139,9 +144,14 @@ impl IngestSession {
         self.targets[stream_index].is_some() && self.pipeline.needs_keyframe(stream_index)
     }
 
+    /// Returns whether the encoder publishes a stream, or would if it sent frames.
+    pub fn has_streams(&self) -> bool {
+        self.publishers.iter().any(Option::is_some)
+    }
+
     /// Returns whether newer encoders have taken over all tracks of this one.
     fn is_replaced(&self) -> bool {
-        !self.publishers.is_empty() && self.publishers.iter().all(Option::is_none)
+        !self.publishers.is_empty() && !self.has_streams()
     }
 
     /// Returns the target of each stream.
@@ -185,8 +195,8 @@ impl IngestSession {
             if own_streams.iter().all(|stream| stream.track != name) && is_reserved.await? {
                 let detail = format!(
                     "two encoders send track={target}; stop one of them. The encoder that took \
-                     the track over keeps it while it sends, as does one with a token against \
-                     one without"
+                     the track over keeps it while it sends, as does any source against an \
+                     encoder without a token"
                 );
                 return Err(Problem::new(409, "track_in_use", detail));
             }
@@ -205,6 +215,9 @@ impl IngestSession {
     /// A target keeps its publisher, or stays replaced. With the same codec it also keeps its status.
     async fn open_publishers(&mut self, streams: &[StreamDescription]) -> Result<(), Problem> {
         let targets = self.assign_tracks(streams).await?;
+        if self.protocol == "tcp" && self.check_reservations(&targets).await.is_err() {
+            tokio::time::sleep(DISCONNECT_DETECTION_TIME).await;
+        }
         self.check_reservations(&targets).await?;
         self.targets.clone_from(&targets);
         let mut statuses = Vec::new();

@@ -1,8 +1,8 @@
 //! MPEG-TS over UDP, where each source address stands for one encoder connection.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use tokio::net::UdpSocket;
 use tokio::time::{MissedTickBehavior, interval};
@@ -17,6 +17,10 @@ pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A source that is silent for this many intervals has disconnected, and a refused one is retried.
 /// A pause of this process counts as one interval, so the backlog keeps its clock mapping.
 const MAX_IDLE_INTERVALS: u32 = 3;
+/// Replaces `MAX_IDLE_INTERVALS` while the encoder's socket is open, so that a stall keeps its mapping.
+const MAX_STALLED_INTERVALS: u32 = 60;
+/// A source on another machine that is this silent has ended, if that machine starts another.
+const RESTART_SILENCE: Duration = Duration::from_millis(100);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SOURCES: usize = 16;
 
@@ -28,6 +32,18 @@ enum SourceState {
 struct Source {
     state: SourceState,
     idle_intervals: u32,
+    last_datagram_at: Instant,
+}
+
+/// Returns whether `address` is on loopback and its port is still bound.
+fn has_local_socket(address: SocketAddr) -> bool {
+    let any_ip: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    // Windows reports a conflict only with a socket that is bound to the same IP address.
+    address.ip().is_loopback()
+        && [address.ip(), any_ip]
+            .iter()
+            .any(|ip| std::net::UdpSocket::bind((*ip, address.port())).is_err())
 }
 
 pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: TrackMapping) {
@@ -41,6 +57,9 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                 if let Ok((length, address)) = result
                     && (sources.len() < MAX_SOURCES || sources.contains_key(&address))
                 {
+                    if !sources.contains_key(&address) {
+                        sources.retain(|old_address, old| !old.has_ended(*old_address, address));
+                    }
                     let open_source = || Source::open(&host, address, &mapping);
                     let source = sources.entry(address).or_insert_with(open_source);
                     source.handle_datagram(&buffer[..length]).await;
@@ -48,9 +67,9 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                     tracing::debug!(?result, source_count = sources.len(), "datagram discarded");
                 }
             }
-            _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|_, source| {
+            _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|address, source| {
                 source.idle_intervals += 1;
-                source.idle_intervals < MAX_IDLE_INTERVALS
+                source.idle_intervals < MAX_IDLE_INTERVALS || source.is_stalled(*address)
             }),
         }
     }
@@ -62,12 +81,26 @@ impl Source {
         let state = session.map_or(SourceState::Refused, |session| {
             SourceState::Connected(Box::new(MpegTsIngest::new(session, Framing::Datagrams)))
         });
-        Self { state, idle_intervals: 0 }
+        Self { state, idle_intervals: 0, last_datagram_at: Instant::now() }
+    }
+
+    /// Returns whether the encoder at `address` has made way for one that starts at `new_address`.
+    fn has_ended(&self, address: SocketAddr, new_address: SocketAddr) -> bool {
+        if address.ip().is_loopback() {
+            return !has_local_socket(address);
+        }
+        address.ip() == new_address.ip() && self.last_datagram_at.elapsed() >= RESTART_SILENCE
+    }
+
+    fn is_stalled(&self, address: SocketAddr) -> bool {
+        matches!(&self.state, SourceState::Connected(ingest) if ingest.session.has_streams())
+            && self.idle_intervals < MAX_STALLED_INTERVALS
+            && has_local_socket(address)
     }
 
     async fn handle_datagram(&mut self, datagram: &[u8]) {
         if !matches!(self.state, SourceState::Refused) {
-            self.idle_intervals = 0;
+            (self.idle_intervals, self.last_datagram_at) = (0, Instant::now());
         }
         if let SourceState::Connected(ingest) = &mut self.state
             && ingest.handle_input(datagram).await.is_err()

@@ -91,21 +91,6 @@ fn codecs_without_a_stream_type_are_refused_or_reported() {
 }
 
 #[test]
-#[should_panic(expected = "the audio ends at the change")]
-fn known_issue_a_recording_loses_its_audio_at_a_change_of_codec() {
-    let (mut output, mut bytes) = (MpegTsOutput::new(&[TrackKind::Audio]).unwrap(), Vec::new());
-    for (time_us, codec) in [(0, crate::codec::Codec::Aac), (21_333, crate::codec::Codec::Opus)] {
-        let now = SessionTimestamp(time_us);
-        output.handle_frame(now, 0, &build_metadata(now), &build_payload(codec, 10)).unwrap();
-        bytes.extend(output.take_output(now));
-    }
-    // ffmpeg records only the streams of the first program.
-    let events = demux_frames(&bytes);
-    let programs = events.iter().filter(|event| matches!(event, SourceEvent::Streams(_)));
-    assert_eq!(programs.count(), 1, "the audio ends at the change");
-}
-
-#[test]
 fn a_later_reader_decodes_intra_refresh_and_open_gops() {
     require_program!("ffmpeg");
     let hash_pictures = |stream: &[u8]| {
@@ -141,14 +126,48 @@ fn no_picture_is_published_between_an_unreported_loss_and_the_next_keyframe() {
 }
 
 #[test]
-#[should_panic(expected = "published without its reference")]
-fn known_issue_a_second_outage_that_wraps_frame_num_is_missed() {
+fn a_second_outage_that_wraps_frame_num_is_a_loss_too() {
+    require_program!("ffmpeg");
     let mut pipeline = IngestPipeline::with_lossy_transport();
     pipeline.set_streams(&[crate::codec::Codec::H264.into()], SessionTimestamp(0));
     let frames = (0..).zip(select_frames(demux_frames(&encode_clip("-an -g 50 -bf 0"))));
     for (index, frame) in frames.filter(|(index, _)| !(10..26).contains(&(index % 50))) {
         let now = SessionTimestamp((SESSION_START_US + index * 40_000).cast_unsigned());
         let is_withheld = pipeline.handle_frame(now, frame).unwrap().is_none();
-        assert!(index < 76 || is_withheld, "index={index} is published without its reference");
+        assert_eq!(is_withheld, index % 50 >= 26, "index={index}");
+    }
+}
+
+#[test]
+fn recurring_pauses_of_the_video_over_udp_are_no_losses() {
+    require_program!("ffmpeg");
+    let pauses = "-t 8 -g 1000 -force_key_frames 2 -fps_mode passthrough -pes_payload_size 0 \
+        -vf select=not(between(mod(n\\,50)\\,10\\,25))";
+    // Without audio, only the tables show a pause, and the first one counts as a loss.
+    for (options, expected_count) in [("-bf 0", 0), ("-bf 2", 0), ("-bf 0 -an", 24)] {
+        let clip = encode_clip(&format!("{pauses} {options}"));
+        let (mut demuxer, mut pipeline) =
+            (Demuxer::new(Framing::Datagrams), IngestPipeline::with_lossy_transport());
+        // ffmpeg starts a datagram at the tables that precede a frame.
+        let is_table = |packet: &[u8; 188]| matches!(packet[1..3], [0x40, 0x00 | 0x11] | [0x50, 0]);
+        let datagrams =
+            clip.as_chunks().0.chunk_by(|first, next| is_table(first) || !is_table(next));
+        let mut withheld_count = 0;
+        for event in datagrams.flat_map(|it| demuxer.handle_input(it.as_flattened()).unwrap()) {
+            match event {
+                SourceEvent::Streams(list) => pipeline.set_streams(&list, SessionTimestamp(0)),
+                SourceEvent::Continuity { stream_index, decode_time_us } => {
+                    pipeline.handle_continuity(stream_index, decode_time_us);
+                }
+                SourceEvent::Frame(frame) => {
+                    let now =
+                        SessionTimestamp((SESSION_START_US + frame.decode_time_us).cast_unsigned());
+                    withheld_count +=
+                        u32::from(pipeline.handle_frame(now, frame).unwrap().is_none());
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(withheld_count, expected_count, "options={options:?}");
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::timeline::{MAX_ARRIVAL_AGE_US, MAX_JUMP_US, Point, Timeline};
-use super::{IngestError, PAUSE_UNCERTAINTY_US, SourceFrame};
+use super::{IngestError, SourceFrame};
 
 /// A smaller decrease of a stream's time is jitter, and a larger one a restart.
 const MAX_JITTER_US: i64 = 100_000;
@@ -44,8 +44,8 @@ struct StreamClock {
     last_punctual_arrival: Option<Point>,
     /// The timeline that the stream has left, and when. A reordered frame looks like a restart.
     previous_timeline: Option<(u64, i64)>,
-    /// The time up to which frames may have been delayed instead of paused, and by how much.
-    assumed_pause: Option<(i64, i64)>,
+    /// The part of the stream's times that may be a delay instead of a pause.
+    assumed_pause_us: i64,
 }
 
 #[derive(Default)]
@@ -79,12 +79,11 @@ impl EncoderClock {
     }
 
     pub fn record_assumed_pause(&mut self, stream_index: usize, duration_us: i64) {
-        if duration_us < PAUSE_UNCERTAINTY_US {
-            let stream = self.streams.entry(stream_index).or_default();
-            let end_us = stream.decode_time_us + duration_us + PAUSE_UNCERTAINTY_US;
-            let total_us = duration_us + stream.get_assumed_pause_us(stream.decode_time_us);
-            stream.assumed_pause = Some((end_us, total_us.min(PAUSE_UNCERTAINTY_US)));
-        }
+        self.streams.entry(stream_index).or_default().assumed_pause_us = duration_us;
+    }
+
+    pub fn record_clock_adjustment(&mut self, adjustment_us: i64) {
+        self.timelines.values_mut().for_each(|it| it.record_clock_adjustment(adjustment_us));
     }
 
     /// Returns the timestamp of a frame that arrived at `now`.
@@ -182,10 +181,9 @@ impl EncoderClock {
         let timeline =
             self.find_timeline_id(frame.stream_index).and_then(|id| self.timelines.get(&id));
         let offset_us = timestamp.0.cast_signed() - frame.presentation_time_us;
-        let delay_us = timeline.map_or(0, |timeline| timeline.compute_added_delay_us(offset_us));
-        let stream = self.streams.get(&frame.stream_index);
-        let pause_us = stream.map_or(0, |it| it.get_assumed_pause_us(frame.presentation_time_us));
-        Duration::from_micros((delay_us + pause_us).max(0).cast_unsigned())
+        let pause_us = self.streams.get(&frame.stream_index).map_or(0, |it| it.assumed_pause_us);
+        let delay_us = timeline.map_or(0, |it| it.compute_added_delay_us(offset_us, pause_us));
+        Duration::from_micros(delay_us.max(0).cast_unsigned())
     }
 
     /// Returns whether two timelines are in use, and have been for longer than a restart takes.
@@ -201,12 +199,6 @@ impl EncoderClock {
 }
 
 impl StreamClock {
-    fn get_assumed_pause_us(&self, time_us: i64) -> i64 {
-        self.assumed_pause
-            .filter(|(end_us, _)| time_us <= *end_us)
-            .map_or(0, |(_, total_us)| total_us)
-    }
-
     fn apply_late_range(&self, time_us: i64, mapped_us: i64) -> i64 {
         let late_range = self.late_range.filter(|(end_us, _)| time_us <= *end_us);
         late_range.map_or(mapped_us, |(_, offset_us)| mapped_us.max(time_us + offset_us))

@@ -19,8 +19,9 @@ pub use track_order::TrackOrder;
 
 use crate::codec::Codec;
 
-/// A pause of a stream's time that is shorter than this may be a delay instead, for this long.
-pub(crate) const PAUSE_UNCERTAINTY_US: i64 = 5_000_000;
+/// The most lateness that counts as a delay after capture. The input cannot tell such a delay from
+/// a clock that has paused or is slow, whose lateness has no bound.
+pub(crate) const MAX_LATENESS_US: i64 = 10_000_000;
 
 /// What a demuxer found in its input.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,10 +34,15 @@ pub enum SourceEvent {
         stream_index: usize,
         decode_time_us: i64,
     },
-    /// The source has added `duration_us` to the times of the stream's later frames.
+    /// The times of the stream's later frames include `duration_us` of pauses that may be delays.
     AssumedPause {
         stream_index: usize,
         duration_us: i64,
+    },
+    /// A table shows that no datagram is missing before the picture at `decode_time_us`.
+    Continuity {
+        stream_index: usize,
+        decode_time_us: i64,
     },
     /// At least one frame of the stream is missing before its next one.
     DataLoss {

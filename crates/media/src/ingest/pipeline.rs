@@ -19,12 +19,15 @@ const SKEW_DELAY_WARNING_MS: i64 = 30;
 /// The session clock slews by at most 1/20, and steps only by several seconds.
 const MIN_CLOCK_STEP_US: i64 = 1_000_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
+/// Exceeds the longest audio frame, and is shorter than an outage in which `frame_num` wraps.
+const MAX_CONTIGUOUS_INTERVAL_US: i64 = 130_000;
 
 /// A frame that is ready to publish.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TrackFrame {
     pub timestamp: SessionTimestamp,
-    /// How far `timestamp` is past the frame's capture, because the encoder sends late or in bursts.
+    /// How far `timestamp` may be past the frame's capture, because the encoder sends late or in
+    /// bursts. Jitter does not count.
     pub added_delay: Duration,
     pub keyframe: bool,
     pub payload: Bytes,
@@ -40,7 +43,11 @@ struct VideoStream {
     picture_order: Option<PictureOrder>,
     decode_time_us: i64,
     interval_us: i64,
-    /// Pauses that recur belong to a variable frame rate, so only the first counts as a loss.
+    /// The time up to which other streams have continued since the latest picture.
+    contiguous_until_us: i64,
+    /// From the latest [`super::SourceEvent::Continuity`]. Counters wrap too, so it counts only
+    /// once pauses recur.
+    continuity_time_us: Option<i64>,
     has_assumed_loss: bool,
 }
 
@@ -104,6 +111,7 @@ impl IngestPipeline {
             if step_us > MIN_CLOCK_STEP_US + elapsed_us / MAX_SLEW_DIVISOR {
                 self.clock.discard_timelines();
             }
+            self.clock.record_clock_adjustment(step_us);
         }
     }
 
@@ -115,6 +123,26 @@ impl IngestPipeline {
     /// See [`super::SourceEvent::AssumedPause`].
     pub fn handle_assumed_pause(&mut self, stream_index: usize, duration_us: i64) {
         self.clock.record_assumed_pause(stream_index, duration_us);
+    }
+
+    /// See [`super::SourceEvent::Continuity`].
+    pub fn handle_continuity(&mut self, stream_index: usize, decode_time_us: i64) {
+        if let Stream::H264(video) = &mut self.streams[stream_index] {
+            video.continuity_time_us = Some(decode_time_us);
+        }
+    }
+
+    /// A stream that continues shows that the others have paused, and lost nothing.
+    fn record_contiguous_input(&mut self, frame: &SourceFrame) {
+        for (index, stream) in self.streams.iter_mut().enumerate() {
+            if let Stream::H264(video) = stream
+                && index != frame.stream_index
+                && (0..=MAX_CONTIGUOUS_INTERVAL_US)
+                    .contains(&(frame.decode_time_us - video.contiguous_until_us))
+            {
+                video.contiguous_until_us = frame.decode_time_us;
+            }
+        }
     }
 
     pub fn handle_data_loss(&mut self, stream_index: usize, cause: LossCause) {
@@ -153,6 +181,7 @@ impl IngestPipeline {
         now: SessionTimestamp,
         frame: SourceFrame,
     ) -> Result<Option<TrackFrame>, IngestError> {
+        self.record_contiguous_input(&frame);
         let (mut keyframe, mut order) = (true, FrameOrder::Sequential);
         let payload = match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
@@ -218,6 +247,7 @@ impl VideoStream {
             return false;
         }
         let interval_us = decode_time_us - replace(&mut self.decode_time_us, decode_time_us);
+        let unproven_us = decode_time_us - replace(&mut self.contiguous_until_us, decode_time_us);
         let previous_interval_us = replace(&mut self.interval_us, interval_us);
         let order = self.parameter_sets.parse_picture_order(access_unit);
         let previous =
@@ -240,9 +270,14 @@ impl VideoStream {
         }
         // Without B-frames, each interval advances `frame_num` by 1.
         let modulus = i64::from(order.frame_number_modulus);
-        let may_have_wrapped = interval_count >= modulus
+        let may_have_wrapped = (unproven_us + previous_interval_us / 2) / previous_interval_us
+            >= modulus - 1
+            && interval_count >= modulus
             && (format.reorder_depth > 0 || interval_count % modulus == advance as i64);
-        is_transport_lossy && may_have_wrapped && !replace(&mut self.has_assumed_loss, true)
+        is_transport_lossy
+            && may_have_wrapped
+            && !(replace(&mut self.has_assumed_loss, true)
+                && self.continuity_time_us == Some(decode_time_us))
     }
 
     fn prepare_access_unit(

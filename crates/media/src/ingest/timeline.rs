@@ -5,9 +5,7 @@
 
 use std::collections::VecDeque;
 
-use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-
-use super::IngestError;
+use super::{IngestError, MAX_LATENESS_US};
 
 /// Longer than the 350 ms for which ffmpeg batches audio by default.
 const WINDOW_US: i64 = 500_000;
@@ -31,6 +29,8 @@ pub(super) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
 const STEP_THRESHOLD_US: i64 = 50_000;
 /// Slewing changes intervals by at most 1 part in 500, ten times the drift of a poor oscillator.
 const SLEW_DIVISOR: i64 = 500;
+/// A clock that is fast by 1 part in this many does not hide an encoder's lateness.
+const FAST_CLOCK_DIVISOR: i64 = 10_000;
 /// Timestamps never decrease, so a step back divides intervals by this until it is complete.
 const COMPRESSION_FACTOR: i64 = 16;
 /// A larger jump of the encoder's time is a discontinuity.
@@ -70,7 +70,7 @@ pub(super) struct Timeline {
     /// The greatest burst that has ended, in the open window or the one before it.
     ended_burst_us: i64,
     is_stepping: bool,
-    /// Whether the mapping has followed a backlog, and has not yet returned.
+    /// Whether the mapping has followed a backlog or buffering, and has not yet returned.
     has_backlog_offset: bool,
     /// The least transit since it was last steady. Frames with a greater one may be a backlog.
     steady_transit_us: i64,
@@ -78,6 +78,11 @@ pub(super) struct Timeline {
     rising_window_count: usize,
     /// The latest arrival at real-time speed, from which a lead is measured.
     steady_arrival: Point,
+    /// The least transit so far, apart from drift. A greater one may be a delay after capture.
+    punctual_transit_us: i64,
+    /// The latest arrival of the initial burst that gained on real time. Until the burst has ended,
+    /// the age of its frames is unknown.
+    burst_arrival: Point,
 }
 
 impl Point {
@@ -107,6 +112,8 @@ impl Timeline {
             steady_transit_us: origin.offset_us(),
             rising_window_count: 0,
             steady_arrival: origin,
+            punctual_transit_us: origin.offset_us(),
+            burst_arrival: origin,
         }
     }
 
@@ -140,6 +147,11 @@ impl Timeline {
         if lead_us > MAX_BURST_US + (now_us - self.steady_arrival.session_us) / 20 {
             return Err(IngestError::FasterThanRealTime { lead_ms: lead_us / 1000 });
         }
+        if (self.is_starting() || self.is_in_initial_burst(now_us))
+            && transit_us < self.burst_arrival.offset_us() - STEP_THRESHOLD_US
+        {
+            self.burst_arrival = arrival;
+        }
         // A burst ends in real time. Otherwise it is a part of a backlog.
         let max_transit_us = self.find_capture_transit_us() + MAX_STREAM_SKEW_US;
         let open = self.windows.front().filter(|open| open.min_us <= max_transit_us);
@@ -150,7 +162,9 @@ impl Timeline {
         if self.windows.front().is_none_or(|open| now_us - open.opened_at_us >= WINDOW_US) {
             self.ended_burst_us = open_burst_us;
             self.windows.iter_mut().take(1).for_each(|open| open.burst_us = open_burst_us);
+            let previous_steady_us = self.steady_transit_us;
             self.update_steady_transit();
+            self.update_punctual_transit(self.steady_transit_us - previous_steady_us);
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             let (opened_at_us, min_us, max_us) = (now_us, transit_us, transit_us);
             let window = TransitWindow { opened_at_us, min_us, max_us, ..Default::default() };
@@ -207,6 +221,28 @@ impl Timeline {
         }
     }
 
+    /// Call it while all windows are closed. `step_us` is the latest change of the steady transit.
+    fn update_punctual_transit(&mut self, step_us: i64) {
+        if step_us > MAX_LATENESS_US {
+            self.punctual_transit_us += step_us;
+        }
+        let lateness_us = self.find_recent_transit_us() - self.punctual_transit_us;
+        self.punctual_transit_us += if lateness_us <= MAX_STREAM_SKEW_US {
+            lateness_us.min(WINDOW_US / SLEW_DIVISOR)
+        } else {
+            -WINDOW_US / FAST_CLOCK_DIVISOR
+        };
+    }
+
+    /// Records that the session clock has gained `adjustment_us` on real time.
+    pub fn record_clock_adjustment(&mut self, adjustment_us: i64) {
+        self.punctual_transit_us += adjustment_us;
+    }
+
+    fn is_in_initial_burst(&self, now_us: i64) -> bool {
+        now_us - self.burst_arrival.session_us < WINDOW_US
+    }
+
     /// Returns the least recent transit, if transit has fallen and risen again without a trend.
     fn find_jitter_floor_us(&self) -> Option<i64> {
         let oldest = self.windows.get(JITTER_WINDOW_COUNT - 1)?;
@@ -252,11 +288,20 @@ impl Timeline {
         }
     }
 
-    /// Returns how far a timestamp with `offset_us` may be past its frame's capture.
-    pub fn compute_added_delay_us(&self, offset_us: i64) -> i64 {
-        // The publisher disregards a delay within the deadline, but no backlog may pass a `clear`.
-        let margin_us = if self.has_backlog_offset { DELIVERY_DEADLINE.as_micros() } else { 0 };
-        offset_us - self.find_capture_transit_us() + margin_us as i64
+    /// Returns how far a timestamp with `offset_us` may be past its frame's capture. The frame's
+    /// time includes `pause_us` that may be a delay.
+    pub fn compute_added_delay_us(&self, offset_us: i64, pause_us: i64) -> i64 {
+        if self.is_in_initial_burst(self.frontier.session_us) {
+            return offset_us - (self.origin.offset_us() - MAX_BURST_US);
+        }
+        let transit_us = self.find_capture_transit_us();
+        let steady_us = Some(transit_us - self.punctual_transit_us);
+        let steady_us = steady_us.filter(|it| *it > MAX_STREAM_SKEW_US).unwrap_or(0);
+        let lateness_us = (steady_us + pause_us).min(MAX_LATENESS_US);
+        let delay_us = offset_us - transit_us + lateness_us;
+        let is_jitter =
+            !self.has_backlog_offset && lateness_us == 0 && delay_us <= MAX_STREAM_SKEW_US;
+        if is_jitter { 0 } else { delay_us }
     }
 
     /// Returns the delay that the encoder's buffering adds to the timestamps of all streams.
@@ -291,7 +336,10 @@ impl Timeline {
         let last = self.get_last_point();
         let interval_us = encoder_us - last.encoder_us;
         let error_us = self.compute_target_offset_us() - last.offset_us();
-        self.has_backlog_offset = self.has_backlog() || self.has_backlog_offset && error_us < 0;
+        let may_be_ahead =
+            self.has_backlog_offset || self.is_in_initial_burst(self.frontier.session_us);
+        self.has_backlog_offset =
+            self.has_backlog() || self.compute_delay_us() > 0 || may_be_ahead && error_us < 0;
         self.is_stepping |=
             error_us.abs() > STEP_THRESHOLD_US || self.windows.len() <= CLOSED_WINDOW_COUNT;
         let correction_us = if self.is_stepping {

@@ -1,7 +1,8 @@
 //! Splits a transport stream into frames.
 
 use mpeg2ts::es::StreamId;
-use mpeg2ts_reader::packet::{Packet, Pid};
+use mpeg2ts_reader::packet::{ContinuityCounter, Packet, Pid};
+use mpeg2ts_reader::psi::pat::PAT_PID;
 use trackmesh_protocol::manifest::TrackKind;
 
 use super::program::{Packetization, Program, ProgramReader, ProgramStream};
@@ -37,6 +38,10 @@ pub struct Demuxer {
     announced_streams: Option<Vec<StreamDescription>>,
     /// The latest decode time of any stream, extended beyond 33 bits.
     reference_ticks: i64,
+    /// That of the latest PAT.
+    table_counter: Option<ContinuityCounter>,
+    /// Whether the current datagram has had a PAT whose counter follows that of the previous one.
+    has_contiguous_table: bool,
     events: Vec<SourceEvent>,
 }
 
@@ -53,6 +58,8 @@ impl Demuxer {
             unidentified_streams: Vec::new(),
             announced_streams: None,
             reference_ticks: 0,
+            table_counter: None,
+            has_contiguous_table: false,
             events: Vec::new(),
         }
     }
@@ -62,6 +69,7 @@ impl Demuxer {
         let mut buffer = std::mem::take(&mut self.remainder);
         buffer.extend_from_slice(bytes);
         let mut offset = 0;
+        self.has_contiguous_table = false;
         while let Some(candidate) = buffer.get(offset..offset + Packet::SIZE) {
             let is_aligned = self.framing == Framing::ByteStream
                 || buffer.get(offset + Packet::SIZE).is_none_or(|&byte| Packet::is_sync_byte(byte));
@@ -95,6 +103,11 @@ impl Demuxer {
             self.set_program(program);
         }
         self.identify_stream(packet);
+        if packet.pid() == PAT_PID && self.framing == Framing::Datagrams {
+            let counter = packet.continuity_counter();
+            let previous = self.table_counter.replace(counter);
+            self.has_contiguous_table = previous.is_some_and(|previous| counter.follows(previous));
+        }
         let mut events = Vec::new();
         if self.program.as_ref().is_some_and(|program| program.clock_pid == packet.pid())
             && let Some(clock) = packet.adaptation_field().and_then(|field| field.pcr().ok())
@@ -105,7 +118,12 @@ impl Demuxer {
         let mut streams = self.streams.iter_mut();
         if let Some(stream) = streams.find(|stream| stream.pid == Some(packet.pid())) {
             let packetization = self.program_reader.packetization;
-            events.extend(stream.handle_packet(packet, packetization, &mut self.reference_ticks));
+            events.extend(stream.handle_packet(
+                packet,
+                self.has_contiguous_table,
+                packetization,
+                &mut self.reference_ticks,
+            ));
         }
         // The input may now come from another muxer. FFmpeg repeats its SDT every 500 ms.
         if events.iter().any(|event| matches!(event, SourceEvent::DataLoss { .. })) {

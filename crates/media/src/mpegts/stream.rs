@@ -11,6 +11,9 @@ use super::{FrameTimes, convert_to_microseconds, extend_ticks};
 use crate::codec::Codec;
 use crate::ingest::{LossCause, SourceEvent, SourceFrame, StreamDescription};
 
+/// A shorter interval between two pictures cannot hide a wrap of `frame_num`.
+const MIN_PAUSE_US: i64 = 100_000;
+
 /// The events of one stream.
 pub(super) struct EventQueue {
     stream_index: usize,
@@ -29,6 +32,11 @@ impl EventQueue {
 
     pub fn push_progress(&mut self, decode_time_us: i64) {
         self.events.push(SourceEvent::Progress { stream_index: self.stream_index, decode_time_us });
+    }
+
+    fn push_continuity(&mut self, decode_time_us: i64) {
+        let stream_index = self.stream_index;
+        self.events.push(SourceEvent::Continuity { stream_index, decode_time_us });
     }
 
     pub fn push_loss(&mut self, cause: LossCause) {
@@ -76,15 +84,18 @@ impl ElementaryStream {
     }
 
     /// `reference_ticks` is the latest decode time of any stream, and the time of a first frame
-    /// that has none.
+    /// that has none. `follows_contiguous_table` says that the packet's datagram has a PAT whose
+    /// predecessor has arrived.
     pub fn handle_packet(
         &mut self,
         packet: &Packet,
+        follows_contiguous_table: bool,
         packetization: Packetization,
         reference_ticks: &mut i64,
     ) -> Vec<SourceEvent> {
         let Some(assembler) = &mut self.assembler else { return Vec::new() };
         let chunk = self.reader.handle_packet(packet);
+        let previous_us = self.decode_ticks.map(convert_to_microseconds);
         let is_first = chunk.is_start && self.decode_ticks.is_none();
         let ticks = chunk.ticks.or(is_first.then_some([reference_ticks.cast_unsigned(); 2]));
         let times = ticks.map(|[decode_ticks, presentation_ticks]| {
@@ -102,6 +113,12 @@ impl ElementaryStream {
         match assembler {
             Assembler::Pictures(pictures) => {
                 pictures.handle_chunk(&chunk, times, queue);
+                if let Some((times, previous_us)) = times.zip(previous_us)
+                    && follows_contiguous_table
+                    && times.decode_us - previous_us > MIN_PAUSE_US
+                {
+                    queue.push_continuity(times.decode_us);
+                }
                 if packetization == Packetization::WholePictures {
                     pictures.finish_whole_picture(queue);
                 }

@@ -196,6 +196,9 @@ fn corrupt_input_never_panics_and_the_demuxer_recovers() {
                 SourceEvent::Progress { stream_index, decode_time_us } => {
                     pipeline.handle_progress(now, stream_index, decode_time_us)
                 }
+                SourceEvent::Continuity { stream_index, decode_time_us } => {
+                    pipeline.handle_continuity(stream_index, decode_time_us)
+                }
                 SourceEvent::Warning(_) => {}
             }
         }

@@ -21,7 +21,8 @@ use trackmesh_protocol::time::to_microseconds;
 
 use self::dtls::{create_crypto_provider, is_close_notification};
 use self::offer::{
-    OfferedStream, list_offered_streams, parse_offer, restore_payload_types, select_formats,
+    OfferedStream, has_rtx, list_offered_streams, parse_offer, restore_payload_types,
+    select_formats,
 };
 use self::picture_assembler::PictureAssembler;
 use self::repair_window::{RepairWindow, parse_rtp_header};
@@ -139,7 +140,7 @@ impl WhipReceiver {
         let receiver = Self {
             streams: offered_streams.into_iter().filter_map(build_stream).collect(),
             rtc,
-            synchronizer: Synchronizer::default(),
+            synchronizer: Synchronizer::new(has_rtx(&offer)),
             events: VecDeque::new(),
             next_remb_at: now,
             first_frames_due_at: None,

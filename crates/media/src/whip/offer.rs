@@ -35,11 +35,16 @@ pub(super) struct OfferedStream {
     pub answers_nacks: bool,
 }
 
+/// Browsers and ffmpeg offer RTX. OBS and other users of libdatachannel do not.
+pub(super) fn has_rtx(offer: &SdpOffer) -> bool {
+    offer.media_lines.iter().flat_map(|line| line.rtp_params()).any(|it| it.resend().is_some())
+}
+
 pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
     let lines = offer.media_lines.iter().filter(|line| line.typ.is_media());
     // OBS, which has no RTX, also resends audio without offering that. ffmpeg has RTX, and ignores
     // the NACK for its video if the datagram also has one for its audio.
-    let has_rtx = lines.clone().flat_map(|line| line.rtp_params()).any(|it| it.resend().is_some());
+    let has_rtx = has_rtx(offer);
     lines
         .filter(|line| line.direction().is_sending())
         .map(|line| {

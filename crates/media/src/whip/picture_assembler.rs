@@ -7,7 +7,7 @@ use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use crate::codec::h264::UnitPosition;
 use crate::ingest::LossCause;
 
-/// How long the first picture waits for further slices.
+/// How long a picture that may be split waits for further slices.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// A payload with the time of its first part, or a loss.
@@ -25,8 +25,10 @@ pub(super) struct PictureAssembler {
     payload: Vec<u8>,
     pending: Option<PendingPicture>,
     /// Whether a slice may follow the marker, so that only its successor completes a picture.
-    /// `None` until the first picture has shown it.
+    /// `None` until a picture has shown it.
     splits_pictures: Option<bool>,
+    /// Of the latest picture.
+    has_several_slices: bool,
     /// Whether no picture has started since a loss.
     follows_loss: bool,
     pub frames: Vec<AssembledFrame>,
@@ -35,7 +37,7 @@ pub(super) struct PictureAssembler {
 impl PictureAssembler {
     /// `part` has the NAL units up to a marker, in Annex B.
     pub fn handle_part(&mut self, now: Instant, rtp_timestamp: u32, time_us: i64, part: &[u8]) {
-        let position = find_first_slice(part);
+        let position = iter_slices(part).next();
         if position == Some(UnitPosition::FirstSlice)
             || self.pending.as_ref().is_some_and(|it| it.rtp_timestamp != rtp_timestamp)
         {
@@ -62,6 +64,13 @@ impl PictureAssembler {
         if position == Some(UnitPosition::FirstSlice) {
             self.follows_loss = false;
             self.pending = Some(PendingPicture { rtp_timestamp, time_us, received_at: now });
+            // One slice after a picture with several may be the first with a marker of its own.
+            if self.splits_pictures == Some(false)
+                && self.has_several_slices
+                && iter_slices(part).nth(1).is_none()
+            {
+                self.splits_pictures = None;
+            }
             if self.splits_pictures == Some(false) {
                 self.finish_picture();
             }
@@ -89,14 +98,15 @@ impl PictureAssembler {
     fn finish_picture(&mut self) {
         if let Some(picture) = self.pending.take() {
             self.splits_pictures.get_or_insert(false);
+            self.has_several_slices = iter_slices(&self.payload).nth(1).is_some();
             self.frames.push(Ok((picture.time_us, std::mem::take(&mut self.payload))));
         }
     }
 }
 
-fn find_first_slice(annex_b: &[u8]) -> Option<UnitPosition> {
+fn iter_slices(annex_b: &[u8]) -> impl Iterator<Item = UnitPosition> {
     let units = annex_b.windows(5).filter_map(|bytes| bytes.strip_prefix(&[0, 0, 1]));
-    let mut positions = units.map(UnitPosition::from_unit);
-    positions
-        .find(|position| matches!(position, UnitPosition::FirstSlice | UnitPosition::LaterSlice))
+    units
+        .map(UnitPosition::from_unit)
+        .filter(|position| matches!(position, UnitPosition::FirstSlice | UnitPosition::LaterSlice))
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::ingest::PAUSE_UNCERTAINTY_US;
+use crate::ingest::MAX_LATENESS_US;
 
 /// A correction takes at most this fraction of the time by which a stream advances.
 const SLEW_DIVISOR: i64 = 10;
@@ -24,6 +24,8 @@ const MIN_STEP_US: i64 = 200_000;
 const PAUSE_CONFIRMATION_US: i64 = 100_000;
 /// Audio that arrives earlier than before an assumed pause by more than this was only delayed.
 const MAX_RESUMED_LEAD_US: i64 = 40_000;
+/// For this long, early audio also reverts a pause that was too long or confirmed by a report.
+const PAUSE_REVERSAL_US: i64 = 5_000_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct SenderReport {
@@ -57,6 +59,8 @@ struct ReportedOrigin {
     report_wall_clock_us: i64,
     /// The encoder's wall clock at the stream's mapped time 0.
     origin_us: i64,
+    /// The same at the stream's RTP time 0. A pause of that time moves it, and a delay does not.
+    rtp_origin_us: i64,
     is_plausible: bool,
     /// Whether the report of another stream has jumped since, so that the two cannot be compared.
     is_outdated: bool,
@@ -76,6 +80,7 @@ struct Resumption {
 #[derive(Clone, Copy, Default)]
 struct StreamClock {
     is_audio: bool,
+    reports_capture_time: bool,
     newest_rtp_timestamp: u32,
     /// From the stream's first frame to `newest_rtp_timestamp`.
     newest_ticks: i64,
@@ -87,16 +92,23 @@ struct StreamClock {
     /// The longest time without a frame of any stream, since the latest frame of this one.
     max_idle_us: i64,
     resumption: Option<Resumption>,
-    /// The latest resumption that counted as a pause, and the part of `offset_us` that it has added.
+    /// The latest resumption that counted as a pause, and the part of `offset_us` that it may revert.
     assumed_pause: Option<(Resumption, i64)>,
-    unreported_pause_us: Option<i64>,
+    /// The part of `offset_us` that pauses have added which no report has confirmed.
+    unconfirmed_pause_us: i64,
+    /// What `take_assumed_pause_us` has returned last.
+    announced_pause_us: i64,
+    /// How far the report with the latest resumption has moved `rtp_origin_us`.
+    early_confirmation_us: i64,
     reported: Option<ReportedOrigin>,
 }
 
 impl StreamClock {
     fn find_origin_us(&self) -> Option<i64> {
         let reported = self.reported.filter(|it| it.is_plausible && !it.is_outdated)?;
-        (!self.has_erratic_reports()).then_some(reported.origin_us)
+        // Unless it has the capture time, a report that has jumped may only show a backlog.
+        let is_confirmed = self.reports_capture_time || reported.jump_count == 0;
+        (is_confirmed && !self.has_erratic_reports()).then_some(reported.origin_us)
     }
 
     fn has_erratic_reports(&self) -> bool {
@@ -109,6 +121,7 @@ impl StreamClock {
         let max_idle_us = std::mem::take(&mut self.max_idle_us);
         if self.is_audio && age_us - previous_age_us > MIN_STEP_US.max(2 * max_idle_us) {
             self.resumption = Some(Resumption { arrival_us, age_us, previous_age_us });
+            self.early_confirmation_us = 0;
         }
         self.resumption.take_if(|it| it.age_us - age_us > PAUSE_CONFIRMATION_US / 2);
         if let Some(resumption) =
@@ -117,16 +130,33 @@ impl StreamClock {
             let pause_us = age_us.min(resumption.age_us) - resumption.previous_age_us;
             self.offset_us += pause_us;
             self.age_us -= pause_us;
-            self.assumed_pause = Some((resumption, pause_us));
-            self.unreported_pause_us = Some(pause_us);
+            self.record_pause(resumption, pause_us);
+            self.confirm_pause(self.early_confirmation_us);
         }
         if let Some((resumption, pause_us)) = &mut self.assumed_pause
-            && arrival_us - resumption.arrival_us < PAUSE_UNCERTAINTY_US
+            && (self.unconfirmed_pause_us > 0
+                || arrival_us - resumption.arrival_us < PAUSE_REVERSAL_US)
         {
             let lead_us = resumption.previous_age_us - self.age_us;
             let excess_us = (lead_us - MAX_RESUMED_LEAD_US).min(*pause_us).max(0);
             *pause_us -= excess_us;
+            self.unconfirmed_pause_us = (self.unconfirmed_pause_us - excess_us).max(0);
             self.apply_correction(-excess_us);
+        }
+    }
+
+    fn record_pause(&mut self, resumption: Resumption, pause_us: i64) {
+        self.assumed_pause = Some((resumption, pause_us + self.unconfirmed_pause_us));
+        if pause_us <= MAX_LATENESS_US {
+            self.unconfirmed_pause_us += pause_us;
+        }
+    }
+
+    /// Records that a report shows a pause of the RTP time of `duration_us`.
+    fn confirm_pause(&mut self, duration_us: i64) {
+        if self.reports_capture_time && duration_us > MAX_REPORT_DRIFT_US {
+            let remainder_us = self.unconfirmed_pause_us - duration_us;
+            self.unconfirmed_pause_us = if remainder_us > MIN_STEP_US { remainder_us } else { 0 };
         }
     }
 
@@ -144,11 +174,18 @@ impl StreamClock {
         };
         let since_report_us =
             frame.convert_to_microseconds(frame.count_ticks_since(report.rtp_timestamp));
-        let origin_us = report.wall_clock_us + since_report_us - stream_time_us - self.offset_us;
+        let rtp_origin_us = report.wall_clock_us + since_report_us - stream_time_us;
+        let origin_us = rtp_origin_us - self.offset_us;
+        let pause_us = previous.map_or(0, |it| rtp_origin_us - it.rtp_origin_us);
+        match self.resumption {
+            Some(_) => self.early_confirmation_us = pause_us,
+            None => self.confirm_pause(pause_us),
+        }
         let jumped = previous.filter(|it| (origin_us - it.origin_us).abs() > MAX_REPORT_DRIFT_US);
         self.reported = Some(ReportedOrigin {
             report_wall_clock_us: report.wall_clock_us,
             origin_us,
+            rtp_origin_us,
             // Two reports that agree prove a long delay inside the encoder.
             is_plausible: since_report_us > -MAX_REPORT_LEAD_US
                 || previous.is_some() && jumped.is_none(),
@@ -175,15 +212,23 @@ impl StreamClock {
 pub(super) struct Synchronizer {
     streams: BTreeMap<usize, StreamClock>,
     last_arrival_us: i64,
+    /// Whether a report relates RTP time to the wall clock at capture. libdatachannel takes the
+    /// wall clock when it sends, so that its reports show a backlog as a pause.
+    reports_capture_time: bool,
 }
 
 impl Synchronizer {
+    pub fn new(reports_capture_time: bool) -> Self {
+        Self { reports_capture_time, ..Self::default() }
+    }
+
     pub fn map_frame(&mut self, stream_index: usize, frame: RtpFrameTime) -> i64 {
         let idle_us = frame.arrival_us - self.last_arrival_us;
         self.last_arrival_us += idle_us.max(0);
         self.streams.values_mut().for_each(|it| it.max_idle_us = it.max_idle_us.max(idle_us));
         let mut stream = self.streams.get(&stream_index).copied().unwrap_or(StreamClock {
             is_audio: frame.is_audio,
+            reports_capture_time: self.reports_capture_time,
             newest_rtp_timestamp: frame.rtp_timestamp,
             offset_us: frame.arrival_us,
             ..StreamClock::default()
@@ -205,15 +250,24 @@ impl Synchronizer {
         stream_time_us + stream.offset_us
     }
 
-    /// Returns the length of a pause that has been added to the stream's time since the last call.
+    /// Returns the pauses in the stream's time that may be delays, if their total has changed.
     pub fn take_assumed_pause_us(&mut self, stream_index: usize) -> Option<i64> {
-        self.streams.get_mut(&stream_index)?.unreported_pause_us.take()
+        let stream = self.streams.get_mut(&stream_index)?;
+        let pause_us = stream.unconfirmed_pause_us;
+        (std::mem::replace(&mut stream.announced_pause_us, pause_us) != pause_us)
+            .then_some(pause_us)
     }
 
     fn align_stream(&self, stream: &mut StreamClock, advance_us: i64) {
         let streams = self.streams.values();
         if let Some(step_us) = streams.clone().filter_map(|it| stream.find_step_us(it)).max() {
-            return stream.apply_correction(step_us);
+            let age_us = stream.age_us;
+            stream.apply_correction(step_us);
+            if !self.reports_capture_time {
+                let (arrival_us, previous_age_us) = (self.last_arrival_us, stream.age_us);
+                stream.record_pause(Resumption { arrival_us, age_us, previous_age_us }, step_us);
+            }
+            return;
         }
         let reference = streams.clone().filter(|it| it.reported.is_some());
         let Some(reference) = reference.min_by_key(|it| !it.is_audio) else { return };

@@ -309,9 +309,50 @@ fn audio_whose_delay_looks_like_a_pause_states_that_delay_and_never_leads() {
 }
 
 #[test]
-#[should_panic(expected = "the stated capture time is too late")]
-fn known_issue_a_lasting_delay_of_whip_audio_counts_as_a_pause() {
+fn a_lasting_delay_of_audio_is_stated_until_it_ends() {
     check_delayed_audio(i64::MAX);
+    check_delayed_audio(14_500);
+}
+
+#[test]
+fn a_report_confirms_a_pause_of_the_audio_clock_but_not_a_delay() {
+    for (is_paused, reports_capture_time, report_phase_ms) in [
+        (true, true, 0),
+        (true, true, 500),
+        (false, true, 0),
+        (false, true, 500),
+        (true, false, 500),
+    ] {
+        let (mut synchronizer, mut report, mut pauses_us) =
+            (Synchronizer::new(reports_capture_time), None, vec![]);
+        for arrival_ms in (0..15_000_i64).step_by(20) {
+            let late_ms = if arrival_ms < 8_000 { 0 } else { 1_000 };
+            let rtp_timestamp = (arrival_ms - late_ms) as u32 * 48;
+            if arrival_ms % 1_000 == report_phase_ms && !(7_000..8_000).contains(&arrival_ms) {
+                let wall_clock_ms = 1_000_000 + arrival_ms - if is_paused { 0 } else { late_ms };
+                report = Some(SenderReport { wall_clock_us: wall_clock_ms * 1000, rtp_timestamp });
+            }
+            let arrival_us = arrival_ms * 1000;
+            let audio = RtpFrameTime {
+                is_audio: true,
+                arrival_us,
+                rtp_timestamp,
+                clock_rate: 48_000,
+                report,
+            };
+            let rtp_timestamp = arrival_ms as u32 * 48;
+            synchronizer.map_frame(
+                1,
+                RtpFrameTime { is_audio: false, rtp_timestamp, report: None, ..audio },
+            );
+            if !(7_000..8_000).contains(&arrival_ms) {
+                synchronizer.map_frame(0, audio);
+                pauses_us.extend(synchronizer.take_assumed_pause_us(0));
+            }
+        }
+        let expected_us = if is_paused && reports_capture_time { 0 } else { 1_000_000 };
+        assert_eq!(pauses_us.last().unwrap_or(&0), &expected_us, "phase_ms={report_phase_ms}");
+    }
 }
 
 /// Audio arrives 900 ms late from 8 s until `end_ms`.
@@ -370,8 +411,7 @@ fn media_lines_may_give_one_payload_type_different_h264_profiles() {
 }
 
 #[test]
-#[should_panic(expected = "a truncated picture is emitted")]
-fn known_issue_the_first_picture_with_a_marker_on_each_slice_is_truncated_in_mid_stream() {
+fn an_encoder_may_start_to_mark_each_slice_in_mid_stream() {
     const LATER_SLICE: &[u8] = b"\x41\x40\x21";
     let (mut assembler, now) = (PictureAssembler::default(), Instant::now());
     assembler.handle_part(now, 0, 0, &join_units(&[SPS, PPS, IDR_SLICE]));
@@ -379,6 +419,48 @@ fn known_issue_the_first_picture_with_a_marker_on_each_slice_is_truncated_in_mid
     for slice in [PREDICTED_SLICE, LATER_SLICE] {
         assembler.handle_part(now, 2, 2, &join_units(&[slice]));
     }
-    let truncated = Ok((2, join_units(&[PREDICTED_SLICE]).to_vec()));
-    assert!(!assembler.frames.contains(&truncated), "a truncated picture is emitted");
+    assembler.handle_part(now, 3, 3, &join_units(&[PREDICTED_SLICE]));
+    let whole = Ok((2, join_units(&[PREDICTED_SLICE, LATER_SLICE]).to_vec()));
+    assert_eq!(assembler.frames[2..], [whole]);
+}
+
+#[test]
+fn a_backlog_whose_reports_show_a_pause_states_its_delay_and_is_reverted() {
+    for late_index in 0..2 {
+        // One stream stalls for 1.5 s, and catches up at twice real time.
+        let compute_arrival_ms = |index: usize, time_ms: i64| {
+            let is_late = index == late_index && time_ms >= 8_000;
+            if is_late { time_ms.max(9_500 + (time_ms - 8_000) / 2) } else { time_ms }
+        };
+        let times_ms = (0..20_000).step_by(20);
+        let mut schedule = Vec::from_iter(times_ms.flat_map(|time_ms| {
+            [0, 1].map(|index| (compute_arrival_ms(index, time_ms), index, time_ms))
+        }));
+        schedule.sort_unstable();
+        let (mut synchronizer, mut reports) = (Synchronizer::new(false), [None::<SenderReport>; 2]);
+        let mut pauses_us = [0; 2];
+        for (arrival_ms, index, time_ms) in schedule {
+            let (rtp_timestamp, wall_clock_us) =
+                (time_ms as u32 * 48, (1_000_000 + arrival_ms) * 1000);
+            if reports[index].is_none_or(|it| wall_clock_us - it.wall_clock_us >= 1_000_000) {
+                reports[index] = Some(SenderReport { wall_clock_us, rtp_timestamp });
+            }
+            let frame = RtpFrameTime {
+                is_audio: index == 0,
+                arrival_us: arrival_ms * 1000,
+                rtp_timestamp,
+                clock_rate: 48_000,
+                report: reports[index],
+            };
+            let shift_us = synchronizer.map_frame(index, frame) - time_ms * 1000;
+            pauses_us[index] =
+                synchronizer.take_assumed_pause_us(index).unwrap_or(pauses_us[index]);
+            let label = format!(
+                "shift_us={shift_us} index={index} late_index={late_index} time_ms={time_ms}"
+            );
+            assert!(shift_us <= pauses_us[index] + 5_000, "{label}");
+            assert!(shift_us >= -5_000, "{label}");
+            assert!(time_ms < 12_000 || shift_us <= 45_000, "{label}");
+        }
+    }
 }

@@ -1,4 +1,4 @@
-mod known_issues;
+mod lateness;
 mod mapping;
 mod timing;
 mod video;

@@ -20,6 +20,8 @@ const FRAME_INTERVAL_US: i64 = 40_000;
 /// ffmpeg repeats its SDT about every 500 ms.
 const SERVICE_TABLE_PERIOD_FRAMES: i64 = 12;
 const MAX_JITTER_US: i64 = 15_000;
+/// The first frames of a punctual encoder may be the start of a burst for this long.
+const INITIAL_BURST_US: i64 = 500_000;
 
 #[derive(Clone, Copy, Default)]
 struct EncoderRun {
@@ -365,11 +367,19 @@ fn backlog_that_grows_or_catches_up_states_its_capture_time() {
             let frame = pipeline.handle_frame(now, frame).unwrap().unwrap();
             let shift_us = frame.timestamp.0.cast_signed() - SESSION_START_US - time_us;
             // The publisher applies the edits of this period before the timestamp.
-            let guarded_us = Some(frame.added_delay.as_micros() as i64).filter(|it| *it > 400_000);
-            let max_shift_us = guarded_us.filter(|_| time_us < 26 * SECOND_US).unwrap_or(0);
+            let delay_us = frame.added_delay.as_micros() as i64;
+            let label = format!("time_us={time_us} speeds={slow_percent},{fast_percent}");
+            let is_backlog = (5 * SECOND_US + 1..26 * SECOND_US).contains(&time_us);
+            assert!(shift_us == 0 || shift_us > 0 && is_backlog, "shift_us={shift_us} {label}");
+            let excess_us = match time_us {
+                ..INITIAL_BURST_US => 10 * SECOND_US..=10 * SECOND_US,
+                // A fast clock may hide 100 ppm of the lateness.
+                _ if is_backlog => 0..=2_100,
+                _ => 0..=0,
+            };
             assert!(
-                (0..=max_shift_us).contains(&shift_us),
-                "shift_us={shift_us} time_us={time_us} speeds={slow_percent},{fast_percent}"
+                excess_us.contains(&(delay_us - shift_us)),
+                "delay_us={delay_us} shift_us={shift_us} {label}"
             );
         }
     }
@@ -448,7 +458,8 @@ fn frames_behind_repeated_stalls_state_the_delay_of_their_timestamps() {
         let frame = build_frame(0, time_us, build_payload(Codec::Opus, 1));
         let frame = pipeline.handle_frame(now, frame).unwrap().unwrap();
         let delay_us = frame.timestamp.0.cast_signed() - SESSION_START_US - time_us;
-        assert_eq!(frame.added_delay.as_micros() as i64, delay_us);
+        let burst_us = if time_us < INITIAL_BURST_US { 10 * SECOND_US } else { 0 };
+        assert_eq!(frame.added_delay.as_micros() as i64, delay_us + burst_us);
         max_delay_us = max_delay_us.max(delay_us);
     }
     assert!(max_delay_us > SECOND_US);

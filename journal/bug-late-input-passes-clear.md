@@ -1,0 +1,24 @@
+# Late input aired what an edit had hidden
+
+**Found by:** A review of the code, and an independent tester (a model) for the backlog of over 20 s and the WHIP reports.
+
+**Cause:** A frame states how far its timestamp is past its capture, and the publisher applies the edits of that period. The statement
+was too low in five cases:
+
+| Case | Fix |
+|---|---|
+| Lateness that was steady for 1.5 s, or rose for 10 s, became the new normal | It counts from the least transit of the connection, corrected for drift and for the slewing of the session clock |
+| The first frame counted as current, although a burst followed | Until 500 ms have passed without a gain on real time, a frame may be 10 s old |
+| A pause of WHIP audio, or a step that a sender report caused, counted for 5 s or not at all | It counts until audio arrives early or a report confirms it. libdatachannel's reports show a backlog as a pause, so they confirm nothing, and one that has jumped moves no stream |
+| The publisher disregarded a delay of under 400 ms, such as that of ffmpeg's batches | It applies any stated delay. Ingest omits only jitter of up to 80 ms |
+| The publisher forgot a `clear` after 20 s | A forgotten one counts as the end of a `blank` |
+
+**Forced:** a delay after capture and a clock that pauses or runs slow give the same bytes at the same times. A rule without a bound would delay
+each `clear` of a slow encoder without bound. Lateness therefore counts up to 10 s, and one greater step counts as a pause. Lateness
+that is there from the first frame and never shrinks cannot be seen at all.
+
+**Cost:** an encoder that has fallen behind stays on air, but each `clear` is late by that much. An encoder that connects within 10 s of a `clear`
+loses its first 500 ms.
+
+**Test:** `crates/media/src/ingest/tests/lateness.rs`, `a_lasting_delay_of_audio_is_stated_until_it_ends`,
+`a_backlog_whose_reports_show_a_pause_states_its_delay_and_is_reverted`, `a_delay_of_any_length_moves_no_frame_past_a_clear`.
