@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Body, Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -225,7 +225,9 @@ impl DirectorClient {
             let response = configure(request).send();
             async move { decode(check_status(response.await?).await?).await }
         };
-        self.replicas.run_attempts(self.timeout, affinity, attempt).await
+        let request = configure(self.http.post("http://localhost")).build()?;
+        let body_bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
+        self.replicas.run_attempts(self.timeout, affinity, body_bytes, attempt).await
     }
 }
 

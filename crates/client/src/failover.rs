@@ -15,6 +15,8 @@ use crate::ClientError;
 
 /// An attempt without a response after this delay continues while the next replica is tried.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Extends that delay by the request's upload at 1 Mbps, which a second upload would slow down.
+const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(8);
 /// The delay after each replica has failed once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -35,9 +37,14 @@ impl ReplicaSet {
         &'a self,
         timeout: Duration,
         affinity: usize,
+        body_bytes: usize,
         attempt: impl Fn(&'a Url) -> F,
     ) -> Result<T, ClientError> {
         let preferred_index = &self.preferred_indices[affinity % self.urls.len()];
+        // Time must remain for one attempt after a minority of silent replicas.
+        let max_hedge_delay = timeout / (self.urls.len() / 2 + 1) as u32;
+        let hedge_delay = (HEDGE_DELAY + UPLOAD_TIME_PER_BYTE.mul_f64(body_bytes as f64))
+            .min(max_hedge_delay.max(HEDGE_DELAY));
         let mut deadline = pin!(sleep(timeout));
         let mut idle_indices: VecDeque<usize> = (0..self.urls.len()).collect();
         idle_indices.rotate_left(preferred_index.load(Ordering::Relaxed));
@@ -51,7 +58,7 @@ impl ReplicaSet {
             {
                 let response = attempt(&self.urls[index]);
                 attempts.push(async move { (index, response.await) });
-                next_attempt_at = Instant::now() + HEDGE_DELAY;
+                next_attempt_at = Instant::now() + hedge_delay;
             }
             let (index, result) = tokio::select! {
                 Some(completion) = attempts.next() => completion,

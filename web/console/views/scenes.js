@@ -77,13 +77,19 @@ export function createScenesPanel(session) {
         approvedDemand = demand;
       }
       trackDisplacements(() => warning.replaceChildren());
+      const isUnchecked = demand !== approvedDemand && !acceptedPreview;
+      const conflict = isReplaced(manifest)
+        ? `Someone else has just changed the scene "${name}". Take it anyway?`
+        : isPreempted(manifest) &&
+          ![name, null].includes(manifest.current_scene) &&
+          `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`;
+      const sentences = [
+        isUnchecked && `Others keep changing the show, so "${name}" may not fit the uplinks.`,
+        conflict || (isUnchecked && "Take it anyway?"),
+      ];
       return {
         operations,
-        question: isReplaced(manifest)
-          ? `Someone else has just changed the scene "${name}". Take it anyway?`
-          : isPreempted(manifest) &&
-            ![name, null].includes(manifest.current_scene) &&
-            `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`,
+        question: sentences.filter(Boolean).join(" "),
         questionSubject: [manifest.scenes[name], manifest.current_scene],
       };
     };

@@ -158,7 +158,7 @@ test("a take is checked again if a change of the demand is saved first", async (
   await cluster.submitChange([{ op: "unsubscribe", host: "host-00", track: GAME }]);
 });
 
-test("a take is saved although another change follows each of its previews", async () => {
+test("a take whose previews are all overtaken by other changes is saved after one question", async () => {
   await saveScene("busy");
   await tab.openView("Show");
   let bitrateBps = 300_000;
@@ -166,7 +166,10 @@ test("a take is saved although another change follows each of its previews", asy
     await cluster.submitChange([{ op: "update_track", track: CAMERA, bitrate_bps: bitrateBps++ }]);
     await route.continue();
   });
-  await tab.collectQuestions("Take busy");
+  assert.match(await tab.collectQuestions("Take busy"), /may not fit/);
+  assert.notEqual((await getManifest()).current_scene, "busy");
+  tab.acceptsQuestions = true;
+  assert.match(await tab.collectQuestions("Take busy"), /^[^\n]*may not fit[^\n]*$/);
   assert.equal((await getManifest()).current_scene, "busy");
 });
 

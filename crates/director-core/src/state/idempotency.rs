@@ -45,13 +45,22 @@ pub(super) struct RequestKey<'a> {
     text: &'a str,
     key_digest: Digest,
     body_digest: Digest,
+    /// Stored instead of `body_digest`, which also matches, as an earlier release may have stored it.
+    options_digest: Option<Digest>,
 }
 
 impl<'a> RequestKey<'a> {
     pub fn new(text: &'a str, body: &impl Serialize) -> Result<Self, CommandError> {
         validate_key_length(text)?;
         let key_digest = compute_digest(text.as_bytes());
-        Ok(Self { text, key_digest, body_digest: compute_digest(&encode_wire(body)) })
+        let body_digest = compute_digest(&encode_wire(body));
+        Ok(Self { text, key_digest, body_digest, options_digest: None })
+    }
+
+    /// Returns a key that conflicts with the same body without `options`.
+    fn bind_options(self, options: &impl Serialize) -> Self {
+        let options_digest = Some(compute_digest(&encode_wire(&(self.body_digest, options))));
+        Self { options_digest, ..self }
     }
 
     /// Returns a key that conflicts only with keys of the same `scope`.
@@ -91,7 +100,7 @@ impl<R: Copy> IdempotencyTable<R> {
                 (body_digest, Err(CommandError::clone(error)))
             }
         };
-        if *body_digest != key.body_digest {
+        if *body_digest != key.body_digest && Some(*body_digest) != key.options_digest {
             return Some(Err(CommandError::IdempotencyConflict(key.text.to_owned())));
         }
         Some(result)
@@ -103,9 +112,10 @@ impl<R: Copy> IdempotencyTable<R> {
         key: &RequestKey,
         result: Result<R, CommandError>,
     ) {
+        let digest = key.options_digest.unwrap_or(key.body_digest);
         match result {
-            Ok(receipt) => _ = self.receipts.insert(key.key_digest, (key.body_digest, receipt)),
-            Err(error) => _ = self.refusals.insert(key.key_digest, (key.body_digest, error.into())),
+            Ok(receipt) => _ = self.receipts.insert(key.key_digest, (digest, receipt)),
+            Err(error) => _ = self.refusals.insert(key.key_digest, (digest, error.into())),
         }
         self.insertion_order.push_back((now, key.key_digest));
         while self.insertion_order.len() > MIN_RETAINED_KEYS
@@ -267,11 +277,15 @@ impl DirectorState {
                 build_response(Some(session), receipt)
             });
         };
+        let rules_version = command.rules_version;
+        let options = [request.keep_priorities, request.keep_edits];
         let key = &match &request.fingerprint {
             Some(fingerprint) => RequestKey::new(key, fingerprint)?,
+            None if rules_version >= RulesVersion::V4 && options.contains(&true) => {
+                RequestKey::new(key, body)?.bind_options(&options)
+            }
             None => RequestKey::new(key, body)?,
         };
-        let rules_version = command.rules_version;
         if let Some(result) = self.find_detached_result(rules_version, &request.session, key) {
             return Ok((build_response(None, result?)?, None));
         }

@@ -291,3 +291,19 @@ fn a_name_that_folding_expands_is_not_folded_again_after_a_snapshot() {
     Arc::make_mut(&mut altered.expanded_names).values_mut().for_each(|digest| *digest = None);
     assert_eq!(altered.spell_host("キロメートル"), "キロメートル");
 }
+
+#[test]
+fn a_key_that_kept_priorities_is_refused_for_a_change_that_sets_them() {
+    for (rules_version, is_refused) in [(RulesVersion::V3, false), (RulesVersion::V4, true)] {
+        let mut replica = Replica::with_rules(2, rules_version);
+        let plain = create_change(Some("key"), None, create_subscribe_operations());
+        let mut keeping = plain.clone();
+        let Action::ChangeManifest { request, .. } = &mut keeping else { unreachable!() };
+        request.keep_priorities = true;
+        let expected = replica.apply_action(keeping.clone()).unwrap();
+
+        replica.rules_version = RulesVersion::V4;
+        assert_eq!(replica.apply_action(keeping), Ok(expected));
+        assert_eq!(replica.apply_action(plain).is_err(), is_refused);
+    }
+}

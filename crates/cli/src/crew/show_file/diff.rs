@@ -75,9 +75,9 @@ impl ShowFile {
             }
             diff.set_tracks(name, get_host(name), target_host);
         }
-        let is_exported_on_scene = |name| {
-            self.current_scene == target.current_scene
-                && (target.current_scene.is_some() || target.hosts_on_scene.contains(name))
+        let is_exported_on_scene = |name: &String, host: &ShowHost| {
+            self.current_scene == target.current_scene && self.is_in_current_scene(name)
+                || target.composition_digests.get(name) == Some(&host.compute_composition_digest())
         };
         for name in self.hosts_on_scene.iter().filter(|_| leave_scene && target.hosts.is_none()) {
             diff.operations.push(Operation::LeaveScene { host: name.clone() });
@@ -88,7 +88,7 @@ impl ShowFile {
             if is_on_scene && leave_scene {
                 diff.operations.push(Operation::LeaveScene { host: name.clone() });
             } else if is_on_scene
-                && !is_exported_on_scene(name)
+                && !is_exported_on_scene(name, host)
                 && !target_host.has_composition(&host.subscriptions, &host.layout)
             {
                 hosts_on_scene.push(name.clone());

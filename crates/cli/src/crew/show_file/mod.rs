@@ -12,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use trackmesh_protocol::api::ManifestView;
+use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::limits::MAX_SHOW_FILE_BYTES;
@@ -35,6 +36,9 @@ pub struct ShowFile {
     /// The hosts that showed a scene at the export, which may have been removed before it.
     #[serde(default, skip_serializing_if = "is_default")]
     hosts_on_scene: Vec<String>,
+    /// Identifies what each of them showed, if that was not `current_scene`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    composition_digests: BTreeMap<String, String>,
     /// `None` if the file has only scenes.
     hosts: Option<BTreeMap<String, ShowHost>>,
     /// By scene name, then by host name.
@@ -79,6 +83,11 @@ impl ShowFile {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         Self::parse_text(&read_limited_text_file(path, MAX_SHOW_FILE_BYTES)?)
             .with_context(|| format!("invalid show file {path:?}"))
+    }
+
+    fn is_in_current_scene(&self, host: &str) -> bool {
+        let scene = self.current_scene.as_ref().and_then(|name| self.scenes.get(name));
+        scene.is_some_and(|hosts| hosts.contains_key(host))
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {
@@ -148,13 +157,28 @@ impl From<ManifestView> for ShowFile {
             });
             (name, hosts.collect())
         });
-        Self {
+        let mut show = Self {
             format_version: Some(FORMAT_VERSION),
             current_scene: manifest.current_scene,
             hosts_on_scene: manifest.hosts_on_scene,
-            hosts: Some(hosts),
+            composition_digests: BTreeMap::new(),
+            hosts: None,
             scenes: scenes.collect(),
-        }
+        };
+        show.composition_digests = (hosts.iter())
+            .filter(|(name, _)| {
+                show.hosts_on_scene.contains(name) && !show.is_in_current_scene(name)
+            })
+            .map(|(name, host)| (name.clone(), host.compute_composition_digest()))
+            .collect();
+        Self { hosts: Some(hosts), ..show }
+    }
+}
+
+impl ShowHost {
+    fn compute_composition_digest(&self) -> String {
+        let composition = serde_json::json!([self.subscriptions, self.layout]);
+        hex::encode(&Secret(composition.to_string()).compute_hash().0[..8])
     }
 }
 

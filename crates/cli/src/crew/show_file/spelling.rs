@@ -29,7 +29,6 @@ impl ShowFile {
             resolve_composition(&names, &mut host.subscriptions, &mut host.layout)?;
         }
         self.current_scene.iter_mut().for_each(|name| names.resolve_scene_name(name));
-        self.hosts_on_scene.iter_mut().for_each(resolve_host);
         resolve_keys("scenes", &mut self.scenes, |name| names.resolve_scene_name(name))?;
         for hosts in self.scenes.values_mut() {
             resolve_keys("host", hosts, resolve_host)?;

@@ -166,3 +166,20 @@ fn an_invalid_file_is_reported_with_its_value() {
         assert!(error.to_string().contains(expected), "expected={expected:?} error={error}");
     }
 }
+
+#[test]
+fn an_export_changes_a_host_only_while_it_shows_the_scene_of_that_export() {
+    let take_removed_scene = |manifest: &Manifest, track: &str| {
+        let scene = serde_json::json!({"hosts": {"さくら": {"subscriptions": [{"track": track}]}}});
+        let operations = serde_json::json!([{"op": "set_scene", "name": "next", "scene": scene},
+            {"op": "take_scene", "name": "next"}, {"op": "remove_scene", "name": "next"}]);
+        manifest.apply_operations(&serde_json::from_value::<Vec<_>>(operations).unwrap()).unwrap()
+    };
+    let intro = take_removed_scene(&build_manifest(DUET), "aoi/main");
+    let exported = toml::to_string(&export_manifest(&intro)).unwrap();
+    let edited = exported.replace("subscriptions = [\"aoi/main\"]", "subscriptions = []");
+    assert_eq!(compute_diff(&intro, &edited, false).unwrap().len(), 1);
+
+    let finale = take_removed_scene(&intro, "aoi/extra");
+    assert_eq!(compute_diff(&finale, &exported, false).unwrap(), []);
+}
