@@ -99,21 +99,13 @@ impl EncoderClock {
         let encoder_us = if is_decode_time_valid { frame.decode_time_us } else { time_us };
         let arrival = Point { encoder_us, session_us: now.0.cast_signed() };
         let timeline_id = self.select_timeline(frame.stream_index, arrival, order);
-        let floor_us = self.newest_timestamp.0.cast_signed();
-        let timeline =
-            self.timelines.entry(timeline_id).or_insert_with(|| Timeline::new(arrival, floor_us));
+        let timeline = self.timelines.get_mut(&timeline_id).expect("the timeline has a stream");
         let stream = self.streams.entry(frame.stream_index).or_default();
         let is_lagging = timeline.is_lagging(encoder_us);
         if !is_lagging && !timeline.is_starting() {
-            stream.last_punctual_arrival = Some(arrival);
+            stream.record_leading_arrival(arrival, timeline.is_late(arrival));
         }
-        // A stream whose own transit has not risen lags only because another one has caught up.
-        let is_stalled = self.has_independent_streams
-            && is_lagging
-            && stream.last_punctual_arrival.is_some_and(|punctual| {
-                arrival.session_us - punctual.session_us < MAX_STREAM_STALL_US
-                    && arrival.offset_us() - punctual.offset_us() > MIN_STREAM_STALL_US
-            });
+        let is_stalled = self.has_independent_streams && is_lagging && stream.is_stalled(arrival);
         let is_buffered = !is_stalled && timeline.record_arrival(arrival)?;
         let mapped_us = timeline.map_time(time_us);
         let mut timestamp_us = stream.apply_late_range(time_us, mapped_us);
@@ -131,7 +123,7 @@ impl EncoderClock {
         Ok(timestamp)
     }
 
-    /// Assigns the stream to the timeline that `arrival` continues, or to an unused ID.
+    /// Assigns the stream to the timeline that `arrival` continues, or to a new one.
     fn select_timeline(&mut self, stream_index: usize, arrival: Point, order: FrameOrder) -> u64 {
         let stream = self.streams.entry(stream_index).or_default();
         let previous_us = std::mem::replace(&mut stream.decode_time_us, arrival.encoder_us);
@@ -140,12 +132,18 @@ impl EncoderClock {
         let resumed = stream.previous_timeline.take_if(|(id, left_at_us)| {
             self.timelines.get(id).is_some_and(|it| it.is_concurrent(*left_at_us, arrival))
         });
-        if let (Some(id), None) = (stream.timeline_id, resumed)
-            && self.timelines.get(&id).is_some_and(|timeline| timeline.is_continuous(arrival))
+        let current = stream.timeline_id.and_then(|id| self.timelines.get(&id));
+        // The stream's own time has not jumped, but the others are too far ahead of it.
+        let overtaken = current.filter(|it| !has_restarted && it.is_late(arrival));
+        if let (Some(id), Some(timeline), None) = (stream.timeline_id, current, resumed)
             && !has_restarted
+            && (timeline.is_continuous(arrival)
+                || self.has_independent_streams && stream.is_stalled(arrival))
         {
             return id;
         }
+        let floor_us = self.newest_timestamp.0.cast_signed();
+        let new_timeline = Timeline::new(arrival, floor_us, overtaken);
         let other = self.timelines.iter().rfind(|(id, timeline)| {
             Some(**id) != stream.timeline_id
                 && arrival.session_us - timeline.frontier.session_us < MAX_JUMP_US
@@ -154,9 +152,11 @@ impl EncoderClock {
         self.next_timeline_id += 1;
         let id = other.map_or(self.next_timeline_id, |(id, _)| *id);
         let id = resumed.map_or(id, |(id, _)| id);
+        let may_return = has_restarted || overtaken.is_some();
         stream.previous_timeline =
-            stream.timeline_id.filter(|_| has_restarted).zip(Some(arrival.session_us));
+            stream.timeline_id.filter(|_| may_return).zip(Some(arrival.session_us));
         (stream.timeline_id, stream.late_range) = (Some(id), None);
+        self.timelines.entry(id).or_insert(new_timeline);
         self.timelines
             .retain(|id, _| self.streams.values().any(|user| user.timeline_id == Some(*id)));
         id
@@ -199,6 +199,23 @@ impl EncoderClock {
 }
 
 impl StreamClock {
+    /// After an outage of all streams, the first old frame does not lag, but is not punctual either.
+    fn record_leading_arrival(&mut self, arrival: Point, is_late: bool) {
+        let offset_us = (self.last_punctual_arrival.map(Point::offset_us))
+            .filter(|offset_us| is_late && arrival.offset_us() - offset_us > MAX_ARRIVAL_AGE_US)
+            .unwrap_or(arrival.offset_us());
+        self.last_punctual_arrival =
+            Some(Point { encoder_us: arrival.session_us - offset_us, ..arrival });
+    }
+
+    /// A stream whose own transit has not risen lags only because another one has caught up.
+    fn is_stalled(&self, arrival: Point) -> bool {
+        self.last_punctual_arrival.is_some_and(|punctual| {
+            arrival.session_us - punctual.session_us < MAX_STREAM_STALL_US
+                && arrival.offset_us() - punctual.offset_us() > MIN_STREAM_STALL_US
+        })
+    }
+
     fn apply_late_range(&self, time_us: i64, mapped_us: i64) -> i64 {
         let late_range = self.late_range.filter(|(end_us, _)| time_us <= *end_us);
         late_range.map_or(mapped_us, |(_, offset_us)| mapped_us.max(time_us + offset_us))

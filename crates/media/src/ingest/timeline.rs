@@ -92,8 +92,9 @@ impl Point {
 }
 
 impl Timeline {
-    /// The timestamps will be greater than `floor_us`.
-    pub fn new(origin: Point, floor_us: i64) -> Self {
+    /// The timestamps will be greater than `floor_us`. A stream that has fallen behind the others
+    /// on `previous` keeps its lateness.
+    pub fn new(origin: Point, floor_us: i64, previous: Option<&Self>) -> Self {
         // Other streams may start earlier than the first frame, and must also be above the floor.
         let session_us = origin.session_us.max(floor_us + MAX_JUMP_US / SLEW_DIVISOR);
         let earliest = Point {
@@ -112,7 +113,9 @@ impl Timeline {
             steady_transit_us: origin.offset_us(),
             rising_window_count: 0,
             steady_arrival: origin,
-            punctual_transit_us: origin.offset_us(),
+            punctual_transit_us: (previous.map(|it| it.punctual_transit_us))
+                .filter(|transit_us| origin.offset_us() - transit_us <= MAX_LATENESS_US)
+                .unwrap_or(origin.offset_us()),
             burst_arrival: origin,
         }
     }
@@ -259,6 +262,10 @@ impl Timeline {
     /// Returns whether other streams are ahead of `encoder_us` by more than is normal.
     pub fn is_lagging(&self, encoder_us: i64) -> bool {
         self.frontier.encoder_us - encoder_us > MAX_STREAM_SKEW_US
+    }
+
+    pub fn is_late(&self, arrival: Point) -> bool {
+        arrival.offset_us() - self.find_min_transit_us() > MAX_ARRIVAL_AGE_US
     }
 
     pub fn is_starting(&self) -> bool {

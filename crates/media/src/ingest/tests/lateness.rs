@@ -90,3 +90,57 @@ fn a_slow_clock_delays_a_clear_by_a_bounded_time() {
     let pictures = map_pictures(600 * SECOND_US, |time_us| [time_us * 10 / 9; 2]);
     assert!(pictures.iter().all(|(.., delay_us)| *delay_us < 11 * SECOND_US));
 }
+
+/// Sends two WHIP streams for 30 s. Returns the index, the capture time, the shift of the timestamp
+/// and the added delay of each frame, in microseconds. `compute_arrival_ms` returns `None` for a loss.
+fn map_two_streams(
+    compute_arrival_ms: impl Fn(usize, i64) -> Option<i64>,
+) -> Vec<(usize, [i64; 3])> {
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    let frames = (0..30_000).step_by(20).flat_map(|time_ms| [(time_ms, 0), (time_ms, 1)]);
+    let mut schedule = Vec::from_iter(frames.filter_map(|(time_ms, index)| {
+        Some((compute_arrival_ms(index, time_ms)?, time_ms, index))
+    }));
+    schedule.sort_unstable();
+    let map_frame = |(arrival_ms, time_ms, index): (i64, i64, usize)| {
+        let now = SessionTimestamp(SESSION_START_US + arrival_ms.cast_unsigned() * 1000);
+        let frame = build_frame(index, time_ms * 1000, build_payload(Codec::Opus, 1));
+        let frame = pipeline.handle_frame(now, frame).unwrap().unwrap();
+        let shift_us = (frame.timestamp.0 - SESSION_START_US).cast_signed() - time_ms * 1000;
+        (index, [time_ms * 1000, shift_us, frame.added_delay.as_micros() as i64])
+    };
+    schedule.into_iter().map(map_frame).collect()
+}
+
+#[test]
+fn old_pictures_that_follow_an_outage_move_no_timestamp() {
+    for outage_ms in [1_500, 2_000, 2_750, 3_500] {
+        let end_ms = 10_000 + outage_ms;
+        // The encoder repeats its first lost pictures, one of which precedes the current audio.
+        let frames = map_two_streams(|index, time_ms| match (index, time_ms - 10_000) {
+            (1, lost_ms @ 0..400) => Some(end_ms - 10 + lost_ms / 2),
+            (_, lost_ms) if (0..outage_ms).contains(&lost_ms) => None,
+            (1, lost_ms) if lost_ms > 0 => Some(time_ms.max(end_ms + 200)),
+            _ => Some(time_ms),
+        });
+        let shifted = frames.iter().find(|(_, [_, shift_us, _])| *shift_us != 0);
+        assert_eq!(shifted, None, "outage_ms={outage_ms}");
+    }
+}
+
+#[test]
+fn a_stream_that_falls_far_behind_the_others_states_its_lateness_and_returns() {
+    let frames = map_two_streams(|index, time_ms| match (index, time_ms) {
+        (1, 5_000..) => Some((time_ms + 3_000).min(time_ms.max(18_000))),
+        _ => Some(time_ms),
+    });
+    for (index, [time_us, shift_us, delay_us]) in frames {
+        // A shift of up to 80 ms counts as jitter.
+        assert!(
+            shift_us <= delay_us.max(80_000),
+            "index={index} time_us={time_us} shift_us={shift_us}"
+        );
+        assert!(time_us < 19_000_000 || shift_us == 0, "time_us={time_us} shift_us={shift_us}");
+    }
+}
