@@ -12,9 +12,10 @@ run then succeeded, the slowest in 0.4 s.
 
 **Failed attempt:** One prefix comparison per entry in place of the set lookup still delayed a blank by 5.3 s.
 
-**Still open:** The scan is repeated whenever a removal is followed by the addition of the same name, a change to the role
-`relay`, or a scene that fits only thanks to the removal. A change that alternates these takes as long as before
-(`known_issue_each_replaced_host_scans_all_scenes`).
+**Second fix:** The scan was repeated whenever a removal was followed by the addition of the same name, a change to the role
+`relay`, or a scene that fit only thanks to the removal. Each removal and each stored scene or layout now has a sequence number, so one
+scan at the end tells old references from new ones. Near the limit on entries, an index keeps their count, at the cost of one more scan.
 
-**Tests:** `the_removals_of_a_change_share_one_scan`. `pending_removals_are_invisible_to_later_operations` and
+**Tests:** `the_removals_of_a_change_share_one_scan_even_if_their_names_are_added_again` and
+`scenes_that_fit_only_after_removals_are_counted_exactly_with_two_scans` count scans; their predecessors compared durations. `pending_removals_are_invisible_to_later_operations` and
 `a_removal_frees_scene_entries_for_the_same_change` guard the results.

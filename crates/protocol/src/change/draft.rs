@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use super::scene::Removals;
+use super::entry_counter::EntryCounter;
+use super::removals::Removals;
 use crate::ids::{HostId, TrackId};
 use crate::layout::Layout;
 use crate::limits::{
@@ -25,10 +26,11 @@ pub(super) struct Draft<'a> {
     track_ids: BTreeMap<&'a str, TrackId>,
     /// Includes each track to which a host subscribes. Built by the first `take_scene`.
     pub subscribed_tracks: Option<BTreeMap<HostId, Vec<TrackId>>>,
-    /// The entries of all scenes. Counted by the first `set_scene`.
+    /// At least the entries of all scenes, as it ignores removals. Counted by the first `set_scene`.
     pub scene_entry_count: Option<usize>,
-    /// Layouts and scenes may still refer to these, so that many removals share one scan. They must
-    /// be flushed before one of the names is added again, and at the end of the change.
+    /// Built once `scene_entry_count` exceeds the limit.
+    pub entry_counter: Option<EntryCounter>,
+    /// Must be flushed at the end of the change.
     pub pending_removals: Removals<'a>,
 }
 
@@ -44,6 +46,7 @@ impl<'a> Draft<'a> {
             track_ids: base.tracks.iter().map(|(id, track)| (&*track.name, *id)).collect(),
             subscribed_tracks: None,
             scene_entry_count: None,
+            entry_counter: None,
             pending_removals: Removals::default(),
         }
     }
@@ -122,9 +125,6 @@ impl<'a> Draft<'a> {
 
     fn add_host(&mut self, name: &'a str, role: HostRole, private: bool) -> Result {
         validate_name("host", name)?;
-        if self.pending_removals.hosts.contains(name) {
-            self.flush_removals();
-        }
         let id = self.manifest.next_host_id;
         if self.host_ids.insert(name, id).is_some() {
             return Err(InvalidValue::new("host", name, "already exists"));
@@ -154,9 +154,6 @@ impl<'a> Draft<'a> {
         uplink_bps: Option<u64>,
     ) -> Result {
         let id = self.resolve_host(name)?;
-        if role == Some(HostRole::Relay) {
-            self.flush_removals();
-        }
         if role == Some(HostRole::Relay) && self.has_media(id, name) {
             let reason =
                 "has tracks or subscriptions, now or in a scene, which a relay node cannot";
@@ -172,9 +169,13 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn has_media(&self, id: HostId, name: &str) -> bool {
-        let Manifest { tracks, scenes, .. } = &self.manifest;
-        let mut scene_hosts = scenes.values().filter_map(|scene| scene.hosts.get(name));
+    fn has_media(&mut self, id: HostId, name: &str) -> bool {
+        let Manifest { tracks, scenes, .. } = &mut self.manifest;
+        let mut scene_hosts = scenes.iter_mut().filter_map(|(scene_name, scene)| {
+            let host = scene.hosts.get_mut(name)?;
+            self.pending_removals.prune_subscriptions(scene_name, host);
+            (!self.pending_removals.is_stale_host(scene_name, name)).then_some(host)
+        });
         tracks.values().any(|track| track.publisher == id || track.subscriptions.contains_key(&id))
             || scene_hosts.any(|host| !host.subscriptions.is_empty())
     }
@@ -184,7 +185,8 @@ impl<'a> Draft<'a> {
         for track in Vec::from_iter(self.list_track_names(name)) {
             self.remove_track(track)?;
         }
-        self.pending_removals.hosts.insert(name);
+        self.pending_removals.record_removed_host(name);
+        self.entry_counter.iter_mut().for_each(|counter| counter.remove_host(name));
         for track in self.manifest.tracks.values_mut() {
             track.subscriptions.remove(&id);
         }
@@ -211,9 +213,6 @@ impl<'a> Draft<'a> {
             .map_err(|error| reject(&format!("is not a valid HOST/TRACK: {error}")))?;
         if self.manifest.hosts[&publisher].role == HostRole::Relay {
             return Err(reject("belongs to a relay node, which cannot publish"));
-        }
-        if self.pending_removals.tracks.contains(name) {
-            self.flush_removals();
         }
         let id = self.manifest.next_track_id;
         if self.track_ids.insert(name, id).is_some() {
@@ -258,7 +257,8 @@ impl<'a> Draft<'a> {
     fn remove_track(&mut self, name: &'a str) -> Result {
         self.manifest.tracks.remove(&self.resolve_track("track", name)?);
         self.track_ids.remove(name);
-        self.pending_removals.tracks.insert(name);
+        self.pending_removals.record_removed_track(name);
+        self.entry_counter.iter_mut().for_each(|counter| counter.remove_track(name));
         Ok(())
     }
 

@@ -2,6 +2,8 @@
 
 mod cost;
 mod draft;
+mod entry_counter;
+mod removals;
 mod scene;
 #[cfg(test)]
 mod tests;

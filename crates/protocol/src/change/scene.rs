@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::draft::{Draft, Result};
+use super::entry_counter::EntryCounter;
 use crate::ids::{HostId, TrackId};
 use crate::layout::{Layout, Slot};
 use crate::limits::{MAX_LABEL_BYTES, MAX_SLOTS_PER_LAYOUT};
@@ -17,38 +18,16 @@ use crate::validation::{
 /// Scenes, their hosts, subscriptions and slots, counted together. Bounds the manifest's size.
 const MAX_SCENE_ENTRIES_PER_SESSION: usize = 100_000;
 
-/// The names of removed hosts and tracks.
-#[derive(Default)]
-pub(super) struct Removals<'a> {
-    pub hosts: BTreeSet<&'a str>,
-    pub tracks: BTreeSet<&'a str>,
-}
-
-impl Removals<'_> {
-    fn prune_layout(&self, layout: &mut Layout) {
-        for slot in &mut layout.slots {
-            slot.source.take_if(|source| self.tracks.contains(source.as_str()));
-        }
-    }
-
-    fn prune_scene(&self, scene: &mut Scene) {
-        scene.hosts.retain(|name, host| {
-            host.subscriptions.retain(|subscription| !self.tracks.contains(&*subscription.track));
-            self.prune_layout(&mut host.layout);
-            !self.hosts.contains(name.as_str())
-        });
-    }
-}
-
-impl Draft<'_> {
+impl<'a> Draft<'a> {
     pub fn set_layout(&mut self, host: &str, layout: &Layout) -> Result {
         let id = self.resolve_host(host)?;
         self.validate_layout(layout)?;
         self.manifest.hosts.entry(id).and_modify(|host| host.layout = layout.clone());
+        self.pending_removals.record_stored_layout(id);
         Ok(())
     }
 
-    pub fn set_scene(&mut self, name: &str, scene: &Scene) -> Result {
+    pub fn set_scene(&mut self, name: &'a str, scene: &Scene) -> Result {
         validate_name("name", name)?;
         for (host, scene_host) in &scene.hosts {
             let id = self.resolve_host(host).map_err(|error| error.nest_in("scene"))?;
@@ -62,13 +41,15 @@ impl Draft<'_> {
         let previous_count =
             self.scene_entry_count.unwrap_or_else(|| scenes.values().map(count_entries).sum());
         let replaced = scenes.insert(name.to_owned(), scene.clone());
+        self.pending_removals.record_stored_scene(name);
         let mut entry_count =
             previous_count + count_entries(scene) - replaced.as_ref().map_or(0, count_entries);
-        if entry_count > MAX_SCENE_ENTRIES_PER_SESSION {
-            self.flush_removals();
-            entry_count = self.manifest.scenes.values().map(count_entries).sum();
-        }
         self.scene_entry_count = Some(entry_count);
+        if entry_count > MAX_SCENE_ENTRIES_PER_SESSION || self.entry_counter.is_some() {
+            let mut counter = self.entry_counter.take().unwrap_or_else(|| self.count_exactly());
+            counter.set_scene(name, scene);
+            entry_count = self.entry_counter.insert(counter).total;
+        }
         if entry_count > MAX_SCENE_ENTRIES_PER_SESSION {
             let reason = format!(
                 "raises the hosts, subscriptions and slots of all scenes to {entry_count}, \
@@ -82,6 +63,7 @@ impl Draft<'_> {
     pub fn remove_scene(&mut self, name: &str) -> Result {
         let entry_count = count_entries(self.resolve_scene(name)?);
         self.scene_entry_count = self.scene_entry_count.map(|total| total - entry_count);
+        self.entry_counter.iter_mut().for_each(|counter| counter.remove_scene(name));
         self.manifest.scenes.remove(name);
         self.manifest.current_scene.take_if(|current| current == name);
         Ok(())
@@ -90,7 +72,7 @@ impl Draft<'_> {
     /// A subscription that the scene keeps also keeps its `since_version`.
     pub fn take_scene(&mut self, name: &str) -> Result {
         let mut scene = self.resolve_scene(name)?.clone();
-        self.pending_removals.prune_scene(&mut scene);
+        self.pending_removals.prune_scene(name, &mut scene);
         for (host_name, scene_host) in scene.hosts {
             let host = self.resolve_host(&host_name)?;
             let previous_tracks = self.take_subscribed_tracks(host);
@@ -116,8 +98,10 @@ impl Draft<'_> {
         let id = self.resolve_host(host)?;
         let Manifest { scenes, current_scene, hosts_on_scene, .. } = &mut self.manifest;
         hosts_on_scene.get_or_insert_default().remove(&id);
-        current_scene
-            .take_if(|name| scenes.get(name).is_some_and(|scene| scene.hosts.contains_key(host)));
+        current_scene.take_if(|name| {
+            scenes.get(name).is_some_and(|scene| scene.hosts.contains_key(host))
+                && !self.pending_removals.is_stale_host(name, host)
+        });
         Ok(())
     }
 
@@ -137,13 +121,14 @@ impl Draft<'_> {
 
     /// Removes the references to `pending_removals` from all layouts and scenes.
     pub fn flush_removals(&mut self) {
-        let removals = std::mem::take(&mut self.pending_removals);
-        if removals.hosts.is_empty() && removals.tracks.is_empty() {
-            return;
-        }
-        self.scene_entry_count = None;
-        self.manifest.hosts.values_mut().for_each(|host| removals.prune_layout(&mut host.layout));
-        self.manifest.scenes.values_mut().for_each(|scene| removals.prune_scene(scene));
+        std::mem::take(&mut self.pending_removals).prune_manifest(&mut self.manifest);
+    }
+
+    fn count_exactly(&mut self) -> EntryCounter {
+        self.flush_removals();
+        let mut counter = EntryCounter::default();
+        self.manifest.scenes.iter().for_each(|(name, scene)| counter.set_scene(name, scene));
+        counter
     }
 
     fn resolve_scene(&self, name: &str) -> Result<&Scene> {

@@ -1,5 +1,6 @@
 use serde_json::{Value, json};
 
+use super::removals::SCAN_COUNT;
 use super::*;
 
 fn apply_json(manifest: &Manifest, operations: Value) -> Result<Manifest, ChangeError> {
@@ -123,40 +124,56 @@ fn the_duration_of_a_change_does_not_grow_with_entries_that_its_cost_omits() {
     assert!((0..5).any(|_| measure_duration(&large) < 20 * measure_duration(&small)));
 }
 
-/// Compares the shortest durations of `ops` for one host and for 249. With one scan per change
-/// their ratio is near 1.
-#[expect(clippy::disallowed_methods, reason = "the test measures a duration")]
-fn assert_single_scan(ops: &[&str]) {
-    let list_operations = |ops: &[&str], host_count: usize| {
-        Vec::from_iter((0..host_count).flat_map(|index| {
-            ops.iter().map(move |op| json!({"op": op, "host": format!("h{index}")}))
-        }))
-    };
-    let scenes = (0..5000)
-        .map(|name| json!({"op": "set_scene", "name": name.to_string(), "scene": {"hosts": {}}}));
-    let additions = list_operations(&["add_host"], 249).into_iter().chain(scenes).collect();
-    let manifest = apply_json(&Manifest::default(), additions).unwrap();
-    let measure_duration = |host_count: usize| {
-        let operations: Vec<Operation> =
-            serde_json::from_value(list_operations(ops, host_count).into()).unwrap();
-        let started_at = std::time::Instant::now();
-        manifest.apply_operations(&operations).unwrap();
-        started_at.elapsed()
-    };
-    let samples = Vec::from_iter((0..50).map(|_| [1, 249].map(measure_duration)));
-    let durations = [0, 1].map(|index| samples.iter().map(|sample| sample[index]).min().unwrap());
-    assert!(durations[1] < 3 * durations[0], "the duration grows with the removals: {durations:?}");
+/// Returns how often applying `operations` scans all layouts and scenes.
+fn count_scans(manifest: &Manifest, operations: impl Iterator<Item = Value>) -> usize {
+    SCAN_COUNT.set(0);
+    apply_json(manifest, operations.collect()).unwrap();
+    SCAN_COUNT.get()
 }
 
 #[test]
-fn the_removals_of_a_change_share_one_scan() {
-    assert_single_scan(&["remove_host"]);
+fn the_removals_of_a_change_share_one_scan_even_if_their_names_are_added_again() {
+    let list_operations = |ops: &'static [&str]| {
+        (0..249).flat_map(move |index| {
+            ops.iter().map(move |op| match *op {
+                "update_host" => json!({"op": op, "host": format!("h{index}"), "role": "relay"}),
+                _ => json!({"op": op, "host": format!("h{index}")}),
+            })
+        })
+    };
+    let manifest = apply_json(&Manifest::default(), list_operations(&["add_host"]).collect());
+    for ops in [&["remove_host"][..], &["remove_host", "add_host", "update_host"]] {
+        assert_eq!(count_scans(manifest.as_ref().unwrap(), list_operations(ops)), 1, "ops={ops:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the duration grows with the removals")]
-fn known_issue_each_replaced_host_scans_all_scenes() {
-    assert_single_scan(&["remove_host", "add_host"]);
+fn scenes_that_fit_only_after_removals_are_counted_exactly_with_two_scans() {
+    let tracks = Vec::from_iter((0..49).map(|index| format!("a/{index}")));
+    let subscriptions = Vec::from_iter(tracks.iter().map(|track| json!({"track": track})));
+    let slots = Vec::from_iter((0..49).map(|index| json!({"name": index.to_string()})));
+    let set_scene = |name: usize, host: Value| json!({"op": "set_scene", "name": name.to_string(), "scene": {"hosts": {"b": host}}});
+    let hosts = ["a", "b"].map(|host| json!({"op": "add_host", "host": host}));
+    let add_track =
+        |track| json!({"op": "add_track", "track": track, "kind": "audio", "bitrate_bps": 1});
+    let scenes = (0..1000).map(|name| {
+        set_scene(name, json!({"subscriptions": subscriptions, "layout": {"slots": slots}}))
+    });
+    let operations = hosts.into_iter().chain(tracks.iter().map(add_track)).chain(scenes);
+    let full = apply_json(&Manifest::default(), operations.collect()).unwrap();
+    // Each removal frees 1,000 entries, and each further scene takes 2.
+    let operations = (0..10).flat_map(|index| {
+        let scenes = (0..500).map(move |name| set_scene(1000 + 500 * index + name, json!({})));
+        [json!({"op": "remove_track", "track": tracks[index]})].into_iter().chain(scenes)
+    });
+    assert_eq!(count_scans(&full, operations.clone()), 2);
+    let apply_with = |operation: Value| {
+        let suffix = [operation, set_scene(9999, json!({}))];
+        apply_json(&full, operations.clone().chain(suffix).collect())
+    };
+    let error = apply_with(add_track(&tracks[0])).unwrap_err();
+    assert!(error.to_string().contains("to 100002"), "{error}");
+    apply_with(json!({"op": "remove_scene", "name": "1000"})).unwrap();
 }
 
 /// Tries each sequence of up to 5 operations in one change and in separate ones.
