@@ -87,7 +87,7 @@ impl<S: Send + Sync> FromRequest<S> for ApiBody {
     }
 }
 
-/// The body of a request that takes none: empty, or an object without fields.
+/// The body of a request that takes none: empty, `null`, or an object without fields.
 pub struct NoBody;
 
 impl<S: Send + Sync> FromRequest<S> for NoBody {
@@ -98,7 +98,7 @@ impl<S: Send + Sync> FromRequest<S> for NoBody {
         if body.0.trim_ascii().is_empty() {
             return Ok(Self);
         }
-        body.parse_json(Ok).await.map(|NoFields {}| Self)
+        body.parse_json(Ok).await.map(|_: Option<NoFields>| Self)
     }
 }
 

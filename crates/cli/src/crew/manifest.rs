@@ -245,12 +245,19 @@ async fn apply_show_file(
     let matches_file =
         change.operations.is_empty() && expected_version.is_none_or(|expected| expected == version);
     let report = match submit_change(connection, session, change, dry_run).await {
-        // Earlier releases bound the key to the operations, which cannot be computed again.
-        Err(error) if matches_file && is_key_conflict(&error) => ChangeReport {
-            operations: Vec::new(),
-            is_repeat: false,
-            response: ChangeResponse { version, ..ChangeResponse::default() },
-        },
+        // Earlier releases bound the key to the operations, which cannot be computed again. A viewer
+        // may not submit anything.
+        Err(error)
+            if matches_file
+                && (has_code(&error, "idempotency_key_reused")
+                    || !dry_run && has_code(&error, "forbidden")) =>
+        {
+            ChangeReport {
+                operations: Vec::new(),
+                is_repeat: false,
+                response: ChangeResponse { version, ..ChangeResponse::default() },
+            }
+        }
         result => result?,
     };
     // Versions increase, so a change of this attempt would have a later one.
@@ -260,10 +267,10 @@ async fn apply_show_file(
     Ok(report)
 }
 
-fn is_key_conflict(error: &anyhow::Error) -> bool {
+fn has_code(error: &anyhow::Error, code: &str) -> bool {
     matches!(
         error.downcast_ref(),
-        Some(ClientError::Problem(problem)) if problem.code == "idempotency_key_reused"
+        Some(ClientError::Problem(problem)) if problem.code == code
     )
 }
 

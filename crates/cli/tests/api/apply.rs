@@ -178,3 +178,26 @@ async fn a_change_for_an_ended_session_is_refused_by_its_successor() {
     cluster.run_text(&["session", "create", "friday"]);
     assert_eq!(cluster.post_body("/v1/sessions/friday/changes", &change).await.0, 409);
 }
+
+#[tokio::test]
+async fn a_viewer_may_apply_a_file_only_if_it_changes_nothing() {
+    let cluster = Cluster::start().await;
+    let viewer = json!({"name": "viewer", "role": "viewer", "session": "show"});
+    let (_, reply) = cluster.post_body("/v1/tokens", viewer).await;
+    let apply_file = |edit: fn(&str) -> String| {
+        let mut command = cluster.build_command(&prepare_apply(&cluster, edit, &[]));
+        command.env("TRACKMESH_TOKEN", reply["token"].as_str().unwrap()).output().unwrap()
+    };
+    let output = apply_file(str::to_owned);
+    assert!(output.status.success(), "output={output:?}");
+    let output = apply_file(|text| format!("{text}\n[hosts.guest]\n"));
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "needs role=crew");
+}
+
+#[tokio::test]
+async fn a_take_accepts_each_body_without_fields() {
+    let cluster = Cluster::start().await;
+    for body in ["", "{}", "null"] {
+        assert_eq!(cluster.post_body("scenes/finale/take", body).await.0, 200, "body={body:?}");
+    }
+}

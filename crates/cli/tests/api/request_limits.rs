@@ -162,6 +162,30 @@ async fn headers_just_over_64_kib_are_refused() {
 async fn a_long_dry_run_blocks_no_other_session_and_ends_with_its_request() {
     let cluster = Cluster::start().await;
     cluster.run_text(&["session", "create", "large"]);
+    let change = create_show_of_private_hosts();
+    let path = "/v1/sessions/large/changes?dry_run=true";
+    // The third request ends once it has waited in vain for a worker.
+    let (_, _, long_runs) =
+        select_all([(); 3].map(|()| Box::pin(cluster.post_body(path, &change)))).await;
+    wait_until(async || cluster.post_body("scenes/finale/take?dry_run=true", "").await.0 == 200)
+        .await;
+    drop(long_runs);
+    wait_until(async || cluster.post_body(path, json!({"operations": []})).await.0 == 200).await;
+}
+
+/// The run takes minutes.
+#[tokio::test]
+#[should_panic(expected = "the dry run is still running")]
+async fn known_issue_a_dry_run_for_220_mostly_private_hosts_takes_minutes() {
+    let cluster = Cluster::start().await;
+    cluster.run_text(&["session", "create", "large"]);
+    let path = "/v1/sessions/large/changes?dry_run=true";
+    let run = cluster.post_body(path, create_show_of_private_hosts());
+    let result = tokio::time::timeout(std::time::Duration::from_secs(10), run).await;
+    assert_eq!(result.expect("the dry run is still running").0, 200);
+}
+
+fn create_show_of_private_hosts() -> serde_json::Value {
     let relays = (0..25).map(|index| format!("relay-{index}")).flat_map(|host| {
         [
             json!({"op": "add_host", "host": host, "role": "relay"}),
@@ -180,15 +204,7 @@ async fn a_long_dry_run_blocks_no_other_session_and_ends_with_its_request() {
             move |index| json!({"op": "subscribe", "host": index.to_string(), "track": track}),
         ))
     });
-    let change = json!({"operations": Vec::from_iter(relays.chain(hosts).chain(tracks))});
-    let path = "/v1/sessions/large/changes?dry_run=true";
-    // The third request ends once it has waited in vain for a worker.
-    let (_, _, long_runs) =
-        select_all([(); 3].map(|()| Box::pin(cluster.post_body(path, &change)))).await;
-    wait_until(async || cluster.post_body("scenes/finale/take?dry_run=true", "").await.0 == 200)
-        .await;
-    drop(long_runs);
-    wait_until(async || cluster.post_body(path, json!({"operations": []})).await.0 == 200).await;
+    json!({"operations": Vec::from_iter(relays.chain(hosts).chain(tracks))})
 }
 
 /// The body has 3.5 MB, and its stored form 25 MB.
