@@ -8,8 +8,10 @@
 | The console lost its failover after a restore | The backup had no `console_origins` | It has them; older backups open without |
 | `cp packaging/systemd/...` failed in the archive, and the relay steps lacked `/etc/trackmesh` | The steps assumed a checkout and a director on the same machine | The steps name both locations and create the directory |
 
-A kill between the creation of the group file and the two renames still leaves files to delete by hand.
+A kill between the creation of the group file and the last rename still left files to delete by hand. The group file now appears atomically. If its
+initial state is still in the subdirectory and no replica has run there, a repetition removes both. A lock on the data directory keeps it from taking a running command for killed.
 
 **Cost.** None.
 
-**Tests.** `a_failed_creation_of_a_group_can_be_repeated`, `online_and_offline_backups_restore_the_state`. The install steps have none.
+**Tests.** `a_failed_creation_of_a_group_can_be_repeated`, `a_creation_that_is_killed_before_or_between_its_renames_can_be_repeated`,
+ `online_and_offline_backups_restore_the_state`. The install steps have none.

@@ -8,6 +8,15 @@ its restore.
 **Fix.** The procedure now starts with a backup of the latest readable state. `restore --latest-backup-file` takes its tokens,
 invitations and session time. Revoking everything by default was rejected: each running host would exit in the middle of a show.
 
-**Cost and limits.** Without a readable later state the revocations exist nowhere. `restore` then says so.
+**Second fix.** The default was still unsafe. Without the option, `restore` now looks two levels below the directories of its new files, where
+`mv data data.old` leaves the old ones, and uses the latest state of the same TLS key. It reads copies, so it locks and changes nothing there.
 
-**Tests.** `a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state`.
+**Failed attempt.** Refusing to restore without either the option or a flag that waives it was safe everywhere. It was dropped because the documented
+command, and each script that has it, would have failed at the moment of a disaster.
+
+**Cost and limits.** A restore copies and replays each directory that it finds. If the later state is only on another machine, the command has the same
+inputs as if none existed. It could then only refuse, or revoke everything, so it says that the revocations are undone. A session that ended after the
+backup returns without its credentials, as intended.
+
+**Tests.** `a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state`,
+`a_restore_keeps_the_revocations_of_a_data_directory_that_was_moved_away`, `known_issue_a_restore_undoes_revocations_that_only_another_machine_holds`.

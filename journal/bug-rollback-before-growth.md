@@ -18,15 +18,34 @@ A replica stops, and its directory never starts again, when a leader's log IDs c
 a later membership. A start that not all voters confirmed skips up to 65,536 terms at random. Otherwise it could lead a term for the second time,
 and different entries would have equal IDs. A read waits for a log ID instead of an index.
 
-**Still open.** A disk image, or an overwrite in place, keeps the creation time. A machine that returns that way to a group of one, group file
-included, and hears from nobody, has exactly the inputs of a group of one that restarts. It serves until another replica reaches it and then
-stops; what it acknowledged is only in its own directory. Likewise, the three members of an earlier group of three cannot know that it grew if
-none of their disks or group files says so and no later member reaches them.
+**Second fix.** A review of the code found two divergences that nobody reported. When the three earlier members of a group of five had formed
+their group again, the two later ones only logged that they were not voters. And an image of a removed sole voter got no announcement; a host
+that reached it started an epoch there and took its older manifest. Now:
 
-**Not chosen.** Requiring `trust-disk` at every start of a sole voter would close the first case, but such a group would never recover from a power
-loss by itself. Refusing to grow a group of one would remove a working procedure.
+- Replicas also announce their last committed membership, and hosts carry a [signed copy](bug-host-keeps-old-replicas.md) of it.
+- If at least half of its voters are at other addresses, a replica that lacks it refuses that host, waits for those voters at its start, and
+  stops if it still lacks it after a linearizable read. Unlike a comparison of terms, this cannot mistake a former leader for an image.
+- Otherwise the later members cannot run alone. They stop, and name the command that saves their changes. Stopping the earlier ones instead would
+  let one forgotten machine end a group whose operator had rolled it back on purpose.
+
+**Still open, and why.** Compare run A, in which a group loses power and returns, with run B, in which it grows, saves a change, and its old
+members return as they were at that moment of A while the later members and the hosts are silent. Disks, group files and messages are equal, and in both the
+machine has its old ID and a new boot ID. A group that serves in A therefore serves in B. That leaves only refusals:
+
+| Attempt | Result |
+|---|---|
+| Refuse the step from four to five voters unless all run, so that one of the first three always knows | Implemented. The simulation lost no write in 12 seeds. Reverted, because a group could no longer grow while a replica is down |
+| Require `trust-disk` whenever a sole voter has rebooted | Not built: such a group would never recover from a power loss by itself |
+| Refuse to grow a group of one | Not built: after the restore that replaces the growth, the image serves alone just the same |
+
+**A snapshot with memory** starts no process, so the replica takes no floor, and can elect a candidate that lacks what it acknowledged. Its clocks
+and sockets are those of a pause during which the leader failed and the connections broke, where a majority must continue. The manual now says to
+boot from the disk. The simulation models it by skipping the floor; no virtual machine was run.
 
 **Cost.** A group of one starts 1.5 s later. A group file that still lists removed replicas can make a restart of all replicas wait for them.
 
 **Tests.** `simulation/membership_tests.rs`, whose random schedules add disks from before a growth, flipped bits, stalled disks and one-sided cuts;
-`a_sole_voter_on_a_copied_directory_waits_until_its_disk_is_trusted`. The open case is `known_issue_an_isolated_image_of_a_group_of_one_serves_alone`.
+`a_sole_voter_on_a_copied_directory_waits_until_its_disk_is_trusted`. `later_members_stop_when_all_earlier_ones_have_formed_their_group_again`,
+`a_removed_sole_voter_that_returns_from_an_image_stops_when_a_host_names_the_later_voters`, `a_host_stops_an_image_from_before_the_move_and_keeps_its_manifest`.
+Open: `known_issue_an_isolated_image_of_a_group_of_one_serves_alone`, `known_issue_three_members_from_before_the_growth_form_their_group_again`,
+`known_issue_a_replica_that_resumes_from_a_memory_snapshot_votes_with_its_old_log`.

@@ -16,6 +16,11 @@ follow the quick restart of a leader.
 that change or a host's return, a read after a rollback shows the older version with its own content. Snapshots that include the
 replicas' memory cause no start, so only a host reveals them.
 
+**Why clocks that are behind can still repeat versions.** Let a group start from some disks at the clock reading T and save changes. Return the disks, set
+the clocks to T again, and let no host connect. The second start has exactly the inputs of the first, so nothing in it can choose versions above those that
+the first chose. A random jump would make equal versions unlikely, but they would go backward as often as forward, and the bound from the session's age
+would no longer cover them when the clocks are right.
+
 **Tests.** `counters_continue_after_a_rollback_that_no_host_reveals`,
 `a_host_reveals_a_rollback_whose_new_history_has_earlier_timestamps`,
 `a_host_resumes_after_a_restart_of_the_group_and_receives_the_next_change`, partition step `rollBackDisksWithoutHosts`.

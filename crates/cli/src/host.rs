@@ -10,6 +10,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use hex::FromHex;
+use trackmesh_host::KnownReplicas;
 use trackmesh_host::api::{AccessPolicy, serve_api};
 use trackmesh_host::network::{
     DEFAULT_BROADCAST_BPS, find_default_listen_address, measure_uplink_limit,
@@ -130,10 +131,14 @@ async fn serve_host(
     close_orphaned_whip_connections(&whip_state_directory);
     let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
     let broadcast_bps = arguments.network.broadcast_bitrate.0;
+    let replica_file = (arguments.network.director.is_empty())
+        .then(|| arguments.key_file.with_added_extension("replicas"));
+    let director_urls = KnownReplicas::open(&invitation, replica_file.clone())?.list_base_urls();
+    let current_invitation = Invitation { director_urls, ..invitation.clone() };
     let uplink_limit_bps = match arguments.uplink_limit {
         Some(limit_bps) => limit_bps,
         None => tokio::select! {
-            limit = measure_uplink_limit(&invitation, listen_address, broadcast_bps) => limit?,
+            limit = measure_uplink_limit(&current_invitation, listen_address, broadcast_bps) => limit?,
             () = &mut shutdown => return Ok(()),
         },
     };
@@ -149,6 +154,7 @@ async fn serve_host(
         whip_state_directory: Some(whip_state_directory),
         track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
         has_synthetic_video: arguments.synthetic_video,
+        replica_file,
         clock_skew,
     };
     let host = tokio::select! {

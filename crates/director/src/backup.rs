@@ -18,13 +18,16 @@ pub struct Backup<S> {
     pub tls: TlsIdentity,
     #[serde(default)]
     pub console_origins: Vec<String>,
+    #[serde(default)]
+    pub restored_at_us: i64,
     pub state: S,
 }
 
 impl<S> Backup<S> {
     /// Takes the settings of `group` that a restore keeps.
     pub fn new(group: &GroupFile, state: S) -> Self {
-        Self { tls: group.tls.clone(), console_origins: group.console_origins.clone(), state }
+        let GroupFile { tls, console_origins, restored_at_us, .. } = group.clone();
+        Self { tls, console_origins, restored_at_us, state }
     }
 }
 
@@ -56,5 +59,10 @@ pub fn read_data_directory<S: ReplicatedState>(
 ) -> anyhow::Result<S> {
     let describe_empty = || format!("data_directory={data_directory:?} holds no replicated state");
     Disk::check_files_exist(data_directory).with_context(describe_empty)?;
-    Disk::open_directory(data_directory)?.replay_log(&group.group_id)?.with_context(describe_empty)
+    let disk = match Disk::is_writable(data_directory) {
+        // Its lock refuses a replica that is running.
+        true => Disk::open_directory(data_directory)?,
+        false => Disk::open_copy(data_directory)?,
+    };
+    disk.replay_log(&group.group_id)?.with_context(describe_empty)
 }

@@ -1,6 +1,7 @@
 //! The group file, which every replica and operator command shares, and the creation of a group.
 
 use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::keys::{Secret, SecretHash};
 use trackmesh_support::tls::{KeyPin, TlsIdentity};
 use trackmesh_support::{
-    generate_secret, load_or_create_secret, read_text_file, write_secret_file,
+    create_secret_file, generate_secret, load_or_create_secret, read_text_file, read_unix_time_us,
 };
 use url::{Host, Url};
 
@@ -27,6 +28,9 @@ pub struct GroupFile {
     version: u32,
     /// Stored in each data directory, so that another group refuses the directory.
     pub group_id: String,
+    /// Orders the groups that share `tls`; 0 unless a restore of release 0.2.1 or later wrote it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub restored_at_us: i64,
     /// Authenticates replicas and operator commands.
     pub group_key: Secret,
     #[serde(with = "hex")]
@@ -38,6 +42,10 @@ pub struct GroupFile {
     pub console_origins: Vec<String>,
     /// Shared by all replicas. Invitations and director URLs pin its public key.
     pub tls: TlsIdentity,
+}
+
+fn is_zero(value: &i64) -> bool {
+    *value == 0
 }
 
 impl GroupFile {
@@ -137,12 +145,13 @@ impl NewGroup {
         let host_names = (addresses.iter().filter_map(|address| address.rsplit_once(':')))
             .map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
         let tls = TlsIdentity::generate_self_signed(host_names.collect())?;
-        self.write_files(initial_state, tls, Vec::new())
+        self.write_files(initial_state, tls, Vec::new(), 0)
     }
 
     /// Keeps the TLS identity of `backup`, so that its invitations remain valid.
     pub fn restore_backup<S: ReplicatedState>(&self, backup: Backup<S>) -> anyhow::Result<()> {
-        self.write_files(&backup.state, backup.tls, backup.console_origins)
+        let restored_at_us = read_unix_time_us().max(backup.restored_at_us + 1);
+        self.write_files(&backup.state, backup.tls, backup.console_origins, restored_at_us)
     }
 
     fn write_files(
@@ -150,13 +159,28 @@ impl NewGroup {
         initial_state: &impl ReplicatedState,
         tls: TlsIdentity,
         console_origins: Vec<String>,
+        restored_at_us: i64,
     ) -> anyhow::Result<()> {
         let Self { group_file, token_file, data_directory, replicas } = self;
         let replicas = parse_replica_addresses(replicas)?;
+        let staging_directory = data_directory.join(STAGING_DIRECTORY_NAME);
+        // A group file whose initial state is still staged belongs to an attempt that was killed.
+        let killed_directory = (GroupFile::read_file(group_file).ok())
+            .map(|group| staging_directory.join(group.group_id))
+            .filter(|directory| directory.exists());
+        let mut lock = None;
+        if let Some(directory) = killed_directory {
+            lock = lock_directory(data_directory)?;
+            if Disk::revert_move(&directory, data_directory)? {
+                std::fs::remove_file(group_file)
+                    .with_context(|| format!("cannot remove group_file={group_file:?}"))?;
+            }
+        }
         ensure!(
             !group_file.exists(),
             "group_file={group_file:?} already exists; a group is initialized only once"
         );
+        let _lock = if lock.is_some() { lock } else { lock_directory(data_directory)? };
         ensure!(
             !Disk::exists_in(data_directory),
             "data_directory={data_directory:?} already holds the data of a replica"
@@ -164,13 +188,13 @@ impl NewGroup {
         let group = GroupFile {
             version: GROUP_FILE_VERSION,
             group_id: format!("{:016x}", rand::random::<u64>()),
+            restored_at_us,
             group_key: generate_secret(),
             administrator_token_sha256: load_or_create_secret(token_file)?.compute_hash().0,
             replicas,
             console_origins,
             tls,
         };
-        let staging_directory = data_directory.join(STAGING_DIRECTORY_NAME);
         // An attempt that was killed has left it behind.
         std::fs::remove_dir_all(&staging_directory).ok();
         let attempt_directory = staging_directory.join(&group.group_id);
@@ -191,13 +215,24 @@ impl NewGroup {
         let disk = Disk::open_directory(staging_directory)?;
         disk.store_initial_state(&group.group_id, ReplicaId::generate_random(), initial_state)?;
         // Of two concurrent commands, only one continues.
-        (group_file.parent().map_or(Ok(()), std::fs::create_dir_all))
-            .and_then(|()| std::fs::File::create_new(group_file))
+        create_secret_file(group_file, &text)
             .with_context(|| format!("cannot write group_file={group_file:?}"))?;
-        write_secret_file(group_file, &text)
-            .and_then(|()| Disk::move_files(staging_directory, &self.data_directory))
+        Disk::move_files(staging_directory, &self.data_directory)
             .inspect_err(|_| drop(std::fs::remove_file(group_file)))
     }
+}
+
+/// Excludes another creation, which would take this one for killed. Only Unix can lock a directory.
+fn lock_directory(data_directory: &Path) -> anyhow::Result<Option<File>> {
+    Disk::create_directory(data_directory)?;
+    let lock = cfg!(unix).then(|| File::open(data_directory)).transpose();
+    let lock = lock.with_context(|| format!("cannot open data_directory={data_directory:?}"))?;
+    let result = lock.as_ref().map(File::try_lock);
+    ensure!(
+        !matches!(result, Some(Err(TryLockError::WouldBlock))),
+        "another command is creating a group in data_directory={data_directory:?}"
+    );
+    Ok(lock)
 }
 
 #[cfg(test)]

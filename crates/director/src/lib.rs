@@ -5,6 +5,7 @@ pub mod backup;
 pub mod consensus;
 pub mod driver;
 pub mod group;
+pub mod later_state;
 pub mod operator;
 pub mod platform;
 mod runtime_thread;

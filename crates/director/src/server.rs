@@ -17,7 +17,7 @@ use trackmesh_support::{HttpServer, bind_tcp_listener};
 
 use crate::consensus::connection::{ConnectionPool, GroupKey, create_replica_router};
 use crate::consensus::storage::Disk;
-use crate::consensus::{Consensus, ReplicaConfig, ReplicaMessage, ReplicatedState};
+use crate::consensus::{Consensus, Member, ReplicaConfig, ReplicaMessage, ReplicatedState};
 use crate::group::{GroupFile, parse_replica_address};
 use crate::platform::Platform;
 use crate::runtime_thread::RuntimeThread;
@@ -26,6 +26,7 @@ use crate::runtime_thread::RuntimeThread;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// Frees the response of a client that has stopped reading.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct ServerConfig {
@@ -42,6 +43,8 @@ pub struct ReplicaServer<S: ReplicatedState> {
     listener: TcpListener,
     http_server: HttpServer,
     key: GroupKey,
+    transport: Arc<ConnectionPool>,
+    restored_at_us: i64,
     consensus_thread: RuntimeThread,
 }
 
@@ -64,11 +67,23 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let context = consensus_thread.handle.enter();
         let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?)?);
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
-        let (consensus, messages) = Consensus::open(replica, disk, transport)
+        let (consensus, messages) = Consensus::open(replica, disk, transport.clone())
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
         tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");
         drop(context);
-        Ok((Self { consensus, listener, http_server, key, consensus_thread }, messages))
+        let restored_at_us = group.restored_at_us;
+        Ok((
+            Self {
+                consensus,
+                listener,
+                http_server,
+                key,
+                transport,
+                restored_at_us,
+                consensus_thread,
+            },
+            messages,
+        ))
     }
 
     /// Serves the other replicas and `application` until `shutdown` completes or storage fails.
@@ -77,10 +92,22 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         application: Router,
         shutdown: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        let Self { consensus, listener, http_server, key, consensus_thread } = self;
+        let Self {
+            consensus,
+            listener,
+            http_server,
+            key,
+            transport,
+            restored_at_us,
+            consensus_thread,
+        } = self;
         let runtime = &consensus_thread.handle;
-        let router =
-            application.merge(create_replica_router(consensus.clone(), key, runtime.clone()));
+        let router = application.merge(create_replica_router(
+            consensus.clone(),
+            key,
+            restored_at_us,
+            runtime.clone(),
+        ));
         let stop_replica = CancellationToken::new();
         let mut replica = runtime.spawn(run_replica(consensus.clone(), stop_replica.clone()));
         let stop_accepting = CancellationToken::new();
@@ -91,13 +118,36 @@ impl<S: ReplicatedState> ReplicaServer<S> {
             stop_accepting.cancel();
             tokio::time::sleep(DRAIN_TIMEOUT).await;
         };
-        tokio::select! {
+        let result = tokio::select! {
             result = &mut replica => return result?,
-            () = http_server => {}
-            () = drain => {}
-        }
+            error = wait_for_successor(&consensus, &transport, restored_at_us) => Err(error),
+            () = http_server => Ok(()),
+            () = drain => Ok(()),
+        };
         stop_replica.cancel();
-        replica.await?
+        replica.await?.and(result)
+    }
+}
+
+/// Returns once a later restore has formed a group at a voter's address. Both groups would accept
+/// the same hosts and tokens. A restore at other addresses, as in a drill, stops nothing.
+async fn wait_for_successor<S: ReplicatedState>(
+    consensus: &Consensus<S>,
+    transport: &ConnectionPool,
+    restored_at_us: i64,
+) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(SUCCESSOR_POLL_INTERVAL).await;
+        let is_successor = |member: &Member| {
+            member.is_voter && transport.get_restore_time(&member.address) > Some(restored_at_us)
+        };
+        if let Some(member) = consensus.get_status().members.into_iter().find(is_successor) {
+            return anyhow::anyhow!(
+                "a restore has replaced this group: replica={} belongs to the new one. Start this \
+                 replica with the new group file and an empty data directory",
+                member.address
+            );
+        }
     }
 }
 

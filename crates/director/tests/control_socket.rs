@@ -99,12 +99,12 @@ async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent
     socket
 }
 
-/// Skips `ReportRequested`, whose position depends on the time of the election.
+/// Skips `ReportRequested` and `Replicas`, whose positions depend on the time of the election.
 async fn receive_message(socket: &mut Socket) -> DirectorMessage {
     loop {
         let message = tokio::time::timeout(Duration::from_secs(60), socket.next()).await.unwrap();
         match decode(&message.unwrap().unwrap().into_data()).unwrap() {
-            ReportRequested => {}
+            ReportRequested | DirectorMessage::Replicas(_) => {}
             message => return message,
         }
     }

@@ -26,16 +26,17 @@ struct Replica<S: ReplicatedState = ValueList> {
     consensus: Consensus<S>,
     messages: mpsc::Receiver<ReplicaMessage>,
     application_runtime: tokio::runtime::Handle,
-    _thread: ServerThread,
+    thread: ServerThread,
 }
 
-struct ServerThread(Option<(oneshot::Sender<()>, std::thread::JoinHandle<()>)>);
+struct ServerThread(Option<(oneshot::Sender<()>, std::thread::JoinHandle<anyhow::Result<()>>)>);
 
 impl Drop for ServerThread {
     fn drop(&mut self) {
-        let (shutdown, thread) = self.0.take().unwrap();
-        drop(shutdown);
-        thread.join().unwrap();
+        if let Some((shutdown, thread)) = self.0.take() {
+            drop(shutdown);
+            thread.join().unwrap().unwrap();
+        }
     }
 }
 
@@ -111,12 +112,12 @@ impl Group {
         let (shutdown, signal) = oneshot::channel();
         let serve = server.serve(axum::Router::new(), async { signal.await.unwrap_or(()) });
         let application_runtime = runtime.handle().clone();
-        let thread = std::thread::spawn(move || runtime.block_on(serve).unwrap());
+        let thread = std::thread::spawn(move || runtime.block_on(serve));
         Replica {
             consensus,
             messages,
             application_runtime,
-            _thread: ServerThread(Some((shutdown, thread))),
+            thread: ServerThread(Some((shutdown, thread))),
         }
     }
 
@@ -157,6 +158,12 @@ impl Replica {
                 .await;
         values.dedup();
         values
+    }
+
+    async fn wait_for_exit(mut self) -> anyhow::Result<()> {
+        let (_shutdown, thread) = self.thread.0.take().unwrap();
+        retry_until_ok(async || thread.is_finished().then_some(()).ok_or("still running")).await;
+        thread.join().unwrap()
     }
 
     fn list_member_addresses(&self) -> Vec<SocketAddr> {
@@ -525,17 +532,70 @@ async fn an_idle_connection_that_has_stalled_is_closed() {
 }
 
 #[test]
-#[should_panic(expected = "the repetition is refused")]
-fn known_issue_a_creation_that_is_killed_before_its_renames_cannot_be_repeated() {
-    let group = Group::reserve_addresses();
-    let files = group.describe_files();
-    files.create_files(&ValueList(vec![1])).unwrap();
-    // Reverts the renames, which leaves the files of a command that was killed before them.
-    let group_id = GroupFile::read_file(&files.group_file).unwrap().group_id;
-    let temporary_directory = group.directory.path().join("temporary");
-    let staging_directory = files.data_directory.join("incomplete");
-    std::fs::rename(&files.data_directory, &temporary_directory).unwrap();
-    std::fs::create_dir_all(&staging_directory).unwrap();
-    std::fs::rename(temporary_directory, staging_directory.join(group_id)).unwrap();
-    files.create_files(&ValueList(vec![1])).expect("the repetition is refused");
+fn a_creation_that_is_killed_before_or_between_its_renames_can_be_repeated() {
+    for staged_names in [&["log.redb", "snapshot.redb"][..], &["snapshot.redb"]] {
+        let group = Group::reserve_addresses();
+        let files = group.describe_files();
+        files.create_files(&ValueList(vec![1])).unwrap();
+        let read_group_id = || GroupFile::read_file(&files.group_file).unwrap().group_id;
+        let killed_id = read_group_id();
+        let staging_directory = files.data_directory.join("incomplete").join(&killed_id);
+        std::fs::create_dir_all(&staging_directory).unwrap();
+        // A kill after the renames leaves a complete group.
+        assert_error_contains(files.create_files(&ValueList(vec![2])), "initialized only once");
+        for name in staged_names {
+            std::fs::rename(files.data_directory.join(name), staging_directory.join(name)).unwrap();
+        }
+        files.create_files(&ValueList(vec![2])).expect("the repetition is refused");
+        assert_ne!(read_group_id(), killed_id);
+    }
+}
+
+#[cfg(unix)]
+#[test]
+fn only_the_owner_can_read_the_databases() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let group = Group::create_files(&ValueList::default());
+    let paths = ["log.redb", "snapshot.redb"].map(|name| group.get_data_directory(0).join(name));
+    let read_modes =
+        || paths.each_ref().map(|path| path.metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(read_modes(), [0o600; 2]);
+    for path in &paths {
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o644)).unwrap();
+    }
+    drop(group.start_replica(0));
+    assert_eq!(read_modes(), [0o600; 2]);
+}
+
+#[tokio::test]
+async fn a_group_stops_once_its_restore_has_formed_at_the_address_of_a_voter() {
+    let group = Group::create_files(&ValueList(vec![1]));
+    let mut replicas = group.start_replicas().await;
+    drop(replicas.remove(0));
+    let restore_group = |name: &str, indexes: &[usize]| {
+        let files = NewGroup {
+            group_file: group.directory.path().join(format!("{name}.toml")),
+            data_directory: group.directory.path().join(name),
+            replicas: indexes.iter().map(|index| group.get_address(*index).to_string()).collect(),
+            ..group.describe_files()
+        };
+        let backup = Backup::new(&group.create_config(0).group, ValueList(vec![1]));
+        files.restore_backup(backup).unwrap();
+        Group::start_with_config::<ValueList>(&ServerConfig {
+            group: GroupFile::read_file(&files.group_file).unwrap(),
+            data_directory: files.data_directory,
+            ..group.create_config(indexes[0])
+        })
+    };
+    // Neither a drill at another address nor a group that cannot form stops the old one.
+    let harmless = [restore_group("drill", &[3]), restore_group("unformed", &[0, 1, 2])];
+    harmless[0].read_values().await;
+    replicas[0].write_value(2).await;
+    drop(harmless);
+
+    let _successor = restore_group("successor", &[0]);
+    for replica in replicas {
+        assert_error_contains(replica.wait_for_exit().await, "a restore has replaced this group");
+    }
 }

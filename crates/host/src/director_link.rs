@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, SinkExt, StreamExt};
+use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -24,6 +24,7 @@ use trackmesh_support::tls::create_client_config;
 use trackmesh_support::{DirectorUrls, WarningThrottle, connect_tcp_stream};
 use url::{Position, Url};
 
+use crate::KnownReplicas;
 use crate::clock::Clock;
 
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
@@ -91,9 +92,9 @@ pub(crate) fn parse_websocket_urls(
 }
 
 impl DirectorLink {
-    pub fn start(urls: DirectorUrls) -> Self {
+    pub fn start(replicas: KnownReplicas) -> Self {
         let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-        let task = tokio::spawn(maintain_connection(urls, sender));
+        let task = tokio::spawn(maintain_connection(replicas, sender));
         Self { events, outgoing: None, _task: AbortOnDropHandle::new(task) }
     }
 
@@ -138,20 +139,21 @@ impl DirectorLink {
     }
 }
 
-async fn maintain_connection(
-    DirectorUrls { urls, pin }: DirectorUrls,
-    events: mpsc::Sender<TaskEvent>,
-) {
-    let connector = Connector::Rustls(create_client_config(pin).into());
+async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskEvent>) {
+    let DirectorUrls { mut urls, mut pin } = replicas.list_control_urls();
+    let mut connector = Connector::Rustls(create_client_config(pin).into());
     let clock = Clock::start(None);
     let mut policy = ReconnectPolicy::new(urls.len(), rand::random(), clock.now());
     let mut throttle = WarningThrottle::default();
     let mut attempts = FuturesUnordered::new();
     loop {
         if let Some(index) = policy.poll_attempt(clock.now()) {
-            let (url, started_at) = (&urls[index], clock.now());
-            let attempt = open_control_connection(url, connector.clone());
-            attempts.push(attempt.map(move |outcome| (url, clock.now() - started_at, outcome)));
+            let (url, started_at) = (urls[index].clone(), clock.now());
+            let connector = connector.clone();
+            attempts.push(async move {
+                let outcome = open_control_connection(&url, connector).await;
+                (url, clock.now() - started_at, outcome)
+            });
         }
         let (url, connect_duration, outcome) = tokio::select! {
             Some(completed) = attempts.next() => completed,
@@ -161,7 +163,14 @@ async fn maintain_connection(
             Ok(connection) => {
                 attempts.clear();
                 policy.handle_connected(clock.now());
-                let result = exchange_messages(connection, connect_duration, &events).await;
+                let result =
+                    exchange_messages(connection, connect_duration, &replicas, &events).await;
+                let current = replicas.list_control_urls();
+                if current.urls != urls {
+                    DirectorUrls { urls, pin } = current;
+                    connector = Connector::Rustls(create_client_config(pin).into());
+                    policy = ReconnectPolicy::new(urls.len(), rand::random(), clock.now());
+                }
                 if events.send(TaskEvent::Disconnected).await.is_err() {
                     return;
                 }
@@ -227,8 +236,13 @@ async fn open_websocket<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
 async fn exchange_messages(
     (mut connection, has_new_bytes): (ControlConnection, Arc<AtomicBool>),
     connect_duration: Duration,
+    replicas: &KnownReplicas,
     events: &mpsc::Sender<TaskEvent>,
 ) -> anyhow::Result<()> {
+    if let Some(list) = replicas.get_list() {
+        let message = Message::binary(encode_wire(&HostMessage::Replicas(list)));
+        timeout(SEND_TIMEOUT, connection.send(message)).await??;
+    }
     let (sender, mut outgoing) = mpsc::channel(OUTGOING_QUEUE_LENGTH);
     events.send(TaskEvent::Connected(sender, connect_duration)).await?;
     let mut has_response = false;
@@ -246,7 +260,10 @@ async fn exchange_messages(
                 None => bail!(NO_RESPONSE_MESSAGE),
             },
             message = receive_message(&mut connection) => {
-                forward_message(message?, events).await?;
+                match message? {
+                    DirectorMessage::Replicas(list) => replicas.set_list(list),
+                    message => forward_message(message, events).await?,
+                }
                 has_response = true;
                 has_new_bytes.store(false, Ordering::Relaxed);
             }

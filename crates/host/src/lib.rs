@@ -13,6 +13,7 @@ mod frame_reader;
 mod handle;
 mod ingest;
 pub mod instance_lock;
+mod known_replicas;
 mod media_status;
 pub mod network;
 mod output;
@@ -37,6 +38,7 @@ pub use clock::ClockSkew;
 pub use frame_reader::FrameReader;
 pub use handle::{EditsInForce, HostError, HostHandle};
 pub use ingest::{IngestAddress, IngestListener, close_orphaned_whip_connections};
+pub use known_replicas::KnownReplicas;
 pub use publisher::Publisher;
 pub use trace::TraceRecord;
 
@@ -77,6 +79,8 @@ pub struct HostOptions {
     /// `crop`. It is off by default because such bytes may be compressed video; turn it on for test
     /// frames with random filler. See `journal/bug-mask-on-undecodable-video.md`.
     pub has_synthetic_video: bool,
+    /// Where the latest list of replicas outlasts a restart. Without it, only `invitation` counts.
+    pub replica_file: Option<PathBuf>,
     /// `None` except in fault tests.
     pub clock_skew: Option<&'static dyn ClockSkew>,
 }
@@ -96,7 +100,7 @@ impl Host {
             uplink_limit_bps,
             MIN_UPLINK_LIMIT_BPS..=MAX_UPLINK_LIMIT_BPS,
         )?;
-        let control_urls = director_link::parse_control_urls(&invitation.director_urls)?;
+        let replicas = KnownReplicas::open(&invitation, options.replica_file)?;
         let mut socket = MediaSocket::bind(listen_address)
             .with_context(|| format!("cannot listen on UDP address {listen_address}"))?;
         let (addresses, discovery) =
@@ -106,8 +110,9 @@ impl Host {
                     (addresses, None)
                 }
                 None => {
-                    let discovery =
-                        Discovery::start(socket.local_address, &control_urls.urls).await;
+                    let replicas = replicas.clone();
+                    let list_urls = move || replicas.list_control_urls().urls;
+                    let discovery = Discovery::start(socket.local_address, list_urls).await;
                     (discovery.list_addresses(), Some(discovery))
                 }
             };
@@ -131,7 +136,7 @@ impl Host {
             config,
             socket,
             discovery,
-            DirectorLink::start(control_urls),
+            DirectorLink::start(replicas),
             trace,
             clock,
             options.stage_executable,

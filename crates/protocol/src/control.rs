@@ -36,6 +36,19 @@ pub enum HostMessage {
     Report(HostReport),
     /// A request of another host, for which this one is a proxy.
     Proxied(Envelope),
+    /// Precedes `Hello` if the host has received a list.
+    Replicas(ReplicaList),
+}
+
+/// The voters of the group. With it a host finds replicas that were added after its invitation, and
+/// reveals a replica that has returned to an earlier membership.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaList {
+    /// As in an invitation.
+    pub urls: Vec<String>,
+    /// The signed membership, which only a replica reads.
+    #[serde(with = "serde_bytes")]
+    pub proof: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -245,6 +258,8 @@ pub enum DirectorMessage {
     EarlierTimestamp(SessionTimestamp),
     /// A sealed [`crate::proxy::Renewal`] for another host, which may return while no director runs.
     Renewal(Envelope),
+    /// After the first updates of a direct connection, and whenever the membership changes.
+    Replicas(ReplicaList),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -20,7 +20,7 @@ pub use director_urls::DirectorUrls;
 pub use http_server::{HttpServer, LocalIp, derive_source, move_to_current_runtime};
 pub use permit_pool::{Permit, PermitPool};
 pub use secret_file::{
-    generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
+    create_secret_file, generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };
 pub use service::{
     bind_tcp_listener, bind_udp_socket, connect_tcp_stream, raise_open_file_limit,

@@ -37,11 +37,16 @@ pub fn write_secret_file(
         .with_context(|| format!("cannot write {path:?}"))
 }
 
+/// As [`write_secret_file`], but fails if `path` exists.
+pub fn create_secret_file(path: &Path, contents: &str) -> io::Result<()> {
+    write_durably(path, contents.as_bytes(), |file| file.persist_noclobber(path))
+}
+
 /// Reads the secret in `path`, after storing one from [`generate_secret`] if the file is missing.
 pub fn load_or_create_secret(path: &Path) -> anyhow::Result<Secret> {
     if !path.exists() {
         let contents = format!("{}\n", generate_secret().0);
-        match write_durably(path, contents.as_bytes(), |file| file.persist_noclobber(path)) {
+        match create_secret_file(path, &contents) {
             // Another process created the file first.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             result => result.with_context(|| format!("cannot create {path:?}"))?,

@@ -12,6 +12,7 @@ use trackmesh_director::backup::{
     Backup, read_backup_file, read_data_directory, write_backup_file,
 };
 use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
+use trackmesh_director::later_state::find_later_state;
 use trackmesh_director::operator::OperatorClient;
 use trackmesh_director::platform::Platform;
 use trackmesh_director::server::ServerConfig;
@@ -57,7 +58,8 @@ enum DirectorCommand {
         #[arg(long, value_name = "FILE")]
         backup_file: PathBuf,
         /// A backup of the latest state that any replica still holds. Its tokens and invitations
-        /// replace those of the restored backup, so that no revocation is undone.
+        /// replace those of the restored backup, so that no revocation is undone [default: the
+        /// latest data directory of the group beside --data-directory or --group-file].
         #[arg(long, value_name = "FILE")]
         latest_backup_file: Option<PathBuf>,
         #[command(flatten)]
@@ -198,18 +200,25 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
         DirectorCommand::Restore { backup_file, latest_backup_file, new_group } => {
             let new_group = NewGroup::from(new_group);
             let mut backup: Backup<DirectorState> = read_backup_file(&backup_file)?;
-            if let Some(path) = &latest_backup_file {
+            let mut source = latest_backup_file;
+            if let Some(path) = &source {
                 replace_credentials(&mut backup, path)
                     .with_context(|| format!("cannot use latest_backup_file={path:?}"))?;
+            } else if let Some((directory, state)) = find_later_state(&backup, &new_group) {
+                backup.state.replace_credentials(&state)?;
+                source = Some(directory);
             }
             backup.state.mark_restored();
             new_group.restore_backup(backup)?;
             print_new_group(&new_group);
-            if latest_backup_file.is_none() {
-                println!(
-                    "Without --latest-backup-file, the tokens and invitations that were revoked \
-                     after the backup are valid again."
-                );
+            match source {
+                Some(path) => {
+                    println!("The tokens and invitations are those of {}.", path.display())
+                }
+                None => println!(
+                    "No later data directory was found. Without --latest-backup-file, the tokens \
+                     and invitations that were revoked after the backup are valid again."
+                ),
             }
         }
         DirectorCommand::Backup { group, backup_file, data_directory } => {

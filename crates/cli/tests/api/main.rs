@@ -13,6 +13,7 @@ mod load;
 mod logging;
 mod media;
 mod memory;
+mod replica_moves;
 mod replicas;
 mod request_limits;
 mod stored_data;

@@ -2,14 +2,13 @@
 
 use futures_util::future::try_join_all;
 use tempfile::TempDir;
-use trackmesh_client::{ClientError, DirectorClient, HostClient};
-use trackmesh_lab::cluster::{DirectorGroup, Launcher, reserve_port};
+use trackmesh_client::{ClientError, DirectorClient};
+use trackmesh_lab::cluster::{DirectorGroup, Launcher};
 use trackmesh_protocol::api::{ChangeRequest, InvitationRequest, TokenDescription, TokenRole};
-use trackmesh_protocol::invitation::Invitation;
-use trackmesh_protocol::manifest::{HostRole, TrackKind};
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::operation::Operation;
 
-use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, wait_until};
+use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT};
 
 /// Returns three replicas with the session `show`, and a client of each.
 async fn start_group() -> (TempDir, DirectorGroup, Vec<DirectorClient>) {
@@ -137,44 +136,4 @@ async fn a_minority_neither_saves_nor_reads() {
         matches!(results, (Err(ClientError::Timeout { .. }), Err(ClientError::Timeout { .. }))),
         "results={results:?}"
     );
-}
-
-#[tokio::test]
-#[should_panic(expected = "the host reached no other replica")]
-async fn known_issue_a_host_uses_only_the_replicas_in_its_invitation() {
-    let (directory, mut group, clients) = start_group().await;
-    let client = clients[1].clone().with_timeout(WAIT_TIMEOUT);
-    client.submit_change("show", &build_change("aoi")).await.unwrap();
-    let request = InvitationRequest { host: "aoi".into(), expires_in_seconds: None };
-    let response = client.create_invitation("show", &request).await.unwrap();
-    let mut invitation: Invitation = response.invitation.0.parse().unwrap();
-    // As if the other replicas had been added after the invitation.
-    invitation.director_urls = group.list_urls()[..1].to_vec();
-    let api_port = reserve_port().unwrap();
-    let token_file = directory.path().join("trackmesh-host.token");
-    let token = trackmesh_support::load_or_create_secret(&token_file).unwrap();
-    let host = HostClient::new(&format!("http://{}", api_port.address), token).unwrap();
-    let _process = tokio::process::Command::new(EXECUTABLE)
-        .args(["host", "--uplink-limit=25Mbps", "--listen=127.0.0.1:0", "--key-file=aoi.key"])
-        .arg(format!("--api-listen={}", api_port.address))
-        .env("TRACKMESH_INVITATION", invitation.to_string())
-        .current_dir(&directory)
-        .stderr(std::process::Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    let add_track = async |track: &str| {
-        let (track, kind) = (track.to_owned(), TrackKind::Audio);
-        let change = vec![Operation::AddTrack { track, kind, bitrate_bps: 1, renditions: vec![] }];
-        client.submit_change("show", &change.into()).await.unwrap().version
-    };
-    let wait_for_version = async |version| {
-        wait_until(async || host.get_manifest().await.is_ok_and(|view| view.version == version))
-            .await;
-    };
-    wait_for_version(add_track("aoi/first").await).await;
-    group.replicas[0].node.kill_process();
-    let delivery = wait_for_version(add_track("aoi/second").await);
-    let result = tokio::time::timeout(std::time::Duration::from_secs(5), delivery).await;
-    result.expect("the host reached no other replica");
 }

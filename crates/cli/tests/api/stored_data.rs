@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -51,15 +52,71 @@ async fn a_log_of_release_0_2_0_replays_to_the_state_that_release_had() {
     archive
         .run_command("backup --group-file=group.toml --data-directory=data --backup-file=offline")
         .await;
-    let [expected_state, state] = ["backup", "offline"].map(|name| {
-        encode_stored(&read_backup_file::<DirectorState>(&archive.0.path().join(name)).unwrap())
-    });
+    let [expected_state, state] = ["backup", "offline"].map(|name| archive.read_backup(name));
     assert!(state == expected_state, "an entry of rules version 3 was applied differently");
     let expected = archive.read_expected_replies();
     assert_eq!(expected.len(), 7);
     let director = archive.start_director("group.toml", "data").await;
     director.check_retries(&archive).await;
     director.check_replies(expected).await;
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_revocations_of_a_data_directory_that_was_moved_away() {
+    check_restored_revocations(|archive| archive.0.path().join("old"), "").await;
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_revocations_of_the_latest_backup_file() {
+    let other_machine = tempfile::tempdir().unwrap();
+    check_restored_revocations(|_| other_machine.path().into(), " --latest-backup-file=latest")
+        .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore has undone a revocation")]
+async fn known_issue_a_restore_undoes_revocations_that_only_another_machine_holds() {
+    let other_machine = tempfile::tempdir().unwrap();
+    check_restored_revocations(|_| other_machine.path().into(), "").await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_data_directory_on_a_read_only_file_system_gives_a_backup() {
+    let archive = Archive::extract("director-0.2.0").await;
+    let script = r#"mount --bind -o ro data data && ! touch data/file && exec "$0" director backup \
+        --group-file=group.toml --data-directory=data --backup-file=offline"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, EXECUTABLE]);
+    let output = command.current_dir(&archive.0).output().await.unwrap();
+    assert!(output.status.success(), "output={output:?}");
+    assert!(archive.read_backup("offline") == archive.read_backup("backup"));
+}
+
+/// Revokes a token and ends a session after the backup, moves the data directory, and restores.
+async fn check_restored_revocations(get_old_parent: impl Fn(&Archive) -> PathBuf, options: &str) {
+    let archive = Archive::extract("director-0.2.0").await;
+    let director = archive.start_director("group.toml", "data").await;
+    for path in ["/v1/tokens/show-crew", "/v1/sessions/earlier"] {
+        assert_eq!(send_request(director.build_request(Method::DELETE, path)).await.0, 204);
+    }
+    director.stop().await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=latest")
+        .await;
+    std::fs::create_dir_all(get_old_parent(&archive)).unwrap();
+    std::fs::rename(archive.0.path().join("data"), get_old_parent(&archive).join("data")).unwrap();
+    archive
+        .run_command(&format!(
+            "restore --backup-file=backup --group-file=new.toml --token-file=admin.token \
+             --data-directory=data --replica=127.0.0.1:7400{options}"
+        ))
+        .await;
+    let director = archive.start_director("new.toml", "data").await;
+    let read_route = async |path| send_request(director.build_request(Method::GET, path)).await;
+    let tokens = read_route("/v1/tokens").await.1;
+    assert_eq!(tokens["tokens"], json!([]), "the restore has undone a revocation");
+    assert_eq!(read_route("/v1/sessions/earlier/manifest").await.0, 200);
 }
 
 async fn check_archive(name: &str) {
@@ -121,6 +178,11 @@ impl Archive {
         std::fs::read_to_string(self.0.path().join(name)).unwrap()
     }
 
+    /// Returns its encoding by this release, in which later fields have their defaults.
+    fn read_backup(&self, name: &str) -> Vec<u8> {
+        encode_stored(&read_backup_file::<DirectorState>(&self.0.path().join(name)).unwrap())
+    }
+
     fn read_expected_replies(&self) -> BTreeMap<String, Value> {
         serde_json::from_str(&self.read_file("expected.json")).unwrap()
     }
@@ -144,7 +206,7 @@ impl Archive {
              --advertise=127.0.0.1:7400 --listen={address}"
         );
         let director = Director {
-            _process: self.build_command(&arguments).spawn().unwrap(),
+            process: self.build_command(&arguments).spawn().unwrap(),
             address,
             token: self.read_file("admin.token").trim().to_owned(),
         };
@@ -162,12 +224,16 @@ impl Archive {
 }
 
 struct Director {
-    _process: Child,
+    process: Child,
     address: SocketAddr,
     token: String,
 }
 
 impl Director {
+    async fn stop(mut self) {
+        self.process.kill().await.unwrap();
+    }
+
     fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
         client.request(method, format!("http://{}{path}", self.address)).bearer_auth(&self.token)

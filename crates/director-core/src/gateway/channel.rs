@@ -111,7 +111,10 @@ impl HostChannel {
                 let signature = self.signer.map_or(0, |signer| signer.sign_timestamp(timestamp));
                 self.reply.get_or_insert(DirectorMessage::Pong { sent_at, timestamp, signature });
             }
-            HostMessage::Report(_) | HostMessage::Hello(_) | HostMessage::Proxied(_) => {}
+            HostMessage::Report(_)
+            | HostMessage::Hello(_)
+            | HostMessage::Proxied(_)
+            | HostMessage::Replicas(_) => {}
         }
         None
     }

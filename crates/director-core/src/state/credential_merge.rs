@@ -5,8 +5,14 @@ use std::sync::Arc;
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::{DirectorState, Session};
+use crate::CheckpointSigner;
 
 impl DirectorState {
+    /// Returns whether the group with `signer`, or a restore of it, has started on this state.
+    pub fn has_signer(&self, signer: CheckpointSigner) -> bool {
+        self.signer == signer
+    }
+
     /// Replaces the tokens and invitations of this backup by those of `later`, a state of the same
     /// group. A session or host that only one of the two states has keeps none.
     pub fn replace_credentials(&mut self, later: &Self) -> Result<(), InvalidValue> {

@@ -15,6 +15,7 @@ use trackmesh_protocol::validation::InvalidValue;
 
 use super::legacy_fences::LegacyFence;
 use super::{Audience, Session};
+use crate::RulesVersion;
 use crate::command::{
     CommandError, CommandResult, HostCredentials, MemberChange, MemberUpdate, Response,
 };
@@ -304,7 +305,19 @@ impl Session {
         self.manifest.find_host(name).ok_or_else(|| CommandError::not_found("host", name))
     }
 
+    /// Returns whether a process has joined with the current invitation of `host`.
+    pub fn has_used_invitation(&self, host: HostId) -> bool {
+        self.invitations.get(&host).is_some_and(|invitation| invitation.bound_to.is_some())
+    }
+
     pub(super) fn set_member_status(&mut self, host: HostId, status: MemberStatus) {
+        // The crew sees an expired member without its invitation as revoked.
+        if self.rules_version >= RulesVersion::V4
+            && status == MemberStatus::Revoked
+            && self.members.get(&host).is_some_and(|member| member.status == MemberStatus::Expired)
+        {
+            self.advance_revision();
+        }
         if let Some(member) = Arc::make_mut(&mut self.members).get_mut(&host)
             && member.status.is_joined()
         {

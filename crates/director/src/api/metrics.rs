@@ -68,7 +68,9 @@ pub(super) async fn get_metrics(State(api): State<ApiState>) -> impl IntoRespons
     let mut registry = Registry::with_prefix("trackmesh_director");
     let durations = api.metrics.durations.clone();
     registry.register("request_duration_seconds", "Time until the response starts", durations);
-    let replica_gauges = list_replica_gauges(&api.consensus.get_status());
+    let mut replica_gauges = list_replica_gauges(&api.consensus.get_status());
+    let connection_count = api.driver.count_host_connections() as u64;
+    replica_gauges.push(("host_connections", "Hosts connected to this replica", connection_count));
     let session_gauges = list_session_gauges(&api.consensus.read_local(DirectorState::clone));
     for (name, help, value) in replica_gauges.into_iter().chain(session_gauges) {
         registry.register(name, help, ConstGauge::new(value));
@@ -132,12 +134,12 @@ fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_director_core::Command;
+    use trackmesh_director_core::{Action, Command};
 
     use super::*;
 
     #[test]
-    fn a_host_that_has_not_joined_again_after_a_restore_counts_as_down() {
+    fn a_host_that_has_not_joined_again_after_a_restore_counts_as_down_until_it_is_revoked() {
         let (mut state, hash) = (DirectorState::default(), format!("{:?}", [0; 32]));
         let credentials =
             format!("{{ invitation_hash = {hash}, public_key = {hash}, key_proof_hash = {hash} }}");
@@ -157,7 +159,12 @@ mod tests {
             let command = Command::new(Default::default(), toml::from_str(action).unwrap());
             state.apply_command(&command).0.unwrap();
         }
-        let gauge = list_session_gauges(&state).into_iter().find(|gauge| gauge.0 == "hosts_down");
-        assert_eq!(gauge.unwrap().2, 1);
+        let count_down = |state: &DirectorState| {
+            list_session_gauges(state).into_iter().find(|gauge| gauge.0 == "hosts_down").unwrap().2
+        };
+        assert_eq!(count_down(&state), 1);
+        let revocation = Action::RevokeInvitation { session: "show".into(), host: "aoi".into() };
+        state.apply_command(&Command::new(Default::default(), revocation)).0.unwrap();
+        assert_eq!(count_down(&state), 0);
     }
 }

@@ -57,6 +57,7 @@ pub(super) fn get_host_state(session: &Session, id: HostId) -> (HostState, Optio
     let Some(member) = session.members.get(&id) else { return (HostState::NotJoined, None) };
     let state = match member.status {
         MemberStatus::Up => HostState::Up,
+        MemberStatus::Expired if !session.has_used_invitation(id) => HostState::Revoked,
         MemberStatus::Down | MemberStatus::Expired => HostState::Down,
         MemberStatus::Left => HostState::Left,
         MemberStatus::Revoked => HostState::Revoked,

@@ -23,11 +23,12 @@ const MAX_COMMAND_BYTES: usize = 64 << 20;
 /// A read takes up to two round trips, which can exceed openraft's default, the leader's lease.
 const READ_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-fn create_read_option() -> LinearizerOption {
-    LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_CONFIRMATION_TIMEOUT)
-}
-
 impl<S: ReplicatedState> Consensus<S> {
+    fn create_read_option(&self) -> LinearizerOption {
+        let timeout = self.get_timeout_factor() * READ_CONFIRMATION_TIMEOUT;
+        LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(timeout)
+    }
+
     /// Executes a request from a peer that has proved that it holds the group key.
     pub(crate) async fn handle_request(&self, request: Request) -> Reply {
         match request {
@@ -47,8 +48,9 @@ impl<S: ReplicatedState> Consensus<S> {
             Request::InspectStorage => encode_reply(&self.inspect_storage()),
             Request::GetStatus => encode_reply(&self.get_status()),
             Request::TrustDisk => encode_reply(&self.trust_disk()?),
-            Request::AnnounceMembership(membership) => {
-                encode_reply(&self.observe_membership(&membership))
+            Request::AnnounceMembership { latest, committed } => {
+                self.observe_membership(&latest);
+                encode_reply(&self.observe_committed_membership(&committed))
             }
             Request::Probe { sender } => self.handle_probe(sender),
             Request::OpenConnection(_) | Request::ProbePath { .. } => encode_reply(&()),
@@ -100,7 +102,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_reply(&self.commit_command(leadership.term, command).await?)
             }
             LeaderRequest::GetReadIndex => {
-                let linearizer = raft.get_read_linearizer(create_read_option()).await;
+                let linearizer = raft.get_read_linearizer(self.create_read_option()).await;
                 encode_result(linearizer.map(|linearizer| *linearizer.read_log_id().log_id()))
             }
             LeaderRequest::Call { sender, body } => {
@@ -111,6 +113,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 )
             }
             LeaderRequest::CommitFloor => {
+                self.wait_for_lease().await;
                 encode_result(raft.write_blank().await.map(|response| response.log_id))
             }
             LeaderRequest::Join { replica_id, address } => {
@@ -123,7 +126,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_reply(&self.remove_replica(&address).await?)
             }
             LeaderRequest::ExportState => {
-                let barrier = raft.ensure_linearizable(create_read_option()).await;
+                let barrier = raft.ensure_linearizable(self.create_read_option()).await;
                 barrier.map_err(ConsensusError::from_rejection)?;
                 let state = self.read_local(S::clone);
                 encode_result(self.inner.state_machine.encode_state(state).await)
@@ -149,7 +152,9 @@ impl<S: ReplicatedState> Consensus<S> {
         preparation.map_err(ConsensusError::from_rejection)?;
         let (responder, completion) = ProgressResponder::complete_only();
         let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
-        let write = self.get_raft()?.write(command).with_leader(leader_id).responder(responder);
+        self.wait_for_lease().await;
+        let raft = self.get_raft()?;
+        let write = raft.write(command).with_leader(leader_id).responder(responder);
         write.await.map_err(ConsensusError::from_interruption)?;
         let mut leadership = self.watch_leadership();
         let completion = tokio::select! {

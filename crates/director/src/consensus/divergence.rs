@@ -1,15 +1,19 @@
 //! Stops a replica that has applied entries which the group's log does not contain.
 //!
-//! That takes a disk that was wrongly taken to be current: by `trust-disk`, or by a sole voter that
-//! returns from an image and hears from nobody. openraft assumes that committed entries match.
+//! That takes a disk that was wrongly taken to be current: by `trust-disk`, or because all voters
+//! of an earlier membership return from images and hear from nobody. openraft assumes that committed
+//! entries match.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use openraft::ServerState;
 
-use super::membership::list_voter_addresses;
+use super::floor::{POLL_INTERVAL, POLL_TIMEOUT};
+use super::membership::{get_final_voters, list_voter_addresses};
 use super::replica::Consensus;
-use super::types::{ConsensusError, LogId, Metrics, ReplicatedState, Vote};
+use super::rpc::{LeaderRequest, Request};
+use super::types::{ConsensusError, LogId, Metrics, ReplicatedState, StoredMembership, Vote};
 
 /// The replica also stops if its disk has stalled.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -18,7 +22,78 @@ fn is_sole_leader(metrics: &Metrics) -> bool {
     metrics.state == ServerState::Leader && metrics.membership_config.voter_ids().eq([metrics.id])
 }
 
+/// Returns whether `membership` can be `committed` or follow it in one log.
+fn may_follow(membership: &StoredMembership, committed: &StoredMembership) -> bool {
+    let get_index = |stored: &StoredMembership| stored.log_id().map(|log_id| log_id.index);
+    membership.log_id() >= committed.log_id() && get_index(membership) >= get_index(committed)
+}
+
+/// Returns whether at least half of the voters of `later` are at other addresses than those of
+/// `earlier`. If the two belong to different logs, this decides which one stops.
+pub(crate) fn can_run_without(later: &StoredMembership, earlier: &StoredMembership) -> bool {
+    let addresses = list_voter_addresses(earlier.membership());
+    let voters = get_final_voters(later.membership());
+    let nodes = voters.iter().filter_map(|id| later.get_node(id));
+    2 * nodes.filter(|node| !addresses.contains(&node.addr)).count() >= voters.len().max(1)
+}
+
 impl<S: ReplicatedState> Consensus<S> {
+    /// Returns whether a group with the `committed` membership may run beside this replica's, unless
+    /// this replica only lags.
+    fn is_displaced_by(&self, committed: &StoredMembership) -> bool {
+        let own = self.get_committed_membership();
+        !may_follow(&own, committed) && can_run_without(committed, &own)
+    }
+
+    /// Returns whether this replica must catch up before it serves the sender of `committed`.
+    pub(crate) fn observe_committed_membership(&self, committed: &StoredMembership) -> bool {
+        let is_displaced = self.is_displaced_by(committed);
+        if is_displaced {
+            self.observe_membership(committed);
+            let mut reported = self.inner.reported_commit.lock();
+            if committed.log_id() > reported.log_id() {
+                *reported = committed.clone();
+            }
+        }
+        is_displaced
+    }
+
+    /// Stops this replica if a current state still lacks a membership that was committed before.
+    pub(super) async fn monitor_reported_commit(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let reported = self.inner.reported_commit.lock().clone();
+            if self.is_displaced_by(&reported)
+                && self.read_linearizable(|_| ()).await.is_ok()
+                && self.is_displaced_by(&reported)
+            {
+                let voters = list_voter_addresses(reported.membership());
+                self.report_divergence(&format!("its log lacks the later voters={voters:?}")).ok();
+            }
+        }
+    }
+
+    /// Stops this replica if the leader at `address` lacks a membership that this one has committed.
+    /// That leader does not replicate to it, so [`Self::check_leader_log`] would never run.
+    pub(super) async fn check_leader_membership(&self, address: &str) {
+        let committed = self.get_committed_membership();
+        let confirmation = Request::Leader(LeaderRequest::GetReadIndex);
+        let timeout = self.get_timeout_factor() * POLL_TIMEOUT;
+        if self.call_hedged::<LogId>(address, confirmation, timeout).await.is_ok()
+            && let Ok(report) = self.fetch_report(address).await
+            && report.is_leader
+            && !may_follow(&report.membership, &committed)
+            && !can_run_without(&committed, &report.membership)
+        {
+            let voters = list_voter_addresses(report.membership.membership());
+            let evidence = format!(
+                "the earlier voters={voters:?} run without changes that it has committed, which \
+                 `trackmesh director backup --data-directory` can still read"
+            );
+            self.report_divergence(&evidence).ok();
+        }
+    }
+
     /// Stops this replica if `log_ids`, from the log of the leader with `vote`, contradict its own.
     pub(super) fn check_leader_log(
         &self,

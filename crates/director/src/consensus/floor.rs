@@ -30,7 +30,7 @@ use super::types::{
 };
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a sole voter listens for members that its disk does not know. It exceeds the 1 s after
 /// which TCP repeats a connection attempt.
 const SOLE_VOTER_DELAY: Duration = Duration::from_millis(1500);
@@ -44,12 +44,12 @@ pub(super) struct StorageReport {
     pub replica_id: ReplicaId,
     vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
-    membership: StoredMembership,
+    pub membership: StoredMembership,
     /// The address that the replica advertises.
     pub address: String,
     /// The addresses in its group file. Empty once it is ready, as its membership is then current.
     seed_addresses: Vec<String>,
-    is_leader: bool,
+    pub is_leader: bool,
 }
 
 impl StorageReport {
@@ -218,7 +218,8 @@ impl<S: ReplicatedState> Consensus<S> {
 
     async fn request_floor(&self, leader_address: &str) -> Option<Floor> {
         let request = Request::Leader(LeaderRequest::CommitFloor);
-        let log_id: LogId = self.call_hedged(leader_address, request, POLL_TIMEOUT).await.ok()?;
+        let timeout = self.get_timeout_factor() * POLL_TIMEOUT;
+        let log_id: LogId = self.call_hedged(leader_address, request, timeout).await.ok()?;
         let vote = Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id);
         Some(Floor { vote: Some(vote), log_id: Some(log_id) })
     }

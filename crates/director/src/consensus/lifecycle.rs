@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::raft_network::RaftClientFactory;
 use super::replica::Consensus;
 use super::rpc::run_hedged;
+use super::storage::StateMachine;
 use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
@@ -33,16 +34,40 @@ impl<S: ReplicatedState> Consensus<S> {
             biased;
             cause = self.inner.divergence.wait() => Err(self.record_divergence(cause).await),
             never = self.maintain_connections() => Ok(never),
+            never = self.monitor_distance() => Ok(never),
             result = self.run_raft() => result,
         }
     }
 
     async fn run_raft(&self) -> anyhow::Result<Infallible> {
-        let raft = tokio::select! {
+        tokio::select! {
             biased;
-            raft = self.start_raft() => raft?,
+            result = self.prepare_storage() => result?,
             never = self.log_startup_delay() => match never {},
         };
+        let mut factors = self.inner.timeout_factor.subscribe();
+        loop {
+            let factor = *factors.borrow_and_update();
+            let (state_machine, users) = self.inner.state_machine.track_clones();
+            let raft = self.start_raft(state_machine, factor).await?;
+            tokio::select! {
+                biased;
+                result = self.supervise_raft(&raft) => return result,
+                _ = factors.changed() => {}
+            }
+            self.inner.leadership.send_modify(|leadership| {
+                (leadership.leader, leadership.is_leader) = (None, false);
+            });
+            raft.shutdown().await?;
+            // The next instance assumes that it alone applies entries, and that its log is synced.
+            users.wait().await;
+            if let Some(vote) = self.inner.log_store.get_vote() {
+                self.inner.log_store.clone().save_vote(&vote).await?;
+            }
+        }
+    }
+
+    async fn supervise_raft(&self, raft: &Raft<S>) -> anyhow::Result<Infallible> {
         tokio::select! {
             biased;
             result = self.publish_leadership(raft) => result,
@@ -52,10 +77,11 @@ impl<S: ReplicatedState> Consensus<S> {
             never = self.monitor_leaders() => Ok(never),
             never = self.monitor_followers() => Ok(never),
             never = self.monitor_majority() => Ok(never),
+            never = self.monitor_reported_commit() => Ok(never),
         }
     }
 
-    async fn start_raft(&self) -> anyhow::Result<&Raft<S>> {
+    async fn prepare_storage(&self) -> anyhow::Result<()> {
         let mut log_store = self.inner.log_store.clone();
         if !log_store.is_copy() {
             log_store.mark_as_original().await?;
@@ -65,24 +91,32 @@ impl<S: ReplicatedState> Consensus<S> {
             log_store.save_vote(&vote).await?;
         }
         self.inner.floor.lock().log_id = floor.log_id;
-        self.bootstrap_group().await?;
-        let config = Arc::new(self.create_raft_config().validate()?);
+        self.bootstrap_group().await
+    }
+
+    async fn start_raft(
+        &self,
+        state_machine: StateMachine<S>,
+        timeout_factor: u32,
+    ) -> anyhow::Result<Raft<S>> {
+        let config = Arc::new(self.create_raft_config(timeout_factor.into()).validate()?);
         let network = RaftClientFactory {
             transport: self.inner.transport.clone(),
             is_suspended: self.inner.is_replication_suspended.clone(),
         };
-        let state_machine = self.inner.state_machine.clone();
+        let log_store = self.inner.log_store.clone();
         let raft = Raft::new(self.replica_id(), config, network, log_store, state_machine).await?;
-        Ok(self.inner.raft.get_or_init(|| raft))
+        *self.inner.raft.write() = Some(raft.clone());
+        Ok(raft)
     }
 
-    fn create_raft_config(&self) -> openraft::Config {
+    fn create_raft_config(&self, timeout_factor: u64) -> openraft::Config {
         let snapshot_interval_entries = self.inner.config.snapshot_interval_entries;
         openraft::Config {
             cluster_name: self.inner.config.group_id.clone(),
             heartbeat_interval: HEARTBEAT_INTERVAL_MS,
-            election_timeout_min: ELECTION_TIMEOUT_MS.start,
-            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            election_timeout_min: timeout_factor * ELECTION_TIMEOUT_MS.start,
+            election_timeout_max: timeout_factor * ELECTION_TIMEOUT_MS.end,
             backoff: Some("25ms ..200ms".to_owned()),
             // `RaftClient` limits each transfer by its size.
             install_snapshot_timeout: 86_400_000,
@@ -153,7 +187,8 @@ impl<S: ReplicatedState> Consensus<S> {
             if self.check_sole_leadership(&metrics).is_err() {
                 continue;
             }
-            let mut current = derive_leadership(&metrics, previous.is_ready);
+            let contact_timeout = self.get_timeout_factor() * LEADER_CONTACT_TIMEOUT;
+            let mut current = derive_leadership(&metrics, previous.is_ready, contact_timeout);
             current.leader.take_if(|leader| Some(*leader) == *self.inner.unusable_leader.lock());
             drop(metrics);
             if current.leader != previous.leader {
@@ -188,19 +223,19 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Stops Raft. [`Self::run`] must no longer be polled.
     pub(crate) async fn shut_down(&self) {
         self.clear_leadership();
-        if let Some(raft) = self.inner.raft.get() {
+        let raft = self.inner.raft.read().clone();
+        if let Some(raft) = raft {
             raft.shutdown().await.ok();
         }
     }
 }
 
-fn derive_leadership(metrics: &Metrics, was_ready: bool) -> Leadership {
+fn derive_leadership(metrics: &Metrics, was_ready: bool, contact_timeout: Duration) -> Leadership {
     let has_leader_role = metrics.state == ServerState::Leader;
     let last_contact =
         if has_leader_role { &metrics.last_quorum_acked } else { &metrics.last_leader_contact };
-    let has_contact =
-        last_contact.as_ref().is_some_and(|time| time.elapsed() < LEADER_CONTACT_TIMEOUT)
-            || metrics.membership_config.voter_ids().eq([metrics.id]);
+    let has_contact = last_contact.as_ref().is_some_and(|time| time.elapsed() < contact_timeout)
+        || metrics.membership_config.voter_ids().eq([metrics.id]);
     let has_applied_term =
         metrics.last_applied.is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
     let is_leader = has_leader_role && has_contact && has_applied_term;

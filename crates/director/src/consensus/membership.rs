@@ -28,7 +28,7 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(8);
 
 type WriteError = RaftError<TypeConfig, ClientWriteError<TypeConfig>>;
 
-pub(super) fn list_voter_addresses(membership: &Membership) -> BTreeSet<String> {
+pub(crate) fn list_voter_addresses(membership: &Membership) -> BTreeSet<String> {
     let nodes = membership.voter_ids().filter_map(|id| membership.get_node(&id));
     nodes.map(|node| node.addr.clone()).collect()
 }
@@ -51,7 +51,7 @@ fn find_replica_ids(membership: &Membership, address: &str) -> BTreeSet<ReplicaI
 }
 
 /// Returns the voters that remain once a joint configuration has ended.
-fn get_final_voters(membership: &Membership) -> BTreeSet<ReplicaId> {
+pub(super) fn get_final_voters(membership: &Membership) -> BTreeSet<ReplicaId> {
     membership.get_joint_config().last().cloned().unwrap_or_default()
 }
 
@@ -118,6 +118,7 @@ impl<S: ReplicatedState> Consensus<S> {
                         last_error = Some(error);
                     }
                 }
+                self.check_leader_membership(&address).await;
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -311,6 +312,7 @@ impl<S: ReplicatedState> Consensus<S> {
     ) -> Result<T, WriteError> {
         let leadership = self.get_leadership();
         loop {
+            self.wait_for_lease().await;
             let error = match write().await {
                 Err(error @ RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => error,
                 result => return result,

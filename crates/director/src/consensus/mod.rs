@@ -8,6 +8,7 @@ mod client;
 mod compaction;
 pub(crate) mod connection;
 mod dispatch;
+mod distance;
 mod divergence;
 mod floor;
 mod lifecycle;
@@ -22,7 +23,10 @@ mod status;
 pub(crate) mod storage;
 mod types;
 
+pub(crate) use divergence::can_run_without;
+pub(crate) use membership::list_voter_addresses;
 pub use replica::Consensus;
 pub(crate) use replica::ReplicaConfig;
 pub use status::{Member, ReplicaRole, ReplicaStatus};
+pub(crate) use types::StoredMembership;
 pub use types::{Applied, ConsensusError, Leadership, ReplicaId, ReplicaMessage, ReplicatedState};

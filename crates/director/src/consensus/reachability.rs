@@ -43,7 +43,10 @@ impl<S: ReplicatedState> Consensus<S> {
             let is_replicating =
                 self.read_metrics(|metrics| metrics.replication.is_some()) == Some(true);
             let mut requests = vec![
-                Request::AnnounceMembership(membership.clone()),
+                Request::AnnounceMembership {
+                    latest: membership.clone(),
+                    committed: self.get_committed_membership(),
+                },
                 Request::OpenConnection(TrafficClass::Consensus),
             ];
             // A call would time out behind a large entry.

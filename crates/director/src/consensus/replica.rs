@@ -1,11 +1,12 @@
 //! The state of one replica and its local accessors.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 
 use super::floor::FloorState;
@@ -60,10 +61,16 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub state_machine: StateMachine<S>,
     pub transport: Arc<dyn Transport>,
     /// Set once the start-up floor is known.
-    pub raft: OnceLock<Raft<S>>,
+    pub raft: RwLock<Option<Raft<S>>>,
+    /// Multiplies the timeouts that depend on the round trip between replicas.
+    pub timeout_factor: watch::Sender<u32>,
+    /// The latest time in which a majority answered, or 0.
+    pub round_trip: Mutex<Duration>,
     pub floor: Mutex<FloorState>,
     /// The latest membership, committed or not, that another replica has reported to this process.
     pub reported_membership: Mutex<StoredMembership>,
+    /// The latest committed membership that a replica or a host has reported to this process.
+    pub reported_commit: Mutex<StoredMembership>,
     /// Why this replica must stop.
     pub divergence: SetOnce<String>,
     /// A leader whose heartbeats arrive, but that this replica cannot reach or follow.
@@ -95,9 +102,12 @@ impl<S: ReplicatedState> Consensus<S> {
             log_store,
             state_machine,
             transport,
-            raft: OnceLock::new(),
+            raft: RwLock::default(),
+            timeout_factor: watch::Sender::new(1),
+            round_trip: Mutex::default(),
             floor: Mutex::default(),
             reported_membership: Mutex::default(),
+            reported_commit: Mutex::default(),
             divergence: SetOnce::new(),
             unusable_leader: Mutex::default(),
             silent_intervals: Mutex::default(),
@@ -132,15 +142,17 @@ impl<S: ReplicatedState> Consensus<S> {
         *self.inner.leadership.borrow()
     }
 
-    pub(super) fn get_raft(&self) -> Result<&Raft<S>, ConsensusError> {
+    pub(super) fn get_raft(&self) -> Result<Raft<S>, ConsensusError> {
         if let Some(cause) = self.inner.divergence.get() {
             return Err(ConsensusError::from_rejection(cause));
         }
-        self.inner.raft.get().ok_or_else(|| ConsensusError::Unavailable(self.describe_startup()))
+        let raft = self.inner.raft.read().clone();
+        raft.ok_or_else(|| ConsensusError::Unavailable(self.describe_startup()))
     }
 
     pub(super) fn read_metrics<T>(&self, reader: impl FnOnce(&Metrics) -> T) -> Option<T> {
-        Some(reader(&self.inner.raft.get()?.metrics().borrow_watched()))
+        let metrics = self.inner.raft.read().as_ref()?.metrics();
+        Some(reader(&metrics.borrow_watched()))
     }
 
     /// Returns the last membership in storage, committed or not.
@@ -150,8 +162,15 @@ impl<S: ReplicatedState> Consensus<S> {
 
     pub(super) fn get_stored_membership(&self) -> StoredMembership {
         let meta = self.inner.state_machine.get_meta();
-        let unapplied = self.inner.log_store.find_last_membership(meta.last_log_id);
-        unapplied.unwrap_or(meta.last_membership)
+        let unapplied = self.inner.log_store.list_memberships(meta.last_log_id);
+        unapplied.into_iter().next().unwrap_or(meta.last_membership)
+    }
+
+    /// Also works before Raft runs: a leader appends a membership only after committing the previous.
+    pub(crate) fn get_committed_membership(&self) -> StoredMembership {
+        let meta = self.inner.state_machine.get_meta();
+        let unapplied = self.inner.log_store.list_memberships(meta.last_log_id);
+        unapplied.into_iter().nth(1).unwrap_or(meta.last_membership)
     }
 
     pub(super) fn find_address(&self, replica_id: ReplicaId) -> Option<String> {

@@ -45,7 +45,10 @@ pub(crate) enum Request {
     GetStatus,
     TrustDisk,
     /// From each replica to its members, one of which may be rolled back to before they joined.
-    AnnounceMembership(StoredMembership),
+    AnnounceMembership {
+        latest: StoredMembership,
+        committed: StoredMembership,
+    },
     /// From a follower to its leader.
     Probe {
         sender: ReplicaId,

@@ -46,7 +46,7 @@ pub struct ReplicaStatus {
 impl<S: ReplicatedState> Consensus<S> {
     pub fn get_status(&self) -> ReplicaStatus {
         let leadership = self.get_leadership();
-        let role = match self.inner.raft.get() {
+        let role = match self.read_metrics(|_| ()) {
             None => ReplicaRole::Starting,
             Some(_) if leadership.is_leader => ReplicaRole::Leader,
             Some(_) if leadership.is_ready => ReplicaRole::Follower,

@@ -136,8 +136,14 @@ async fn upgrade_connection(State(driver): State<Driver>, upgrade: WebSocketUpgr
 }
 
 async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result<()> {
-    let bytes = timeout(HELLO_TIMEOUT, receive_message(socket)).await??;
-    let HostMessage::Hello(hello) = decode(&bytes)? else {
+    let mut message = decode(&timeout(HELLO_TIMEOUT, receive_message(socket)).await??)?;
+    if let HostMessage::Replicas(list) = message {
+        if let Err(rejection) = driver.check_replica_list(&list) {
+            return timeout(HELLO_TIMEOUT, send_rejection(driver, socket, rejection, None)).await?;
+        }
+        message = decode(&timeout(HELLO_TIMEOUT, receive_message(socket)).await??)?;
+    }
+    let HostMessage::Hello(hello) = message else {
         bail!("the first message must be Hello");
     };
     // Boxed, so that the task does not keep the memory of this large future.
@@ -167,10 +173,18 @@ async fn serve_host(
     let mut message_limit = RateLimit::<MESSAGES_PER_SECOND, BURST_MESSAGES>::default();
     let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
     let mut leaderless_since = None;
+    let mut replica_list = driver.inner.replica_lists.current.subscribe();
+    replica_list.mark_changed();
     loop {
         let flush_started_at = Instant::now();
         if let Some(rejection) = send_messages(socket, connection, &mut subscription).await? {
             return Ok(rejection);
+        }
+        if replica_list.has_changed()?
+            && let Some(list) = { replica_list.borrow_and_update().clone() }
+        {
+            let message = Message::binary(encode_wire(&DirectorMessage::Replicas(list)));
+            timeout(IDLE_TIMEOUT, socket.send(message)).await??;
         }
         // The socket is not read during a flush.
         let idle_deadline = idle_timer.deadline() + flush_started_at.elapsed();

@@ -6,6 +6,7 @@ mod credential_read;
 mod event_loop;
 mod leader_task;
 mod previews;
+mod replica_list;
 mod replica_messages;
 mod session_hub;
 mod startup;
@@ -27,6 +28,7 @@ use self::admission::Admission;
 use self::credential_read::SharedRead;
 use self::event_loop::EventLoop;
 use self::previews::PreviewWorkers;
+use self::replica_list::ReplicaLists;
 use self::replica_messages::{DriverMessage, MeasurementSource};
 use self::session_hub::SessionHub;
 use crate::consensus::{Consensus, ConsensusError, ReplicaId, ReplicaMessage, ReplicatedState};
@@ -80,6 +82,7 @@ struct Shared {
     preview_workers: PreviewWorkers,
     join_permits: Semaphore,
     credential_read: SharedRead,
+    replica_lists: ReplicaLists,
 }
 
 impl Driver {
@@ -103,11 +106,13 @@ impl Driver {
             preview_workers: PreviewWorkers::default(),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
             credential_read: SharedRead::default(),
+            replica_lists: ReplicaLists::new(&config.group),
         };
         let driver = Self { inner: Arc::new(shared) };
         let signer = CheckpointSigner::new(config.group.tls.get_private_key());
         tokio::spawn(startup::run_startup(driver.clone(), signer));
         tokio::spawn(replica_messages::broadcast_clock(driver.clone()));
+        tokio::spawn(replica_list::refresh_replica_list(driver.clone()));
         let count = count_cores().div_ceil(CORES_PER_SHARD).min(MAX_SHARD_COUNT);
         let spawn_shard = |index| {
             let (sender, receiver) = mpsc::channel(REPORT_QUEUE_CAPACITY);

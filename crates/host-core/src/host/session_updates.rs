@@ -62,6 +62,8 @@ impl Member {
                     *clock_reading = ClockReading { timestamp, signature }.max(*clock_reading);
                 }
             }
+            // The driver chooses the replica.
+            DirectorMessage::Replicas(_) => {}
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQueries(queries) => self.answer_queries(outputs, now, &queries),
             DirectorMessage::Proxied(envelope) => self.route_chunk(outputs, now, 0, envelope),

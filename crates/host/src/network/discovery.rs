@@ -40,17 +40,21 @@ pub struct Discovery {
 
 impl Discovery {
     /// Waits until the name of a director resolves.
-    pub async fn start(bound_address: SocketAddr, director_urls: &[Url]) -> Self {
+    pub async fn start(
+        bound_address: SocketAddr,
+        list_urls: impl Fn() -> Vec<Url> + Send + 'static,
+    ) -> Self {
         let mut throttle = WarningThrottle::default();
         let (sender, directors) = loop {
-            match resolve_directors(director_urls).await {
+            let urls = list_urls();
+            match resolve_directors(&urls).await {
                 Ok(addresses) => break watch::channel(addresses),
                 Err(error) if throttle.admit_warning() => tracing::warn!(%error, "retrying"),
                 Err(_) => {}
             }
             tokio::time::sleep(RESOLUTION_RETRY_INTERVAL).await;
         };
-        tokio::spawn(refresh_directors(director_urls.to_vec(), sender));
+        tokio::spawn(refresh_directors(list_urls, sender));
         Self::new(bound_address, directors)
     }
 
@@ -142,8 +146,12 @@ impl Discovery {
 }
 
 /// Runs until `directors` has no receiver. Keeps the last addresses while no name resolves.
-async fn refresh_directors(urls: Vec<Url>, directors: watch::Sender<Vec<SocketAddr>>) {
+async fn refresh_directors(
+    list_urls: impl Fn() -> Vec<Url>,
+    directors: watch::Sender<Vec<SocketAddr>>,
+) {
     while tokio::time::timeout(RESOLUTION_INTERVAL, directors.closed()).await.is_err() {
+        let urls = list_urls();
         match resolve_directors(&urls).await {
             Ok(addresses) => drop(directors.send_replace(addresses)),
             Err(error) => tracing::warn!(%error, "address discovery keeps its previous directors"),

@@ -67,6 +67,7 @@ impl MockDirector {
             uplink_limit_bps: 100_000_000,
             stage_executable: None,
             has_synthetic_video: true,
+            replica_file: None,
             clock_skew: None,
             whip_state_directory: None,
             track_order_file: None,

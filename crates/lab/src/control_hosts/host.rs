@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use trackmesh_checker::Event;
-use trackmesh_host::director_link::{DirectorLink, LinkEvent, parse_control_urls};
+use trackmesh_host::KnownReplicas;
+use trackmesh_host::director_link::{DirectorLink, LinkEvent};
 use trackmesh_host_core::{HostConfig, HostCore, HostEvent};
 use trackmesh_protocol::control::{
     DirectorMessage, HostMessage, HostReport, InstanceId, Peer, SessionUpdate,
@@ -86,7 +87,7 @@ impl<'a> Driver<'a> {
     ) -> Result<Self> {
         let mut invitation: Invitation = host.invitation.0.parse()?;
         invitation.override_director_urls(&environment.roster.director_urls);
-        let director = DirectorLink::start(parse_control_urls(&invitation.director_urls)?);
+        let director = DirectorLink::start(KnownReplicas::open(&invitation, None)?);
         let config = HostConfig {
             session: invitation.session,
             invitation: invitation.secret,

@@ -12,8 +12,8 @@ use trackmesh_support::move_to_current_runtime;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, encode_frame,
-    read_frame, split_stream, write_frames,
+    QUEUE_CAPACITY, REPLICA_PATH, RESTORE_TIME_HEADER, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL,
+    encode_frame, read_frame, split_stream, write_frames,
 };
 use crate::consensus::rpc::TrafficClass;
 use crate::consensus::{Consensus, ReplicatedState};
@@ -22,12 +22,15 @@ use crate::consensus::{Consensus, ReplicatedState};
 pub(crate) fn create_replica_router<S: ReplicatedState>(
     consensus: Consensus<S>,
     key: GroupKey,
+    restored_at_us: i64,
     runtime: Handle,
 ) -> Router {
     let upgrade_connection = move |request: axum::extract::Request| async move {
+        let has_formed = consensus.get_committed_membership().log_id().is_some();
+        let restore_time = has_formed.then_some([(RESTORE_TIME_HEADER, restored_at_us)]);
         let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
         if request.headers().get(header::UPGRADE).is_none_or(|value| value != UPGRADE_PROTOCOL) {
-            return (StatusCode::UPGRADE_REQUIRED, headers);
+            return (StatusCode::UPGRADE_REQUIRED, headers, restore_time, ());
         }
         let upgrade = hyper::upgrade::on(request);
         runtime.spawn(async move {
@@ -35,7 +38,7 @@ pub(crate) fn create_replica_router<S: ReplicatedState>(
                 tracing::debug!(%error, "a replica connection ended");
             }
         });
-        (StatusCode::SWITCHING_PROTOCOLS, headers)
+        (StatusCode::SWITCHING_PROTOCOLS, headers, restore_time, ())
     };
     Router::new().route(REPLICA_PATH, axum::routing::get(upgrade_connection))
 }

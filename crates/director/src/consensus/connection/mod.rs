@@ -30,6 +30,9 @@ use super::rpc::{Reply, Request};
 const REPLICA_PATH: &str = "/v1/replica";
 /// The value of the `Upgrade` header, which carries the version of the wire format.
 const UPGRADE_PROTOCOL: &str = "trackmesh-replica/2";
+/// `GroupFile::restored_at_us` of a group that has formed. The pinned TLS key authenticates it, also
+/// to the replicas of an earlier group, which have another group key.
+const RESTORE_TIME_HEADER: &str = "trackmesh-restored-at-us";
 /// A snapshot travels in one frame.
 const MAX_FRAME_BYTES: usize = 2 << 30;
 /// Limit on the queued frames of a connection, and on its requests in flight.

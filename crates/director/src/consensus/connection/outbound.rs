@@ -18,8 +18,8 @@ use trackmesh_support::tls::{KeyPin, create_http_client_builder};
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::resolver::CachingResolver;
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL, encode_frame,
-    read_frame, split_stream, write_frames,
+    QUEUE_CAPACITY, REPLICA_PATH, RESTORE_TIME_HEADER, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL,
+    encode_frame, read_frame, split_stream, write_frames,
 };
 use crate::consensus::ConsensusError;
 use crate::consensus::byte_stream::ByteStream;
@@ -46,6 +46,8 @@ struct Connector {
     http_client: reqwest::Client,
     resolver: Arc<CachingResolver>,
     key: GroupKey,
+    /// The latest [`RESTORE_TIME_HEADER`] from each address.
+    restore_times: Arc<Mutex<HashMap<String, Option<i64>>>>,
 }
 
 /// One connection per address and [`TrafficClass`].
@@ -64,10 +66,15 @@ impl ConnectionPool {
         let builder = builder.tcp_user_timeout(TCP_USER_TIMEOUT);
         let http_client = builder.build()?;
         Ok(Self {
-            connector: Connector { http_client, resolver, key },
+            connector: Connector { http_client, resolver, key, restore_times: Arc::default() },
             runtime: Handle::current(),
             queues: Mutex::default(),
         })
+    }
+
+    /// Returns when the group that last answered at `address` was restored, if it has formed.
+    pub fn get_restore_time(&self, address: &str) -> Option<i64> {
+        *self.connector.restore_times.lock().get(address)?
     }
 
     fn queue_request(&self, address: &str, queued: QueuedRequest) -> Result<(), ConsensusError> {
@@ -125,18 +132,21 @@ impl Transport for ConnectionPool {
 impl Connector {
     /// The only place where a connection to a replica is opened.
     async fn open_connection(&self, address: &str) -> anyhow::Result<Upgraded> {
-        let response = (self.http_client.get(format!("https://{address}{REPLICA_PATH}")))
+        let request = (self.http_client.get(format!("https://{address}{REPLICA_PATH}")))
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, UPGRADE_PROTOCOL)
-            .send()
-            .await?;
+            .send();
+        let response = limit_handshake_step(request).await?;
+        let restore_time = (response.headers().get(RESTORE_TIME_HEADER))
+            .and_then(|value| value.to_str().ok()?.parse().ok());
+        self.restore_times.lock().insert(address.to_owned(), restore_time);
         let status = response.status();
         ensure!(
             status == StatusCode::SWITCHING_PROTOCOLS,
             "the server refused protocol={UPGRADE_PROTOCOL} with status={status}"
         );
         let mut stream = response.upgrade().await?;
-        self.key.authenticate_peer(&mut stream, Role::Initiator).await?;
+        limit_handshake_step(self.key.authenticate_peer(&mut stream, Role::Initiator)).await?;
         Ok(stream)
     }
 
@@ -144,9 +154,7 @@ impl Connector {
         let mut last_failure = None;
         while let Some(first) = queue.recv().await {
             self.resolver.refresh_address(&address).await;
-            let connection =
-                tokio::time::timeout(HANDSHAKE_TIMEOUT, self.open_connection(&address));
-            match connection.await.context("the handshake timed out").flatten() {
+            match self.open_connection(&address).await {
                 Ok(stream) => {
                     last_failure = None;
                     if let Err(error) = exchange_frames(stream, first, &mut queue).await {
@@ -172,6 +180,14 @@ impl Connector {
             }
         }
     }
+}
+
+/// Each step takes up to three round trips.
+async fn limit_handshake_step<T, E: Into<anyhow::Error>>(
+    step: impl Future<Output = Result<T, E>>,
+) -> anyhow::Result<T> {
+    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, step).await;
+    result.context("the handshake timed out")?.map_err(Into::into)
 }
 
 /// Sends `first` and then the rest of `queue`, until the connection fails or the queue closes.

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::Cluster;
 use super::disk::DiskFault;
-use super::tests::{check_scenario, write_through};
+use super::schedule::run_distance_schedule;
+use super::tests::{check_scenario, read_seed_range, write_through};
 use crate::consensus::rpc::{LeaderRequest, Request};
 use crate::consensus::types::EncodedCommand;
 
@@ -152,14 +153,54 @@ fn reads_and_restarts_succeed_with_a_round_trip_of_300_ms() {
 }
 
 #[test]
-#[should_panic(expected = "saved nothing within 30 s")]
-fn known_issue_a_majority_with_a_round_trip_of_400_ms_saves_nothing() {
+fn each_write_through_a_follower_succeeds_with_a_round_trip_of_300_ms() {
     check_scenario(3, async |cluster| {
-        let [leader, ..] = list_from_leader::<3>(cluster);
-        cluster.network.state.lock().latency = Some(Duration::from_millis(195));
+        cluster.stop_clients.cancel();
+        cluster.network.state.lock().latency = Some(Duration::from_millis(145));
         sleep(Duration::from_secs(3)).await;
-        assert_write_succeeds(cluster, leader, 30).await;
+        let [_, follower, _] = list_from_leader(cluster);
+        for _ in 0..10 {
+            assert_eq!(write_through(cluster, follower).await.map(drop), Ok(()));
+            cluster.rng.sleep_up_to(1000).await;
+        }
     });
+}
+
+#[test]
+fn a_majority_with_a_round_trip_of_400_or_500_ms_saves_reads_and_recovers() {
+    for latency_ms in [195, 250] {
+        check_scenario(3, async |cluster| {
+            let [leader, ..] = list_from_leader::<3>(cluster);
+            cluster.network.state.lock().latency = Some(Duration::from_millis(latency_ms));
+            sleep(Duration::from_secs(3)).await;
+            assert_write_succeeds(cluster, leader, 30).await;
+            cluster.recover_group().await.unwrap();
+            for index in (0..3).cycle().take(9) {
+                assert_eq!(write_through(cluster, index).await.map(drop), Ok(()));
+                let replica = cluster.find_replica(index).unwrap();
+                assert_eq!(replica.read_linearizable(|_| ()).await, Ok(()));
+            }
+            let [leader, follower, _] = list_from_leader(cluster);
+            cluster.crash_replica(leader);
+            assert_write_succeeds(cluster, follower, 15).await;
+            (0..3).for_each(|index| cluster.crash_replica(index));
+            cluster.recover_group().await.unwrap();
+
+            cluster.network.state.lock().latency = None;
+            sleep(Duration::from_secs(5)).await;
+            let [leader, follower, _] = list_from_leader(cluster);
+            cluster.crash_replica(leader);
+            assert_write_succeeds(cluster, follower, 2).await;
+        });
+    }
+}
+
+#[test]
+fn random_faults_lose_no_write_while_the_round_trip_changes() {
+    for seed in read_seed_range() {
+        let violations = run_distance_schedule(seed).history.violations;
+        assert!(violations.is_empty(), "seed={seed} violations={violations:?}");
+    }
 }
 
 #[test]

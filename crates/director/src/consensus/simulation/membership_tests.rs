@@ -12,6 +12,7 @@ use super::history::Violation;
 use super::schedule::{repeat_until_accepted, run_growth_schedule};
 use super::tests::{check_scenario, read_seed_range, write_through};
 use super::value_list::ValueList;
+use crate::consensus::floor::FloorMutation;
 use crate::consensus::rpc::LeaderRequest;
 use crate::consensus::{ConsensusError, ReplicaId};
 
@@ -123,19 +124,74 @@ fn known_issue_an_isolated_image_of_a_group_of_one_serves_alone() {
     check_scenario(1, isolate_former_sole_voter);
 }
 
+/// Grows the group to five while the third replica is down. After a power loss the first three
+/// machines return, two of them with their images from before the growth.
+async fn restart_earlier_members(cluster: &mut Cluster) {
+    let [first_image, second_image, _] = [0, 1, 2].map(|index| capture_machine(cluster, index));
+    cluster.crash_replica(2);
+    cluster.grow_group(5).await;
+    assert_write_succeeds(cluster, 0, 3).await;
+    (0..5).for_each(|index| cluster.crash_replica(index));
+    assert!(cluster.replace_disk(0, first_image) && cluster.replace_disk(1, second_image));
+    // An announcement that is still in flight would reveal the rollback.
+    sleep(Duration::from_secs(1)).await;
+    (0..3).for_each(|index| cluster.start_replica(index));
+    sleep(Duration::from_secs(10)).await;
+}
+
 #[test]
 #[should_panic(expected = "LostWrite")]
 fn known_issue_three_members_from_before_the_growth_form_their_group_again() {
+    check_scenario(3, restart_earlier_members);
+}
+
+#[test]
+fn later_members_stop_when_all_earlier_ones_have_formed_their_group_again() {
     check_scenario(3, async |cluster| {
-        let [first_image, second_image, _] = [0, 1, 2].map(|index| capture_machine(cluster, index));
-        cluster.crash_replica(2);
-        cluster.grow_group(5).await;
-        assert_write_succeeds(cluster, 0, 3).await;
-        (0..5).for_each(|index| cluster.crash_replica(index));
-        assert!(cluster.replace_disk(0, first_image) && cluster.replace_disk(1, second_image));
-        // An announcement that is still in flight would reveal the rollback.
+        restart_earlier_members(cluster).await;
+        (3..5).for_each(|index| cluster.start_replica(index));
+        sleep(Duration::from_secs(3)).await;
+        assert!(cluster.find_replica(3).is_none());
+        assert_stopped_as_diverged(cluster, 4);
+        assert!(cluster.find_leader_index().is_some());
+    });
+}
+
+#[test]
+fn a_removed_sole_voter_that_returns_from_an_image_stops_when_a_host_names_the_later_voters() {
+    check_scenario(1, async |cluster| {
+        let image = capture_machine(cluster, 0);
+        cluster.grow_group(2).await;
+        cluster.find_replica(0).unwrap().remove_replica("replica-0").await.unwrap();
+        assert_write_succeeds(cluster, 1, 5).await;
+        cluster.crash_replica(0);
+        cluster.machines[0].disk = SimulatedDisk::from_image(image);
         sleep(Duration::from_secs(1)).await;
-        (0..3).for_each(|index| cluster.start_replica(index));
+        cluster.start_replica(0);
+        sleep(Duration::from_secs(10)).await;
+        let committed = cluster.find_replica(1).unwrap().get_committed_membership();
+        assert!(cluster.find_replica(0).unwrap().observe_committed_membership(&committed));
+        sleep(Duration::from_secs(1)).await;
+        assert_stopped_as_diverged(cluster, 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "LostWrite")]
+fn known_issue_a_replica_that_resumes_from_a_memory_snapshot_votes_with_its_old_log() {
+    check_scenario(3, async |cluster| {
+        let [leader, resumed, outdated] = list_from_leader(cluster);
+        let image = cluster.machines[resumed].disk.capture_image(&cluster.rng);
+        cluster.isolate_replicas(&[outdated]);
+        for _ in 0..10 {
+            assert_write_succeeds(cluster, leader, 3).await;
+        }
+        cluster.crash_replica(leader);
+        // The process does not start, so it takes no floor.
+        cluster.floor_mutation = Some(FloorMutation::SkipFloor);
+        assert!(cluster.replace_disk(resumed, image));
+        cluster.start_replica(resumed);
+        cluster.isolate_replicas(&[]);
         sleep(Duration::from_secs(10)).await;
     });
 }

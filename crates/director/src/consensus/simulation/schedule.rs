@@ -41,6 +41,8 @@ enum Step {
     BlockRandomConnections,
     /// After a power loss, the first machines return first, two of them with their oldest disks.
     RollBackBeforeGrowth,
+    /// Switches between a round trip of 400 ms and a short one, for long enough to change the timeouts.
+    ToggleDistance,
 }
 
 const STEPS: &[Step] = &[
@@ -111,6 +113,14 @@ pub fn run_growth_schedule(seed: u64) -> Outcome {
         schedule.cluster.grow_group(5).await;
         schedule.saved_images.resize(5, vec![DiskImage::default()]);
         schedule.run_steps(&[STEPS, GROWTH_STEPS].concat()).await
+    })
+}
+
+/// As [`run_schedule`], while the replicas replace their Raft instances because of their distance.
+pub fn run_distance_schedule(seed: u64) -> Outcome {
+    run_with_virtual_time(seed, async {
+        let schedule = Schedule::new(Cluster::start_group(3, seed).await);
+        schedule.run_steps(&[STEPS, &[Step::ToggleDistance; 5]].concat()).await
     })
 }
 
@@ -199,6 +209,12 @@ impl Schedule {
             }
             Step::BlockListener => cluster.block_connections(|_, destination| destination == index),
             Step::BlockRandomConnections => cluster.block_connections(|_, _| rng.sample_event(0.3)),
+            Step::ToggleDistance => {
+                let latency = cluster.network.state.lock().latency;
+                cluster.network.state.lock().latency =
+                    latency.xor(Some(Duration::from_millis(195)));
+                rng.sleep_up_to(10_000).await;
+            }
             Step::RollBackBeforeGrowth => {
                 (0..replica_count).for_each(|index| cluster.crash_replica(index));
                 for index in 0..2 {
@@ -229,6 +245,7 @@ impl Schedule {
 
     async fn recover_group(&mut self) {
         self.cluster.block_connections(|_, _| false);
+        self.cluster.network.state.lock().latency = None;
         match self.cluster.recover_group().await {
             Ok(elapsed) => self.max_recovery_time = self.max_recovery_time.max(elapsed),
             Err(statuses) => {

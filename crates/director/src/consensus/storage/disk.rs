@@ -1,13 +1,16 @@
 //! The databases of a data directory, and the threads that may block on them.
 
 use std::io;
+#[cfg(unix)]
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use futures_util::future::BoxFuture;
-use redb::{Database, ReadableTable, Table, TableDefinition, WriteTransaction};
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
@@ -73,6 +76,33 @@ impl Disk {
         Ok(())
     }
 
+    /// Opens copies of the databases in memory, so that the files are neither locked nor modified.
+    pub fn open_copy(data_directory: &Path) -> anyhow::Result<Self> {
+        let [log_database, snapshot_database] = [LOG_FILE_NAME, SNAPSHOT_FILE_NAME].map(|name| {
+            let open_database = || -> anyhow::Result<Database> {
+                let (contents, backend) =
+                    (std::fs::read(data_directory.join(name))?, InMemoryBackend::new());
+                backend.set_len(contents.len() as u64)?;
+                backend.write(0, &contents)?;
+                Ok(Database::builder()
+                    .set_check_integrity_on_open(true)
+                    .create_with_backend(backend)?)
+            };
+            open_database()
+                .with_context(|| format!("cannot read {name} in data_directory={data_directory:?}"))
+        });
+        Ok(Self {
+            log_database: log_database?,
+            snapshot_database: snapshot_database?,
+            executor: Arc::new(ThreadPoolExecutor),
+            log_creation_time: None,
+        })
+    }
+
+    pub fn is_writable(data_directory: &Path) -> bool {
+        std::fs::File::options().write(true).open(data_directory.join(LOG_FILE_NAME)).is_ok()
+    }
+
     /// Durably moves the closed databases to another directory of the same file system.
     pub fn move_files(source_directory: &Path, data_directory: &Path) -> anyhow::Result<()> {
         for name in [LOG_FILE_NAME, SNAPSHOT_FILE_NAME] {
@@ -80,6 +110,29 @@ impl Disk {
                 .with_context(|| format!("cannot move {name} to {data_directory:?}"))?;
         }
         sync_directory(data_directory)
+    }
+
+    /// Reverts a [`Self::move_files`] that was interrupted. Returns false if it was completed, or if
+    /// a replica has run in `data_directory`.
+    pub fn revert_move(source_directory: &Path, data_directory: &Path) -> anyhow::Result<bool> {
+        let is_interrupted = source_directory.join(SNAPSHOT_FILE_NAME).exists()
+            && !data_directory.join(SNAPSHOT_FILE_NAME).exists();
+        let [source, moved] =
+            [source_directory, data_directory].map(|path| path.join(LOG_FILE_NAME));
+        if is_interrupted && !source.exists() {
+            std::fs::rename(&moved, source).with_context(|| format!("cannot move {moved:?}"))?;
+        }
+        Ok(is_interrupted)
+    }
+
+    pub fn create_directory(data_directory: &Path) -> anyhow::Result<()> {
+        let mut builder = std::fs::DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        builder
+            .recursive(true)
+            .create(data_directory)
+            .with_context(|| format!("cannot create data_directory={data_directory:?}"))
     }
 
     /// Opens and locks the databases in `data_directory`, creating what is missing.
@@ -91,13 +144,7 @@ impl Disk {
         data_directory: &Path,
         platform: &dyn Platform,
     ) -> anyhow::Result<Self> {
-        let mut builder = std::fs::DirBuilder::new();
-        #[cfg(unix)]
-        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-        builder
-            .recursive(true)
-            .create(data_directory)
-            .with_context(|| format!("cannot create data_directory={data_directory:?}"))?;
+        Self::create_directory(data_directory)?;
         let open_database = |file_name| {
             let path = data_directory.join(file_name);
             // By default, redb verifies its checksums only after a crash.
@@ -108,8 +155,16 @@ impl Disk {
                 if !path.exists() {
                     let temporary_path = path.with_extension("incomplete");
                     std::fs::remove_file(&temporary_path).ok();
+                    create_private_file(&temporary_path)?;
                     drop(platform.open_database(&builder, &temporary_path)?);
                     std::fs::rename(temporary_path, &path)?;
+                }
+                // Releases up to 0.2.0 created the files with mode 0644.
+                #[cfg(unix)]
+                if let Err(error) =
+                    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600))
+                {
+                    tracing::warn!(?path, %error, "cannot set mode 0600");
                 }
                 platform.open_database(&builder, &path)
             };
@@ -128,6 +183,14 @@ impl Disk {
         sync_directory(data_directory)?;
         Ok(disk)
     }
+}
+
+/// The state holds the key that signs the hosts' checkpoints, and the hosts' addresses.
+fn create_private_file(path: &Path) -> io::Result<()> {
+    let mut options = std::fs::File::options();
+    #[cfg(unix)]
+    options.mode(0o600);
+    options.write(true).create_new(true).open(path).map(drop)
 }
 
 /// A new file survives a power loss only after its directory entry is synced.

@@ -49,6 +49,11 @@ pub(super) fn is_initialized(database: &Database) -> anyhow::Result<bool> {
     Ok(database.begin_read()?.list_tables()?.next().is_some())
 }
 
+pub(super) fn read_group_id(database: &Database) -> anyhow::Result<String> {
+    let records = database.begin_read()?.open_table(RECORDS)?;
+    read_record(&records, GROUP_ID_KEY)?.context("the log has no group_id")
+}
+
 /// Reads the log. An empty database is assigned to `group_id` and `new_replica_id`.
 pub(super) fn load_log(
     database: &Database,

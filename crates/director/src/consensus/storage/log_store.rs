@@ -83,18 +83,18 @@ impl LogStore {
         contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.last_purged)
     }
 
-    /// Returns the last membership whose log ID is greater than `lower_bound`.
-    pub fn find_last_membership(&self, lower_bound: Option<LogId>) -> Option<StoredMembership> {
+    /// Returns the memberships whose log IDs are greater than `lower_bound`, the last one first.
+    pub fn list_memberships(&self, lower_bound: Option<LogId>) -> Vec<StoredMembership> {
         let contents = self.contents.lock();
         let entries = contents.entries.values().rev();
-        entries.take_while(|entry| Some(entry.log_id) > lower_bound).find_map(|entry| match &entry
-            .payload
-        {
+        let convert_entry = |entry: &Entry| match &entry.payload {
             EntryPayload::Membership(membership) => {
                 Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
             }
             _ => None,
-        })
+        };
+        let entries = entries.take_while(|entry| Some(entry.log_id) > lower_bound);
+        entries.filter_map(convert_entry).collect()
     }
 
     pub fn count_command_bytes(&self) -> usize {

@@ -46,6 +46,10 @@ impl Disk {
             .save_snapshot(&SnapshotMeta::default(), |writer| write_stored(writer, state))
     }
 
+    pub fn read_group_id(&self) -> anyhow::Result<String> {
+        log_database::read_group_id(&self.log_database)
+    }
+
     /// Returns the state after every stored entry, committed or not; `None` without a log.
     pub fn replay_log<S: ReplicatedState>(self, group_id: &str) -> anyhow::Result<Option<S>> {
         let state_machine = StateMachine::<S>::open(self.snapshot_database, self.executor)?;

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use redb::Database;
 use tokio::sync::broadcast;
 use tokio::time::Instant;
+use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
 
 use super::disk::{BlockingExecutor, run_blocking};
@@ -54,6 +55,8 @@ pub(crate) struct StateMachine<S: ReplicatedState> {
     snapshot_store: Arc<SnapshotStore>,
     snapshot_times: Arc<Mutex<SnapshotTimes>>,
     executor: Arc<dyn BlockingExecutor>,
+    /// See [`Self::track_clones`].
+    _token: Option<TaskTrackerToken>,
 }
 
 impl<S: ReplicatedState> StateMachine<S> {
@@ -73,7 +76,15 @@ impl<S: ReplicatedState> StateMachine<S> {
             snapshot_store: Arc::new(snapshot_store),
             snapshot_times: Arc::default(),
             executor,
+            _token: None,
         })
+    }
+
+    /// Returns a clone, and a tracker whose `wait` ends once it and all its clones are dropped.
+    pub fn track_clones(&self) -> (Self, TaskTracker) {
+        let tracker = TaskTracker::new();
+        tracker.close();
+        (Self { _token: Some(tracker.token()), ..self.clone() }, tracker)
     }
 
     pub fn read_state<T>(&self, reader: impl FnOnce(&S) -> T) -> T {

@@ -53,7 +53,7 @@ async fn queries_follow_a_director_to_its_new_address() {
     assert!(deliver_response(&mut discovery, &old_requests[0], "203.0.113.1:61000"));
 
     let urls = vec!["https://192.0.2.9:7400".parse().unwrap()];
-    let task = tokio::spawn(refresh_directors(urls, sender));
+    let task = tokio::spawn(refresh_directors(move || urls.clone(), sender));
     directors.changed().await.unwrap();
     let requests = discovery.handle_timeout(START + RESOLUTION_INTERVAL);
     assert_eq!(requests.iter().map(|(director, _)| director).join(" "), "192.0.2.9:7400");
@@ -66,7 +66,7 @@ async fn queries_follow_a_director_to_its_new_address() {
 
 #[tokio::test(start_paused = true)]
 async fn start_keeps_retrying_while_no_director_has_an_address() {
-    let start = Discovery::start("127.0.0.1:5000".parse().unwrap(), &[]);
+    let start = Discovery::start("127.0.0.1:5000".parse().unwrap(), Vec::new);
     assert!(tokio::time::timeout(RESOLUTION_INTERVAL, start).await.is_err());
 }
 

@@ -4,6 +4,7 @@ use serde_json::json;
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, InstanceId, Peer};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{Incarnation, RouteId, StreamId};
+use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::operation::Operation;
@@ -11,7 +12,7 @@ use trackmesh_protocol::route::{Route, RouteNode};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::*;
-use crate::director_link::parse_control_urls;
+use crate::KnownReplicas;
 
 /// The first two hosts share a LAN. Their datagrams exist only in memory.
 const HOSTS: [(&str, &str); 3] = [
@@ -84,12 +85,19 @@ fn create_cores(now: MonotonicTime) -> [HostCore; 3] {
 /// Returns the uplink estimate of `alice` 4 s after her router slows to `REDUCED_CAPACITY_BPS`.
 async fn measure_uplink_estimate(has_advertised_address: bool) -> u64 {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let urls = parse_control_urls(&[format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+    let invitation = Invitation {
+        director_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
+        session: "show".into(),
+        host: "aoi".into(),
+        secret: trackmesh_support::generate_secret(),
+    };
+    let replicas = KnownReplicas::open(&invitation, None).unwrap();
+    let urls = replicas.list_control_urls();
     let socket = MediaSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let addresses = HOSTS.map(|(_, address)| address.parse::<SocketAddr>().unwrap());
-    let discovery = Discovery::start(addresses[0], &urls.urls).await;
+    let discovery = Discovery::start(addresses[0], move || urls.urls.clone()).await;
     let discovery = (!has_advertised_address).then_some(discovery);
-    let mut director = DirectorLink::start(urls);
+    let mut director = DirectorLink::start(replicas);
     let clock = Clock::start(None);
     let start = clock.now();
     let mut traversal = Traversal::new(clock, &create_config(0), socket.local_address, discovery);
