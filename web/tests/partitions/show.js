@@ -32,6 +32,8 @@ export class Show {
   /** Subscriptions, as `HOST<TRACK`, that a step has removed. */
   unsubscribed = new Set();
   #workloads = new Map();
+  /** The ended processes that `recover` has seen. */
+  #recovered = new Set();
 
   constructor({ seed, replicaCount, logDirectory }) {
     Object.assign(this, { seed, replicaCount, logDirectory });
@@ -260,6 +262,9 @@ export class Show {
       host.isRemoved = false;
     }
     await this.waitForVersion("hosts catch up after the faults", undefined, this.hosts, version);
+    for (const host of this.performers) {
+      await this.#confirmStoppedProcesses(host, removedHosts.includes(host));
+    }
     await this.waitForDelivery("media resumes after the faults", undefined, this.hosts);
     this.startWorkload();
     let degraded;
@@ -270,6 +275,15 @@ export class Show {
     };
     const describe = () => JSON.stringify(degraded);
     await waitUntil("the plan has every subscription", undefined, isPlanComplete, describe);
+  }
+
+  /** Does the crew's part for the ended processes of `host` that could not report their exit. */
+  async #confirmStoppedProcesses(host, wasRemoved) {
+    const ended = host.processes.filter((node) => !node.isRunning && !this.#recovered.has(node));
+    for (const node of ended) this.#recovered.add(node);
+    if (wasRemoved || ended.some(({ entry }) => entry.exitStatus === "SIGKILL")) {
+      await this.crew.writeRoute(`${SESSION_PATH}/stop-confirmations`, { host: host.name });
+    }
   }
 
   waitForVersion(name, limitMs, hosts, version) {
