@@ -78,6 +78,9 @@ pub struct RetainedState {
     /// The host's tracks in its last manifest that are not in `tracks`.
     #[serde(default)]
     pub unedited_tracks: Vec<String>,
+    /// That of the snapshot that followed the host's last join.
+    #[serde(default)]
+    pub has_running_predecessor: bool,
 }
 
 /// Bounds the size of a `Hello`.
@@ -302,6 +305,8 @@ pub struct HostSnapshot {
     /// The edits of this host's tracks that are pending or in force, in order of ID. An edit
     /// and the `clear` that ends it are omitted together, some time after the clear's target.
     pub edits: Vec<Edit>,
+    /// Whether another process of this host may still run.
+    pub has_running_predecessor: bool,
 }
 
 /// How to reach and authenticate a joined host.

@@ -37,6 +37,7 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
         .partition(|(id, _)| may_see_peer(session, host, **id));
     let routes = session.plan.streams.values().map(|routes| &routes.current);
     HostSnapshot {
+        has_running_predecessor: session.has_running_predecessor(host),
         revision: session.revision,
         timestamp: session.updated_at,
         proof: Default::default(),

@@ -480,6 +480,26 @@ impl Session {
         }
     }
 
+    /// Returns whether an edit of `host` may be missing at another process with its name.
+    pub(crate) fn has_running_predecessor(&self, host: HostId) -> bool {
+        let exposures = self.list_exposures(host, Incarnation(u32::MAX), UNBOUNDED);
+        exposures.iter().any(|exposure| exposure.is_publisher)
+    }
+
+    /// Call it before a process of `host` joins again that had joined with `link_incarnation` while
+    /// another may have run. If that join is lost, one fence of the epoch stands for both processes.
+    pub(super) fn fence_lost_predecessor(&mut self, host: HostId, link_incarnation: Incarnation) {
+        let Some(fences) = &mut self.fences else { return };
+        let Some(last) = fences.iter().rfind(|fence| fence.publisher == host) else { return };
+        if last.sent_through == UNBOUNDED && last.process.id != Some((host, link_incarnation)) {
+            let process = Process { id: None, instance: None, ..last.process.clone() };
+            let fence = Arc::new(Fence { process, ..Fence::clone(last) });
+            let fences = Arc::make_mut(fences);
+            fences.push(fence);
+            merge_oldest_fences(fences, host, self.rules_version);
+        }
+    }
+
     /// Call it when `host` gets a new invitation, or a new process joins. Its join may then come from
     /// another machine, so it no longer shows that a process of the lost commands has stopped.
     pub(super) fn record_new_invitation(&mut self, host: HostId) {

@@ -56,6 +56,8 @@ pub(super) struct Member {
     pub ended_sent_through: Option<SessionTimestamp>,
     /// The edits of earlier incarnations, for each track that no later manifest has had.
     pub lost_tracks: BTreeMap<String, RetainedEdits>,
+    /// See `RetainedState::has_running_predecessor`.
+    pub has_running_predecessor: bool,
     /// `None` until the first snapshot.
     pub checkpoint: Option<Checkpoint>,
     pub manifest: Arc<Manifest>,
@@ -106,6 +108,7 @@ impl Member {
             first_incarnation: incarnation,
             ended_sent_through: None,
             lost_tracks: BTreeMap::new(),
+            has_running_predecessor: false,
             checkpoint: None,
             manifest: Arc::default(),
             peers: BTreeMap::new(),

@@ -149,6 +149,11 @@ impl HostCore {
                 self.previous.iter().for_each(|ended| ended.pass_state(&mut member));
                 self.member = Some(member);
             }
+            DirectorMessage::Snapshot(ref snapshot) => {
+                if let Some(member) = self.member.as_mut().filter(|it| it.checkpoint.is_none()) {
+                    member.has_running_predecessor = snapshot.has_running_predecessor;
+                }
+            }
             _ => {}
         }
         if let Some(member) = &mut self.member

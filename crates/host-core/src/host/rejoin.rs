@@ -35,7 +35,13 @@ impl EndedIncarnation {
             .filter(|name| !tracks.contains_key(name))
             .collect();
         Some(Self {
-            state: RetainedState { checkpoint, tracks, is_private, unedited_tracks },
+            state: RetainedState {
+                checkpoint,
+                tracks,
+                is_private,
+                unedited_tracks,
+                has_running_predecessor: member.has_running_predecessor,
+            },
             ended_at: now,
             timestamp,
             first_incarnation: member.first_incarnation,

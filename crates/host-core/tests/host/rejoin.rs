@@ -149,3 +149,18 @@ fn a_host_reports_its_exit_after_the_rejection_of_its_hello() {
     let message = std::iter::from_fn(|| core.poll_director_message()).last();
     assert!(matches!(message, Some(HostMessage::Report(HostReport::Left(_)))));
 }
+
+#[test]
+fn a_host_retains_that_another_process_may_have_run_at_its_join() {
+    let mut network = Network::new(1);
+    assert!(!expire_host(&mut network).retained.unwrap().has_running_predecessor);
+    let (host, timestamp) = (network.get_host_id(0), network.get_timestamp());
+    send_message(
+        &mut network,
+        DirectorMessage::Welcome { host, incarnation: Incarnation(2), timestamp },
+    );
+    let manifest = network.manifest.clone();
+    let snapshot = HostSnapshot { manifest, has_running_predecessor: true, ..Default::default() };
+    send_message(&mut network, DirectorMessage::Snapshot(snapshot.into()));
+    assert!(expire_host(&mut network).retained.unwrap().has_running_predecessor);
+}

@@ -1,8 +1,8 @@
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::{
-    ClockReading, DirectorMessage, Hello, HelloIntent, HostMessage, HostReport, Rejection,
-    RetainedEdits, RetainedState, SessionUpdate,
+    ClockReading, DirectorMessage, Hello, HelloIntent, HostMessage, HostReport, InstanceId,
+    Rejection, RetainedEdits, RetainedState, SessionUpdate,
 };
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
@@ -59,6 +59,7 @@ fn create_rejoin(replica: &Replica, retained: RetainedEdits) -> Hello {
             tracks,
             is_private: false,
             unedited_tracks: vec![],
+            has_running_predecessor: false,
         }),
         ..create_join(0, 1000)
     }
@@ -249,6 +250,7 @@ fn a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_ho
             tracks: Default::default(),
             is_private: false,
             unedited_tracks: vec![],
+            has_running_predecessor: false,
         });
         let mut rejoined = replica.clone();
         rejoined.connect_host(&Hello { retained, ..create_join(0, 2) }).unwrap();
@@ -454,8 +456,13 @@ fn a_second_epoch_keeps_the_retained_blank_of_a_lost_track() {
     for (start_id, tracks) in [(2, tracks), (3, Default::default())] {
         let (checkpoint, backup) = (replica.create_checkpoint(0), replica.state.clone());
         restore_backup(&mut replica, &backup, start_id);
-        let retained =
-            Some(RetainedState { checkpoint, tracks, is_private: false, unedited_tracks: vec![] });
+        let retained = Some(RetainedState {
+            checkpoint,
+            tracks,
+            is_private: false,
+            unedited_tracks: vec![],
+            has_running_predecessor: false,
+        });
         replica.connect_host(&Hello { retained, ..create_join(0, start_id.into()) }).unwrap();
     }
     replica.change_manifest(
@@ -615,4 +622,34 @@ fn a_retained_blank_waits_while_its_track_has_another_kind() {
     let session = replica.get_session();
     let edits = session.edits.list_active(session.manifest.find_track("h0/audio").unwrap());
     assert_eq!(Vec::from_iter(edits.map(|edit| edit.operation)), [EditOperation::Blank]);
+}
+
+#[test]
+fn a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_it_replaced() {
+    for (is_spare, is_join_lost) in [(true, true), (false, true), (true, false)] {
+        let mut replica = Replica::new(2);
+        start_group(&mut replica, 1);
+        let mut backup = replica.state.clone();
+        (0..2).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());
+        let (mut join, id) = (create_join(0, 2), InstanceId(is_spare.into()));
+        let HelloIntent::Join { instance, .. } = &mut join.intent else { unreachable!() };
+        *instance = id;
+        let mut connection = replica.connect_host(&join).unwrap();
+        let messages = replica.drain_messages(&mut connection);
+        let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
+        let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
+        rejoin.intent = HelloIntent::Join { nonce: 3, instance: id, addresses: vec![] };
+        rejoin.retained.as_mut().unwrap().has_running_predecessor =
+            snapshot.has_running_predecessor;
+        if !is_join_lost {
+            let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+            replica.apply_action(action).unwrap();
+            backup = replica.state.clone();
+        }
+        replica.timestamp.0 += SECOND_US;
+        restore_backup(&mut replica, &backup, 2);
+        replica.connect_host(&rejoin).unwrap();
+        let expected = is_spare && is_join_lost;
+        assert_eq!(is_subscriber_exposed(&replica), expected, "is_spare={is_spare}");
+    }
 }
