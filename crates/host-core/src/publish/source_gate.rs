@@ -89,6 +89,9 @@ pub(super) struct SourceGate {
     has_flagged_keyframe: bool,
     /// Whether an edit has touched the frames since the latest keyframe.
     is_group_edited: bool,
+    /// The timestamp of the latest keyframe, if an edit has touched the group before it. A later frame
+    /// with an earlier timestamp may be predicted from that group, as in H.265 and MPEG-2.
+    open_group_start: Option<SessionTimestamp>,
     /// The consecutive IDR pictures that were refused.
     refused_idr_count: u32,
 }
@@ -171,6 +174,10 @@ impl SourceGate {
         ledger: &EditLedger,
     ) -> bool {
         if !matches!(kind, PayloadKind::Dependent | PayloadKind::Undecodable { keyframe: false }) {
+            let previous_start = self.unedited_since.unwrap_or_default();
+            let follows_edit =
+                self.is_group_edited || ledger.has_clear_between(previous_start, timestamp);
+            self.open_group_start = (follows_edit && !kind.is_h264()).then_some(timestamp);
             (self.unedited_since, self.newest_timestamp) = (Some(timestamp), None);
             (self.refused_idr_count, self.is_group_edited) = (0, false);
         }
@@ -181,7 +188,7 @@ impl SourceGate {
             || self.unedited_since.is_some_and(|first| ledger.has_clear_between(first, newest));
         self.is_group_edited |= is_touched;
         self.unedited_since.take_if(|_| is_touched);
-        self.unedited_since.is_some()
+        self.unedited_since.is_some() && Some(timestamp) >= self.open_group_start
     }
 
     pub fn refuse_frame(&mut self, kind: PayloadKind) {

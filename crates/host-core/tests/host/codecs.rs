@@ -8,6 +8,7 @@ use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edits::build_edit;
 use crate::network::Network;
@@ -71,6 +72,31 @@ fn video_that_the_stage_cannot_decode_is_withheld_from_an_edit_to_the_keyframe_a
             assert_eq!(list_sequences_with_payload(&network), expected, "{name} {operation:?}");
         }
     }
+}
+
+#[test]
+fn a_leading_picture_that_may_refer_to_a_blanked_group_is_withheld() {
+    let (_, keyframe, dependent) = VIDEO_FORMATS[1];
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    let start_us = network.get_timestamp().0 + 200_000;
+    let get_timestamp = |index: u64| Some(SessionTimestamp(start_us + index * 40_000));
+    for (id, index, operation) in [(1, 1, EditOperation::Blank), (2, 4, CLEAR)] {
+        let edit =
+            Edit { target: get_timestamp(index), ..build_edit(&network, id, None, operation) };
+        network.send_update(0, SessionUpdate::EditChanged(edit));
+    }
+    // Each keyframe after the first has two leading pictures.
+    for index in [0, 3, 1, 2, 6, 4, 5, 9, 7, 8, 12, 10, 11] {
+        let metadata =
+            PublishMetadata { keyframe: index % 6 == 0, timestamp_us: get_timestamp(index) };
+        let payload = if metadata.keyframe { keyframe } else { dependent };
+        let result =
+            network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, payload);
+        assert_eq!(result.is_err(), [4, 5].contains(&index), "index={index}");
+        network.advance_time(40);
+    }
+    assert_eq!(list_sequences_with_payload(&network), [0, 4, 7, 8, 9, 10, 11, 12]);
 }
 
 #[test]
