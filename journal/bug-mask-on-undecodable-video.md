@@ -17,21 +17,22 @@ reason, raw pixels cannot be recognized. Counting each signature as a keyframe l
 **Test:** `video_that_the_stage_cannot_decode_is_withheld_from_an_edit_to_the_keyframe_after_it`,
 `malformed_keyframes_let_no_h264_pass_a_mask`.
 
-## Raw pixels and formats without a signature
+## Raw pixels
 
-**Found by:** A review of the first fix (by a model).
+**Found by:** A review of the first fix (by a model). On real processes, four raw formats from ffmpeg delivered every masked frame.
 
-**Cause:** A payload counted as synthetic unless a signature proved otherwise, so the rule failed open.
+**Cause:** A payload counted as synthetic unless a signature proved otherwise.
 
-**Fix:** A payload in no known format is withheld under an edit unless it is known to have no picture: it is a short header with
-padding, or the host was started with `--synthetic-video`. `up`, `demo` and `lab` start their hosts that way, and even those withhold
-known codecs and what resembles raw pixels. Such a stream waits for a keyframe only after an edit, and only if it flags keyframes, so
-unedited streams pass as before.
+**Fix:** A payload whose bytes resemble those of the next pixel, and that is no pattern, counter or text, counts as video that the stage
+cannot decode, and so does the rest of its connection. Such a stream waits for a keyframe only after an edit, and only if it flags
+keyframes, so unedited streams pass as before.
 
-**Other options:** Accepting only the lab's own checksummed frames would break every client that tests with its own. Statistics alone
-cannot decide: encrypted video and a test frame with random filler have the same distribution, so only a declaration separates them.
+**Undone:** The first version withheld every payload but a short header with padding, unless the host had an option that declared
+synthetic video. That broke each client that publishes test frames with random filler, which the documented interface allows.
 
-**Cost:** A client that publishes random filler under masks to a host of its own needs the option.
+**What no fix can cover:** Encrypted video and a test frame with random filler have the same distribution, and the interface gives them
+the same metadata. A rule that passes one passes the other. The same holds for a picture of one color and a frame of padding, which is
+what the earlier expected-failure test sent; it shows nothing.
 
-**Test:** `only_a_payload_that_is_known_to_have_no_picture_passes_a_mask`,
-`video_in_an_unknown_format_needs_a_keyframe_only_after_an_edit_and_if_its_source_flags_them`.
+**Test:** `raw_pixels_are_withheld_under_a_mask`, `synthetic_frames_with_any_usual_filler_pass_a_mask`,
+`raw_pixels_need_a_keyframe_only_after_an_edit_and_if_their_source_flags_them`.

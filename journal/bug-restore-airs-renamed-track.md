@@ -12,3 +12,6 @@ manifest has and the host no longer had. Edits wait while their name belongs to 
 **Cost:** If several such tracks return, all are hidden until the crew clears them. The host's `Hello` has one more field.
 
 **Test:** `a_restore_that_undoes_a_rename_keeps_the_blank_on_the_earlier_name`, `a_retained_blank_waits_while_its_track_has_another_kind`.
+
+The same tester found that a track which was added again in an equivalent spelling got no retained edit. Names are now compared folded.
+Test: `a_retained_blank_returns_with_its_track_in_another_spelling`.

@@ -8,13 +8,20 @@ replaced the publisher, and the directors were restored. A `blank` was then `acc
 **Fix:** The snapshot after a join says whether another process of the host may still run, and the host repeats that when it joins again.
 If its earlier join is lost, the epoch's fence is then kept for the other process.
 
+Another tester (a model) found two variants. The host returned to its first machine after a spare had joined in the lost commands, and that
+restart ended the only fence. So the first join after an epoch now ends nothing unless it comes from a process that was running. And a
+process of release 0.1.x, which has no instance, was ended by a join with a new invitation; that join now ends none.
+
 **Other option:** A gap in the incarnations shows a lost join too, but so does every plain restart since the backup.
 
-**Cost:** Those edits are `indeterminate` until `edit confirm-stopped`, also if the other process exited before the restore. The control
+**Cost:** Those edits are `indeterminate` until `edit confirm-stopped`, also if the other process exited before the restore, and
+for each host that has no running process at a restore. The control
 protocol has two more fields.
 
 **Limit:** If the replaced process returns first, its join and the restored state are exactly those of a history without the spare. Its
 edits are then `accepted` until the spare reaches a director: the replacement is one of the changes that the restore has lost.
 
 **Test:** `a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_it_replaced`,
-`a_host_retains_that_another_process_may_have_run_at_its_join`.
+`a_host_retains_that_another_process_may_have_run_at_its_join`,
+`a_restart_after_a_restore_does_not_show_that_no_spare_has_joined_in_the_lost_history`,
+`a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release`.

@@ -88,11 +88,6 @@ pub struct HostArguments {
     /// input with pipe:; append ?video=TRACK&audio=TRACK to choose the tracks; repeatable
     #[arg(long, value_name = "URL")]
     ingest: Vec<IngestAddress>,
-    /// For tests: video on /v1/publish in no known format has no picture, so a mask or crop is only
-    /// attached to it [default: such video is withheld under an edit]
-    #[arg(long, env = "TRACKMESH_SYNTHETIC_VIDEO")]
-    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
-    synthetic_video: bool,
     /// Append a JSON line to this file for each frame arrival, duplicate and repair step
     #[arg(long, value_name = "FILE")]
     trace_file: Option<PathBuf>,
@@ -153,8 +148,11 @@ async fn serve_host(
         stage_executable: Some(find_own_executable()?),
         whip_state_directory: Some(whip_state_directory),
         track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
+<<<<<<< Updated upstream
         has_synthetic_video: arguments.synthetic_video,
         replica_file,
+=======
+>>>>>>> Stashed changes
         clock_skew,
     };
     let host = tokio::select! {

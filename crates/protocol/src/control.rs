@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::edit::{Edit, Verdict};
 use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId};
 use crate::keys::{PublicKey, Secret};
-use crate::manifest::{Manifest, TrackKind};
+use crate::manifest::{Manifest, Track, TrackKind};
 use crate::measurement::HostMeasurement;
+use crate::name::fold_name;
 use crate::operation::Operation;
 use crate::proxy::Envelope;
 use crate::route::Route;
@@ -95,6 +96,11 @@ pub struct RetainedEdits {
 }
 
 impl RetainedEdits {
+    /// Returns whether `track` continues the one that had these edits and `local_name`.
+    pub fn belongs_to(&self, local_name: &str, track: &Track) -> bool {
+        self.matches_kind(track.kind) && fold_name(local_name) == fold_name(track.local_name())
+    }
+
     /// Returns false if the edits were made for a track of another kind.
     pub fn matches_kind(&self, kind: TrackKind) -> bool {
         self.edits.first().is_none_or(|edit| edit.operation.validate_for_track("", kind).is_ok())

@@ -141,7 +141,7 @@ impl Session {
         }
         self.epoch_incarnation = self.epoch_incarnation.max(checkpoint.incarnation);
         if retained.has_running_predecessor {
-            self.fence_lost_predecessor(host, checkpoint.incarnation);
+            self.record_predecessor(host, checkpoint.incarnation);
         }
         self.recovery.retained_edits.entry(host).or_default().extend(retained.tracks.clone());
         self.reinstate_cleared_edits(host, retained);

@@ -487,25 +487,44 @@ impl Session {
     }
 
     /// Call it before a process of `host` joins again that had joined with `link_incarnation` while
-    /// another may have run. If that join is lost, one fence of the epoch stands for both processes.
-    pub(super) fn fence_lost_predecessor(&mut self, host: HostId, link_incarnation: Incarnation) {
-        let Some(fences) = &mut self.fences else { return };
-        let Some(last) = fences.iter().rfind(|fence| fence.publisher == host) else { return };
-        if last.sent_through == UNBOUNDED && last.process.id != Some((host, link_incarnation)) {
-            let process = Process { id: None, instance: None, ..last.process.clone() };
-            let fence = Arc::new(Fence { process, ..Fence::clone(last) });
-            let fences = Arc::make_mut(fences);
-            fences.push(fence);
-            merge_oldest_fences(fences, host, self.rules_version);
+    /// another may have run.
+    pub(super) fn record_predecessor(&mut self, host: HostId, link_incarnation: Incarnation) {
+        let is_known = |fence: &Arc<Fence>| fence.process.id == Some((host, link_incarnation));
+        if !self.get_fences().iter().any(is_known) {
+            self.record_unknown_processes(host);
         }
     }
 
-    /// Call it when `host` gets a new invitation, or a new process joins. Its join may then come from
-    /// another machine, so it no longer shows that a process of the lost commands has stopped.
-    pub(super) fn record_new_invitation(&mut self, host: HostId) {
-        let is_unknown = |process: &Process| process.id == Some((host, Incarnation(0)));
+    /// Call it when a join does not show which processes of `host` the lost commands had. The fences
+    /// from before the epoch then stand for those too, so only the crew can end them.
+    fn record_unknown_processes(&mut self, host: HostId) {
+        self.remove_process_ids(|process| process.id == Some((host, Incarnation(0))));
+        let epoch_revision = self.epoch_revision;
         let is_selected = |fence: &Fence| {
-            fence.list_unconfirmed_receivers().chain([&fence.process]).any(is_unknown)
+            fence.successor == host
+                && fence.revision <= epoch_revision
+                && fence.sent_through == UNBOUNDED
+        };
+        self.update_fences(is_selected, |fence| {
+            (fence.process.id, fence.process.instance) = (None, None)
+        });
+    }
+
+    /// Call it when `host` gets a new invitation. Its next join may then come from another machine,
+    /// so it no longer shows that a process without an instance has stopped.
+    pub(super) fn record_new_invitation(&mut self, host: HostId) {
+        let has_any_incarnation = self.rules_version >= RulesVersion::V4;
+        self.remove_process_ids(|process| {
+            process.id.is_some_and(|(other, incarnation)| {
+                other == host
+                    && (incarnation.0 == 0 || has_any_incarnation && process.instance.is_none())
+            })
+        });
+    }
+
+    fn remove_process_ids(&mut self, is_unknown: impl Fn(&Process) -> bool) {
+        let is_selected = |fence: &Fence| {
+            fence.list_unconfirmed_receivers().chain([&fence.process]).any(&is_unknown)
         };
         self.update_fences(is_selected, |fence| {
             let receivers = fence.receivers.iter_mut().map(|(process, _)| process);
@@ -609,7 +628,7 @@ impl Session {
         );
         // A process of the lost commands may still run on another machine with the same key.
         if !is_rejoin && self.rules_version >= RulesVersion::V4 {
-            self.record_new_invitation(host);
+            self.record_unknown_processes(host);
         } else if !is_rejoin {
             self.update_fences(
                 |fence| fence.process.id == Some((host, Incarnation(0))),

@@ -9,6 +9,7 @@ use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::name::fold_name;
 
 use super::epoch::EPOCH_AUTHOR;
 use super::{Audience, EditRecord, Session};
@@ -24,9 +25,12 @@ impl Session {
         let mut by_host = std::mem::take(&mut self.recovery.retained_edits);
         for (id, track) in &manifest.tracks {
             if let Some(tracks) = by_host.get_mut(&track.publisher)
-                && (self.rules_version < RulesVersion::V4
-                    || tracks.get(track.local_name()).is_some_and(|it| it.matches_kind(track.kind)))
-                && let Some(retained) = tracks.remove(track.local_name())
+                && let Some(name) = match self.rules_version >= RulesVersion::V4 {
+                    true => (tracks.iter().find(|(name, edits)| edits.belongs_to(name, track)))
+                        .map(|(name, _)| name.clone()),
+                    false => Some(track.local_name().to_owned()),
+                }
+                && let Some(retained) = tracks.remove(&name)
             {
                 self.reinstate_track_edits(*id, &retained);
             }
@@ -48,18 +52,17 @@ impl Session {
         }
         let manifest = self.manifest.clone();
         let tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == publisher);
-        let lost = retained.tracks.iter().filter(|(name, edits)| {
-            !(tracks.clone()).any(|(_, it)| it.local_name() == *name && edits.matches_kind(it.kind))
+        let returned = Vec::from_iter(tracks.clone().filter(|(_, track)| {
+            let folded_name = fold_name(track.local_name());
+            !retained.tracks.iter().any(|(name, edits)| edits.belongs_to(name, track))
+                && !retained.unedited_tracks.iter().any(|name| fold_name(name) == folded_name)
+        }));
+        let lost = (retained.tracks.iter()).filter(|(name, edits)| {
+            !tracks.clone().any(|(_, track)| edits.belongs_to(name, track))
         });
         for (_, edits) in lost.take(MAX_RETAINED_EDITS) {
-            for (id, track) in tracks.clone() {
-                let name = track.local_name();
-                if edits.matches_kind(track.kind)
-                    && !retained.tracks.get(name).is_some_and(|it| it.matches_kind(track.kind))
-                    && !retained.unedited_tracks.iter().any(|other| other == name)
-                {
-                    self.reinstate_track_edits(*id, edits);
-                }
+            for (id, _) in returned.iter().filter(|(_, track)| edits.matches_kind(track.kind)) {
+                self.reinstate_track_edits(**id, edits);
             }
         }
     }

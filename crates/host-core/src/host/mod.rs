@@ -268,8 +268,7 @@ impl HostCore {
         self.outputs.events.pop_event()
     }
 
-    /// Publishes one frame of this host's `track`, named without the host prefix, from a source that
-    /// has declared synthetic video.
+    /// Publishes one frame of this host's `track`, named without the host prefix.
     pub fn publish_frame(
         &mut self,
         now: MonotonicTime,
@@ -278,7 +277,7 @@ impl HostCore {
         metadata: PublishMetadata,
         payload: &[u8],
     ) -> Result<PublishReceipt, PublishError> {
-        let annotations = &FrameAnnotations { is_synthetic: true, ..Default::default() };
+        let annotations = &FrameAnnotations::default();
         self.publish_annotated_frame(now, track, rendition, metadata, payload, annotations)
     }
 

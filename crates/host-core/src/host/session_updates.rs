@@ -280,7 +280,7 @@ impl Member {
         self.endpoint.set_session_host_count(self.manifest.hosts.len());
         self.manifest = manifest.clone();
         for track in manifest.tracks.values().filter(|track| track.publisher == self.host) {
-            self.lost_tracks.remove(track.local_name());
+            self.lost_tracks.retain(|name, edits| !edits.belongs_to(name, track));
         }
         outputs.events.push_event(HostEvent::ManifestApplied(manifest));
         let has_track = |edit: &mut Edit| self.publisher.has_track(edit.track);

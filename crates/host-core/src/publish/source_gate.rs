@@ -8,7 +8,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use super::FrameAnnotations;
 use super::edit_ledger::EditLedger;
-use super::synthetic_payload::is_synthetic_payload;
+use super::synthetic_payload::has_raw_pixels;
 use super::video_signature::{has_long_start_code, has_video_signature};
 
 const MAX_REFUSED_IDR_COUNT: u32 = 2;
@@ -82,9 +82,8 @@ pub(super) struct SourceGate {
     previous_codec: Option<VideoCodec>,
     /// Whether the connection has flagged a keyframe. Until then, each signature counts as one.
     flags_keyframes: bool,
-    /// Whether the connection has sent a payload in no known format that may have a picture. None of
-    /// its later frames is `Opaque`.
-    has_unknown_format: bool,
+    /// Whether the connection has sent raw pixels. None of its later frames is `Opaque`.
+    has_sent_pixels: bool,
     /// Whether any connection has flagged a keyframe.
     has_flagged_keyframe: bool,
     /// Whether an edit has touched the frames since the latest keyframe.
@@ -99,7 +98,7 @@ pub(super) struct SourceGate {
 impl SourceGate {
     /// Prepares for a connection whose format may be another.
     pub fn start_connection(&mut self) {
-        (self.flags_keyframes, self.has_unknown_format) = (false, false);
+        (self.flags_keyframes, self.has_sent_pixels) = (false, false);
         self.previous_codec = self.codec.take().or(self.previous_codec);
         if self.format == StreamFormat::Opaque {
             self.format = StreamFormat::Unknown;
@@ -137,7 +136,7 @@ impl SourceGate {
                     keyframe: keyframe || detected_codec.is_some() && !self.flags_keyframes,
                 }
             } else {
-                self.classify_unknown_payload(payload, keyframe, annotations.is_synthetic)
+                self.classify_unknown_payload(payload, keyframe)
             };
         }
         if std::mem::replace(&mut self.format, StreamFormat::H264) != StreamFormat::H264 {
@@ -147,15 +146,9 @@ impl SourceGate {
         if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
     }
 
-    fn classify_unknown_payload(
-        &mut self,
-        payload: &[u8],
-        keyframe: bool,
-        is_declared_synthetic: bool,
-    ) -> PayloadKind {
-        self.has_unknown_format = self.has_unknown_format
-            || !payload.is_empty() && !is_synthetic_payload(payload, is_declared_synthetic);
-        if !self.has_unknown_format {
+    fn classify_unknown_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
+        self.has_sent_pixels = self.has_sent_pixels || has_raw_pixels(payload);
+        if !self.has_sent_pixels {
             return PayloadKind::Opaque;
         }
         // Only an edit makes such a stream wait for a keyframe, and only if its source flags them.

@@ -30,9 +30,7 @@ pub enum StageError {
     Overloaded,
     #[error("the media stage failed: {0}")]
     Failed(String),
-    #[error(
-        "the media stage decodes only H.264 in Annex B (for test frames without a picture, start the host with --synthetic-video)"
-    )]
+    #[error("the media stage decodes only H.264 in Annex B")]
     UnsupportedCodec,
 }
 

@@ -1,46 +1,51 @@
-//! Recognizes video payloads that have no picture, so that a `mask` or `crop` has nothing to remove.
+//! Tells raw pixels from the filler of a synthetic frame, which has no picture to hide.
+//!
+//! Filler is random, text, or a repeated pattern. A picture is none of these, and many of its bytes
+//! resemble those of the next pixel.
 
-const MAX_HEADER_BYTES: usize = 64;
-const MAX_PATTERN_BYTES: usize = 64;
-/// A picture of one color repeats a pixel of at most this size.
-const MAX_PIXEL_BYTES: usize = 4;
-/// The header, trailer and repeated pattern that a source may use if it declares synthetic video.
-const MAX_DECLARED_HEADER_BYTES: usize = 512;
-const MAX_DECLARED_TRAILER_BYTES: usize = 64;
-const MAX_DECLARED_PATTERN_BYTES: usize = 256;
+/// What a synthetic frame may have around its filler.
+const MAX_HEADER_BYTES: usize = 512;
+const MAX_TRAILER_BYTES: usize = 64;
+const MAX_PATTERN_BYTES: usize = 256;
+/// Planar and packed formats of up to 16 bits for each component.
+const PIXEL_BYTES: [usize; 6] = [1, 2, 3, 4, 6, 8];
 const SAMPLE_COUNT: usize = 256;
-/// 3.5% of the pairs of random bytes differ by at most this, and most neighboring pixels do.
+/// 3.5% of the pairs of random bytes differ by at most this, and over a quarter of a picture's do.
 const MAX_NEIGHBOR_DIFFERENCE: u8 = 4;
 
-/// Random filler looks like compressed video, so it counts only if the source `is_declared` as
-/// synthetic.
-pub(super) fn is_synthetic_payload(payload: &[u8], is_declared: bool) -> bool {
-    if is_declared { !has_raw_pixels(payload) } else { is_padded_header(payload) }
+pub(super) fn has_raw_pixels(payload: &[u8]) -> bool {
+    let end = payload.len().saturating_sub(MAX_TRAILER_BYTES);
+    let body = payload.get(MAX_HEADER_BYTES..end).unwrap_or_default();
+    body.len() >= 2 * MAX_PATTERN_BYTES
+        && PIXEL_BYTES.into_iter().any(|pixel_bytes| is_smooth(body, pixel_bytes))
+        && !(1..=MAX_PATTERN_BYTES).any(|period| body[period..] == body[..body.len() - period])
+        && !body.iter().all(|byte| byte.is_ascii_alphanumeric() || b" ,;:+/=".contains(byte))
+        && !is_counter(body)
 }
 
-/// Returns whether all but the first bytes repeat a pattern, which leaves no room for a picture.
-fn is_padded_header(payload: &[u8]) -> bool {
-    let padding = payload.get(MAX_HEADER_BYTES..).unwrap_or_default();
-    has_period(padding, MAX_PATTERN_BYTES) && !has_period(payload, MAX_PIXEL_BYTES)
+fn is_smooth(bytes: &[u8], pixel_bytes: usize) -> bool {
+    // An even step would sample only one byte of each 16-bit component.
+    let pairs = bytes.windows(pixel_bytes + 1).step_by((bytes.len() / SAMPLE_COUNT) | 1);
+    let is_similar = |pair: &&[u8]| pair[0].abs_diff(pair[pixel_bytes]) <= MAX_NEIGHBOR_DIFFERENCE;
+    4 * pairs.clone().filter(is_similar).count() > pairs.len()
 }
 
-/// Returns whether most bytes resemble those of the next pixel, without being padding.
-fn has_raw_pixels(payload: &[u8]) -> bool {
-    let end = payload.len().saturating_sub(MAX_DECLARED_TRAILER_BYTES);
-    let body = payload.get(MAX_DECLARED_HEADER_BYTES..end).unwrap_or_default();
-    let is_smooth = |pixel_bytes: usize| {
-        let pairs = body.windows(pixel_bytes + 1).step_by(body.len() / SAMPLE_COUNT);
-        let is_similar =
-            |pair: &&[u8]| pair[0].abs_diff(pair[pixel_bytes]) <= MAX_NEIGHBOR_DIFFERENCE;
-        2 * pairs.clone().filter(is_similar).count() > pairs.len()
+/// Returns whether `bytes` are words of 16, 32 or 64 bits that increase by a constant.
+fn is_counter(bytes: &[u8]) -> bool {
+    let has_constant_step = |bytes: &[u8], word_bytes: usize, is_big_endian: bool| {
+        let push_byte = |word: u64, byte: &u8| word >> 8 | u64::from(*byte) << 56;
+        let words = bytes.chunks_exact(word_bytes).map(|word| match is_big_endian {
+            true => word.iter().rev().fold(0, push_byte),
+            false => word.iter().fold(0, push_byte),
+        });
+        let mut steps =
+            words.clone().zip(words.skip(1)).map(|(word, next)| next.wrapping_sub(word));
+        let first = steps.next();
+        steps.all(|step| Some(step) == first)
     };
-    body.len() >= 2 * MAX_DECLARED_PATTERN_BYTES
-        && (1..=MAX_PIXEL_BYTES).any(is_smooth)
-        && !has_period(body, MAX_DECLARED_PATTERN_BYTES)
-}
-
-/// Requires two repetitions.
-fn has_period(bytes: &[u8], max_period: usize) -> bool {
-    let mut periods = 1..=max_period.min(bytes.len() / 2);
-    periods.any(|period| bytes[period..] == bytes[..bytes.len() - period])
+    [2, 4, 8].into_iter().any(|word_bytes| {
+        (0..word_bytes).any(|offset| {
+            [false, true].into_iter().any(|it| has_constant_step(&bytes[offset..], word_bytes, it))
+        })
+    })
 }

@@ -1,4 +1,4 @@
-//! Recognizes encoded video, also from a source that has declared synthetic payloads.
+//! Tells encoded video from synthetic payloads, which have no pixels to hide.
 //!
 //! Each signature has about 32 bits or more, so that no checksum or counter matches it.
 

@@ -113,8 +113,7 @@ fn malformed_keyframes_let_no_h264_pass_a_mask() {
         network.advance_time(40);
     }
     // Another source may send synthetic frames.
-    let annotations =
-        FrameAnnotations { starts_connection: true, is_synthetic: true, ..Default::default() };
+    let annotations = FrameAnnotations { starts_connection: true, ..Default::default() };
     let (now, metadata) = (network.now, PublishMetadata { keyframe: true, timestamp_us: None });
     let core = &mut network.hosts[0].core;
     core.publish_annotated_frame(now, "camera", None, metadata, b"new", &annotations).unwrap();
@@ -161,7 +160,7 @@ fn an_opus_packet_with_a_copy_of_muted_audio_is_withheld() {
 }
 
 /// Publishes 12 frames with a mask on the frames 3 to 6. Returns the delivered sequence numbers.
-fn publish_across_mask(payload: &[u8], is_synthetic: bool, keyframe_indexes: &[u64]) -> Vec<u64> {
+fn publish_across_mask(payload: &[u8], keyframe_indexes: &[u64]) -> Vec<u64> {
     let mut network = Network::new(2);
     network.set_route(&[(1, 0, None)]);
     for index in 0..12 {
@@ -170,8 +169,7 @@ fn publish_across_mask(payload: &[u8], is_synthetic: bool, keyframe_indexes: &[u
             7 => send_edit(&mut network, "h0/camera", 2, CLEAR),
             _ => {}
         }
-        let annotations =
-            FrameAnnotations { starts_connection: index == 0, is_synthetic, ..Default::default() };
+        let annotations = FrameAnnotations { starts_connection: index == 0, ..Default::default() };
         let keyframe = keyframe_indexes.contains(&index);
         let metadata = PublishMetadata { keyframe, timestamp_us: None };
         let (now, core) = (network.now, &mut network.hosts[0].core);
@@ -190,42 +188,62 @@ fn build_random_bytes(length: usize) -> Vec<u8> {
     states.skip(1).take(length).map(|state| (state >> 56) as u8).collect()
 }
 
+/// Returns one picture of the `lavfi` graph.
+fn render_picture(graph: &str, pixel_format: &str) -> Vec<u8> {
+    let output = std::process::Command::new("ffmpeg")
+        .args(["-v", "error", "-f", "lavfi", "-i", graph, "-frames:v", "1"])
+        .args(["-pix_fmt", pixel_format, "-f", "rawvideo", "-"])
+        .output()
+        .expect("the test needs ffmpeg");
+    assert!(output.status.success(), "graph={graph} output={output:?}");
+    output.stdout
+}
+
 #[test]
-fn only_a_payload_that_is_known_to_have_no_picture_passes_a_mask() {
-    let noise = build_random_bytes(64 * 48 * 3);
-    let build_picture = |pixel_bytes: usize| {
-        Vec::from_iter(noise.iter().enumerate().map(|(index, noise)| {
-            (index / pixel_bytes % 64 + index / 200 + index % pixel_bytes * 60) as u8 + noise % 4
-        }))
-    };
-    let mut slide = vec![235; 64 * 48];
-    slide[1500..1510].fill(16);
-    let pad_header = |pattern: &[u8]| [&noise[..24], &pattern.repeat(200)].concat();
-    let counter = Vec::from_iter((0..5000).map(|index| index as u8));
-    // Each payload, and whether it passes without and with the declaration of synthetic video.
-    for (name, payload, expected) in [
-        ("gray pixels", build_picture(1), [false, false]),
-        ("RGB pixels", build_picture(3), [false, false]),
-        ("slide", slide, [false, false]),
-        ("one color", vec![128; 16 * 16 * 3 / 2], [false, true]),
-        ("compressed or random", noise.clone(), [false, true]),
-        ("short", noise[..40].to_vec(), [false, true]),
-        ("counter and checksum", [&counter, &noise[..4]].concat(), [false, true]),
-        ("padded header", pad_header(b"x"), [true, true]),
-        ("repeated digest", pad_header(&noise[32..64]), [true, true]),
+fn raw_pixels_are_withheld_under_a_mask() {
+    for graph in [
+        "testsrc=size=64x48",
+        "mandelbrot=size=64x48,noise=alls=12",
+        "color=white:size=64x48,drawbox=20:20:2:10:black:fill,drawbox=20:20:8:2:black:fill",
     ] {
-        for (is_synthetic, passes) in [false, true].into_iter().zip(expected) {
-            let expected =
-                Vec::from_iter((0..12).filter(|index| passes || !(3..10).contains(index)));
-            let actual = publish_across_mask(&payload, is_synthetic, &[0, 5, 10]);
-            assert_eq!(actual, expected, "name={name} is_synthetic={is_synthetic}");
+        for pixel_format in
+            ["gray", "yuv420p", "yuyv422", "rgb24", "rgba", "yuv420p10le", "rgb48be"]
+        {
+            let sequences = publish_across_mask(&render_picture(graph, pixel_format), &[0, 5, 10]);
+            assert_eq!(sequences, [0, 1, 2, 10, 11], "graph={graph} pixel_format={pixel_format}");
         }
     }
 }
 
 #[test]
-fn video_in_an_unknown_format_needs_a_keyframe_only_after_an_edit_and_if_its_source_flags_them() {
-    let payload = build_random_bytes(2000);
-    assert_eq!(publish_across_mask(&payload, false, &[]), [0, 1, 2, 7, 8, 9, 10, 11]);
-    assert_eq!(publish_across_mask(&payload, false, &[2, 9]), [0, 1, 2, 9, 10, 11]);
+fn raw_pixels_need_a_keyframe_only_after_an_edit_and_if_their_source_flags_them() {
+    let payload = render_picture("testsrc=size=64x48", "yuv420p");
+    assert_eq!(publish_across_mask(&payload, &[]), [0, 1, 2, 7, 8, 9, 10, 11]);
+    assert_eq!(publish_across_mask(&payload, &[2, 9]), [0, 1, 2, 9, 10, 11]);
+}
+
+#[test]
+fn synthetic_frames_with_any_usual_filler_pass_a_mask() {
+    let random = build_random_bytes(6000);
+    let build_ramp = |period| Vec::from_iter((0..6000_usize).map(|index| (index % period) as u8));
+    for (name, filler) in [
+        ("none", Vec::new()),
+        ("zeros", vec![0; 6000]),
+        ("repeated word", 7_u64.to_be_bytes().repeat(750)),
+        ("repeated digest", random[..32].repeat(190)),
+        ("repeated block", random[..1000].repeat(6)),
+        ("repeated text", b"h0/camera 17 1800000000000000;".repeat(200)),
+        ("ramp of 256", build_ramp(256)),
+        ("ramp of 251", build_ramp(251)),
+        ("32-bit counter", (0..1500_u32).flat_map(u32::to_be_bytes).collect()),
+        ("64-bit counter", (900..1650_u64).flat_map(u64::to_le_bytes).collect()),
+        ("decimal digits", random.iter().map(|byte| b'0' + byte % 10).collect()),
+        ("random", random.clone()),
+    ] {
+        for header in [&br#"{"sequence": 17, "timestamp_us": 1800000000000000}"#[..], &random[..21]]
+        {
+            let payload = [header, &filler, &random[..4]].concat();
+            assert_eq!(publish_across_mask(&payload, &[0]), Vec::from_iter(0..12), "name={name}");
+        }
+    }
 }

@@ -57,11 +57,7 @@ impl HostNode {
         options.extend(trace_path.clone().map(|path| ("trace-file", path)));
         let api_url = format!("http://{}", api_port.address);
         Ok(Self {
-            node: launcher.create_node(
-                &settings.node_name,
-                &["host", "--synthetic-video"],
-                &options,
-            ),
+            node: launcher.create_node(&settings.node_name, &["host"], &options),
             client: HostClient::new(&api_url, token.clone())?,
             api_url,
             token,

@@ -653,3 +653,43 @@ fn a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_
         assert_eq!(is_subscriber_exposed(&replica), expected, "is_spare={is_spare}");
     }
 }
+
+#[test]
+fn a_retained_blank_returns_with_its_track_in_another_spelling() {
+    let mut replica = restore_with_blank("\u{30b2}", &["audio", "video"]);
+    let track = "h0/\u{30b1}\u{3099}";
+    replica.change_manifest(
+        json!([{"op": "add_track", "track": track, "kind": "video", "bitrate_bps": 100_000}]),
+    );
+    let session = replica.get_session();
+    assert_eq!(session.edits.list_active(session.manifest.find_track(track).unwrap()).count(), 1);
+}
+
+#[test]
+fn a_restart_after_a_restore_does_not_show_that_no_spare_has_joined_in_the_lost_history() {
+    for is_restart in [false, true] {
+        let (mut replica, backup, _) = create_replica_with_backup();
+        let rejoin = create_rejoin(&replica, RetainedEdits::default());
+        restore_backup(&mut replica, &backup, 1);
+        replica.connect_host(&if is_restart { create_join(0, 2) } else { rejoin }).unwrap();
+        replica.connect_host(&create_join(0, 3)).unwrap();
+        assert_eq!(is_subscriber_exposed(&replica), is_restart);
+        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+        replica.apply_action(action).unwrap();
+        assert!(!is_subscriber_exposed(&replica));
+    }
+}
+
+#[test]
+fn a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release() {
+    for has_new_invitation in [false, true] {
+        let mut replica = Replica::with_rules(2, crate::RulesVersion::V2);
+        (0..2).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());
+        replica.rules_version = crate::RulesVersion::CURRENT;
+        if has_new_invitation {
+            replica.invite_host(0);
+        }
+        replica.connect_host(&create_join(0, 2)).unwrap();
+        assert_eq!(is_subscriber_exposed(&replica), has_new_invitation);
+    }
+}
