@@ -6,7 +6,7 @@ use crate::changes::{ChangeHistory, Lifetime, UnresolvedEffects};
 use crate::criteria::{Criteria, Recovery};
 use crate::event::{Event, FaultScope, MediaKind, PlanObservation, SessionIndex, Subscription};
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, MILLISECOND_US, RECOVERY_US, SECOND_US};
-use crate::propagation::Propagation;
+use crate::propagation::{Propagation, find_connection_faults};
 use crate::run::Run;
 use crate::shedding::find_needless_shedding;
 
@@ -178,8 +178,8 @@ fn list_unreachable_periods(
 }
 
 impl Expectation {
-    /// Excludes the waits for a director, which alone can complete a transition or plan a
-    /// subscription that was just saved.
+    /// Excludes the waits for a director, which alone can complete a transition, plan a subscription
+    /// that was just saved, or repeat a route that the publisher's failed connection has lost.
     fn exclude_planning_waits(&mut self, run: &Run, criteria: &Criteria, recovery: Recovery) {
         let outages = || run.find_faults(FaultScope::Director);
         for staged in &self.staged_periods {
@@ -195,6 +195,21 @@ impl Expectation {
                 let start_us = lifetime.find_start_time(run, self.subscription);
                 let end_us = start_us.unwrap_or(INFINITY_US).min(outage.end_us + RECOVERY_US);
                 self.exclusions.push(Interval::new(saved_us, end_us));
+            }
+        }
+        let publisher = run.get_track_declaration(self.subscription.track).publisher;
+        for planned_us in self.shed_periods.iter().chain(&self.staged_periods).map(|it| it.end_us) {
+            let transit = Interval::new(planned_us, planned_us.saturating_add(ROUTE_TRANSIT_US));
+            let grace =
+                Interval::new(planned_us, planned_us).extend(0, criteria.subscription_grace_us());
+            if !find_connection_faults(run, publisher).any(|fault| fault.overlaps(transit)) {
+                continue;
+            }
+            for outage in outages().filter(|outage| grace.contains(outage.start_us)) {
+                let deliveries = run.get_deliveries(self.subscription).iter();
+                let start_us = deliveries.map(|it| it.time_us).find(|time| *time >= planned_us);
+                let end_us = start_us.unwrap_or(INFINITY_US).min(outage.end_us + RECOVERY_US);
+                self.exclusions.push(Interval::new(planned_us, end_us));
             }
         }
     }

@@ -102,7 +102,7 @@ impl<'a> Propagation<'a> {
     }
 }
 
-fn find_connection_faults(run: &Run, host: HostIndex) -> impl Iterator<Item = Interval> {
+pub fn find_connection_faults(run: &Run, host: HostIndex) -> impl Iterator<Item = Interval> {
     let scopes = [FaultScope::DirectorLink(host), FaultScope::ControlLink(host)];
     scopes.into_iter().flat_map(|scope| run.find_faults(scope))
 }

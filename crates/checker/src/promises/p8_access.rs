@@ -2,10 +2,11 @@
 
 use crate::Analysis;
 use crate::changes::{Lifetime, UnresolvedEffects};
-use crate::event::{Event, FaultScope, Subscription};
+use crate::event::{Event, FaultScope, HostIndex, Subscription};
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval};
 use crate::report::Rule;
+use crate::run::Run;
 
 pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
     let run = analysis.run;
@@ -51,10 +52,30 @@ fn compute_permitted_interval(
     let Some(removed) = lifetime.removed else { return Interval::new(start_us, INFINITY_US) };
     let publisher = run.get_track_declaration(subscription.track).publisher;
     let mut end_us = analysis.propagation.compute_deadline_us(publisher, removed.saved_us);
-    for fault in run.find_faults(FaultScope::Host(subscription.host)) {
+    let mut faults = Vec::from_iter(
+        run.find_faults(FaultScope::Host(subscription.host))
+            .chain(find_superseded_partitions(run, publisher)),
+    );
+    faults.sort_by_key(|fault| fault.start_us);
+    for fault in faults {
         if fault.start_us < end_us {
             end_us = end_us.max(fault.end_us + analysis.criteria.propagation_limit_us());
         }
     }
     Interval::new(start_us, end_us)
+}
+
+/// Iterates over the link faults during which `host` was replaced. Its old process continues to
+/// publish, through relays that the same fault may keep from learning of a removal.
+fn find_superseded_partitions(run: &Run, host: HostIndex) -> impl Iterator<Item = Interval> {
+    let is_replaced = move |interval: &Interval| {
+        run.faults.iter().any(|other| {
+            other.fault.scope == FaultScope::Replacement(host)
+                && interval.contains(other.interval.start_us)
+        })
+    };
+    let link_faults = run.faults.iter().filter(move |period| {
+        matches!(period.fault.scope, FaultScope::Link(first, second) if [first, second].contains(&host))
+    });
+    link_faults.map(|period| period.interval).filter(is_replaced)
 }

@@ -122,6 +122,21 @@ fn a_removal_is_due_while_the_publisher_has_a_neighbor_with_a_director() {
 }
 
 #[test]
+fn a_removal_is_due_after_the_partition_of_a_superseded_publisher() {
+    for (last_ms, is_overdue) in [(8100, false), (11_100, true)] {
+        let mut run = Fixture::new();
+        run.save_change(3000, 2, build_unsubscribe(1));
+        add_partition(&mut run, &[PUBLISHER, RELAY], 2500..8000);
+        run.add_fault(FaultScope::Replacement(PUBLISHER), 3500..8000);
+        run.remove_deliveries(LEAF_VIDEO, 3000..END_MS);
+        run.add_event(last_ms, Event::MediaReceived { host: LEAF, track: VIDEO });
+        let violations = run.build_report().violations;
+        let is_violated = violations.iter().any(|violation| violation.rule == Rule::P8);
+        assert_eq!(is_violated, is_overdue, "last_ms={last_ms}");
+    }
+}
+
+#[test]
 fn only_a_restarted_host_may_wait_for_the_directors() {
     let mut run = Fixture::new();
     run.add_fault(FaultScope::Host(LEAF), 3000..3300);

@@ -176,6 +176,30 @@ fn a_director_outage_excuses_only_the_start_of_a_subscription_that_was_just_save
 }
 
 #[test]
+fn a_director_outage_excuses_a_route_only_if_the_publishers_connection_has_lost_it() {
+    for (cut_ms, outage_start_ms, missed_ms, passes) in [
+        (3900..6000, 4300, 3000..8000, true),
+        // The connection worked.
+        (2100..2200, 4300, 3000..8000, false),
+        // The directors had the whole grace period to reach the publisher through a peer.
+        (3900..6000, 5100, 3000..8000, false),
+        // The route had arrived.
+        (3900..6000, 4300, 4200..8000, false),
+    ] {
+        let mut run = Fixture::new();
+        run.criteria.recovery =
+            Some(Recovery { time_ms: 4000, exclude_fault_period: false, allow_shedding: true });
+        run.criteria.exclude_shed = true;
+        run.add_plan(3000, PlanObservation { shed: vec![LEAF_VIDEO], ..Default::default() });
+        run.add_plan(4000, PlanObservation::default());
+        run.add_fault(FaultScope::ControlLink(PUBLISHER), cut_ms);
+        run.add_fault(FaultScope::Director, outage_start_ms..6000);
+        run.remove_deliveries(LEAF_VIDEO, missed_ms.clone());
+        assert_eq!(run.build_report().passed, passes, "missed_ms={missed_ms:?}");
+    }
+}
+
+#[test]
 fn a_route_that_was_never_withdrawn_must_continue_through_a_director_outage() {
     let mut run = build_resubscription_before_outage(3015);
     run.recording.records.retain(|record| !matches!(record.event, Event::ManifestApplied { .. }));

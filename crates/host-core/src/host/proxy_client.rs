@@ -28,11 +28,14 @@ const PROXY_RETENTION: Duration = Duration::from_secs(3);
 /// a rolling restart of three replicas, one of them has two thirds of the hosts.
 const ANNOUNCER_COUNT: usize = 16;
 
-/// An update that `peer` has applied and this host lacked at `received_at`.
+/// An update that `peer` has applied and this host lacks.
 struct Announcement {
     peer: HostId,
     revision: u64,
-    received_at: MonotonicTime,
+    /// When this host turns to `peer` for it.
+    due_at: MonotonicTime,
+    /// Whether it waits for another proxy, and is obsolete once that answers.
+    is_fallback: bool,
 }
 
 pub(super) struct ProxyClient {
@@ -65,8 +68,7 @@ impl ProxyClient {
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        let deadline =
-            self.announcement.iter().map(|missing| missing.received_at + MAX_UPDATE_SKEW);
+        let deadline = self.announcement.iter().map(|missing| missing.due_at);
         deadline.fold(self.next_solicitation_at, MonotonicTime::min)
     }
 }
@@ -88,7 +90,8 @@ impl Member {
         let announcement = &mut self.proxy_client.announcement;
         announcement.take_if(|earlier| Some(earlier.revision) <= applied_revision);
         if Some(revision) > applied_revision {
-            announcement.get_or_insert(Announcement { peer, revision, received_at: now });
+            let due_at = now + MAX_UPDATE_SKEW;
+            announcement.get_or_insert(Announcement { peer, revision, due_at, is_fallback: false });
         }
     }
 
@@ -131,7 +134,9 @@ impl Member {
     pub fn update_proxied_connection(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
         let applied_revision = self.get_revision();
         let (client, paths) = (&mut self.proxy_client, &mut outputs.director);
-        let late = (client.announcement.take_if(|next| now >= next.received_at + MAX_UPDATE_SKEW))
+        let is_answered = paths.proxied.as_ref().is_some_and(|it| it.connection.is_established());
+        client.announcement.take_if(|next| next.is_fallback && is_answered);
+        let late = (client.announcement.take_if(|next| now >= next.due_at))
             .filter(|announcement| Some(announcement.revision) > applied_revision);
         let is_direct = paths.direct.is_responsive(now);
         if !is_direct || late.is_some() {
@@ -146,11 +151,18 @@ impl Member {
         if is_direct || paths.proxied.is_some() {
             client.next_solicitation_at = now + SOLICITATION_DELAY;
         }
-        let is_opening =
-            |proxied: &ProxiedConnection| now - proxied.opened_at < SOLICITATION_INTERVAL;
-        if let Some(announcement) = late.filter(|_| !paths.proxied.as_ref().is_some_and(is_opening))
-        {
-            self.open_proxied_connection(outputs, now, announcement.peer);
+        let opening =
+            paths.proxied.as_ref().filter(|it| now - it.opened_at < SOLICITATION_INTERVAL);
+        if let Some(announcement) = late {
+            let Some(opening) = opening else {
+                return self.open_proxied_connection(outputs, now, announcement.peer);
+            };
+            // A proxy notices the loss of its own replica only after a ping.
+            if !is_answered && opening.proxy != announcement.peer {
+                let due_at = opening.opened_at + SOLICITATION_INTERVAL;
+                client.announcement =
+                    Some(Announcement { due_at, is_fallback: true, ..announcement });
+            }
         } else if now >= client.next_solicitation_at {
             client.next_solicitation_at = now + SOLICITATION_INTERVAL;
             let peers = Vec::from_iter(self.peers.keys().copied());

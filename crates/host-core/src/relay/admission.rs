@@ -125,10 +125,13 @@ pub(super) fn admit_outputs(
                     matches!(restriction, Some(Restriction::Shed | Restriction::Bypassed))
                         || revoked_hosts.contains(&output.host);
                 output.is_deferred = restriction == Some(Restriction::Deferred);
-                // A child without a backup gets no advertisement, so it would not notice the outage.
+                // A receiver whose backup is this host, or that has none, gets no advertisement of
+                // newer frames, so it would not notice the outage.
                 let is_unaware = lacks_supplier
-                    && (position.route.nodes.iter())
-                        .any(|node| node.host == output.host && node.backup.is_none());
+                    && position.route.nodes.iter().any(|node| {
+                        node.host == output.host
+                            && node.backup.is_none_or(|backup| backup == position.index)
+                    });
                 let declined =
                     is_shed || output.is_deferred || is_unaware || (leaving && is_relayed);
                 let is_bypass = restriction == Some(Restriction::Bypassed);

@@ -143,6 +143,12 @@ impl RoutePosition {
         revoked.map(|(host, _)| *host).collect()
     }
 
+    /// Returns whether this host is among `list_revoked_hosts`.
+    pub fn is_revoked(&self, links: &Links) -> bool {
+        let unsubscribed_at = self.find_unsubscription_time(links.local_host);
+        unsubscribed_at.is_some_and(|time| links.now - time >= UNSUBSCRIBED_SUPPLY_TIMEOUT)
+    }
+
     /// Returns whether this host is about to lose its supply, because it is unsubscribed.
     pub fn needs_handover(&self, links: &Links) -> bool {
         let unsubscribed_at = self.find_unsubscription_time(links.local_host);

@@ -77,9 +77,11 @@ impl Stream {
         let mut actions = Vec::new();
         for (route_id, position) in self.positions.range_mut(first_route..) {
             let missing = missing.take();
-            // An unused position requests nothing, as if the stream were idle.
+            // Such a position requests nothing, as if the stream were idle. A supplier that lacks
+            // the unsubscription would serve a revoked host.
+            let is_idle = position.is_unused(links) || position.is_revoked(links);
             let newest_capture_time =
-                if position.is_unused(links) { MonotonicTime::MIN } else { newest_capture_time };
+                if is_idle { MonotonicTime::MIN } else { newest_capture_time };
             let is_orphan = position.is_orphan(links);
             let Some(upstream) = &mut position.upstream else { continue };
             let may_form_cycle = |supplier| {
@@ -201,7 +203,8 @@ impl Stream {
         };
         // Only members of the route may receive its frames.
         let is_revoked = position.list_revoked_hosts(now).contains(&peer);
-        let Some(&node) = position.find_node(peer).filter(|_| !is_revoked) else {
+        let may_supply = !is_revoked && !position.needs_handover(links);
+        let Some(&node) = position.find_node(peer).filter(|_| may_supply) else {
             return RequestOutcome::Refused;
         };
         let peer_end_frame = request.first_frame + request.holdings.len() as u64;

@@ -157,3 +157,17 @@ fn a_host_exits_on_a_rejection_through_a_peer_only_if_the_directors_sealed_it() 
         assert_eq!(events.any(|event| matches!(event, HostEvent::Rejected(_))), is_authentic);
     }
 }
+
+#[test]
+fn a_host_uses_a_later_offer_if_its_proxy_does_not_answer() {
+    let mut network = Network::new(3);
+    network.send_update(2, create_subscription());
+    network.advance_time(200);
+    // Host 1 has chosen host 2, whose replica does not answer. Host 0 announces a later version.
+    assert!(!list_requests(&network, 2, 1).is_empty());
+    network.send_update(0, create_subscription());
+    let operations =
+        Arc::from([Operation::Unsubscribe { host: "h2".into(), track: "h1/audio".into() }]);
+    network.send_update(0, SessionUpdate::ManifestChanged { version: 3, operations });
+    assert_eq!(measure_hello_ms(&mut network, 0, 1), Some(941));
+}

@@ -107,6 +107,44 @@ fn senders_stop_supplying_an_unsubscribed_relay_without_a_new_route() {
 }
 
 #[test]
+fn an_unsubscribed_host_requests_no_repair_from_a_backup_that_lacks_the_change() {
+    let mut network = Network::new(4);
+    change_manifest(&mut network, &[0, 1, 2, 3], [1, 2, 3].map(build_subscription));
+    set_current_route(&mut network, &[(1, 0, None), (2, 0, None), (3, 1, Some(2))]);
+    network.publish_frames(10);
+    change_manifest(&mut network, &[1, 3], [build_unsubscription(3)]);
+    network.publish_frames(95);
+    let media_count = Rc::new(Cell::new(0));
+    let counter = media_count.clone();
+    network.drop_rule = Box::new(move |_, destination, length| {
+        counter.set(counter.get() + usize::from(destination == 3 && length > 1000));
+        false
+    });
+    network.publish_frames(60);
+    assert_eq!((network.get_counters(3).repair_requests, media_count.get()), (0, 0));
+    change_manifest(&mut network, &[1, 3], [build_subscription(3)]);
+    network.publish_frames(30);
+    network.advance_time(100);
+    assert_eq!(network.get_sequences(3).last(), Some(&194));
+}
+
+#[test]
+fn an_orphan_leaves_an_unsubscribed_backup_without_a_new_route() {
+    for informed_indexes in [&[0, 2, 3][..], &[0]] {
+        let mut network = Network::new(4);
+        change_manifest(&mut network, &[0, 1, 2, 3], [1, 2, 3].map(build_subscription));
+        set_current_route(&mut network, &[(1, 0, None), (2, 0, None), (3, 1, Some(2))]);
+        network.publish_frames(10);
+        change_manifest(&mut network, informed_indexes, [build_unsubscription(2)]);
+        network.isolate_hosts(&[1]);
+        network.publish_frames(180);
+        network.advance_time(100);
+        let sequences = network.get_sequences(3);
+        assert!(sequences.ends_with(&Vec::from_iter(125..190)), "sequences={sequences:?}");
+    }
+}
+
+#[test]
 fn a_subscriber_without_a_route_learns_each_edit_and_no_other_host_does() {
     let mut network = Network::new(3);
     change_manifest(&mut network, &[0, 1, 2], [build_subscription(1)]);

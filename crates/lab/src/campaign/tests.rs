@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use super::*;
 
 /// Limit the run time of `stored_schedules_pass`. To add a schedule beyond them, delete one.
-const MAX_STORED_COUNT: usize = 96;
-const MAX_STORED_SECONDS: i64 = 1400;
+const MAX_STORED_COUNT: usize = 112;
+const MAX_STORED_SECONDS: i64 = 1650;
 
 fn get_stored_directory() -> PathBuf {
     concat!(env!("CARGO_MANIFEST_DIR"), "/src/campaign/stored-schedules").into()

@@ -289,23 +289,20 @@ impl Draft<'_> {
         if self.input.is_canceled() {
             return Err(DegradationCause::UplinkCapacity);
         }
-        let (stream, host) = (request.renditions.end - 1, request.host);
-        let tree = &self.streams[stream].tree;
-        let parents = self.list_linked_hosts(stream, host);
-        let is_linked = |other: HostIndex| self.network.get_link(host, other).is_usable;
-        let relays: Vec<_> = (self.network.relays.iter().copied())
-            .filter(|relay| is_linked(*relay) && tree.find_index(*relay).is_none())
-            .filter(|relay| !self.list_linked_hosts(stream, *relay).is_empty())
-            .collect();
-        let suppliers = [parents, relays].concat();
-        if suppliers.is_empty() {
-            let has_link = tree.nodes().iter().any(|node| is_linked(node.host));
-            return Err(if has_link {
+        // Without a link to the publisher, only a better rendition may have a supplier.
+        let host = request.host;
+        let mut candidates =
+            request.renditions.clone().rev().map(|it| (it, self.list_linked_suppliers(it, host)));
+        let Some((stream, suppliers)) = candidates.find(|(_, hosts)| !hosts.is_empty()) else {
+            let streams = &self.streams[request.renditions.clone()];
+            let mut nodes = streams.iter().flat_map(|stream| stream.tree.nodes());
+            return Err(if nodes.any(|node| self.network.get_link(host, node.host).is_usable) {
                 DegradationCause::DelayBudget
             } else {
                 DegradationCause::NoLink
             });
-        }
+        };
+        let request = &Request { renditions: request.renditions.start..stream + 1, ..*request };
         if let [supplier] = suppliers[..]
             && self.insert_below_only_supplier(stream, host, supplier)
         {
@@ -336,6 +333,16 @@ impl Draft<'_> {
         } else {
             DegradationCause::UplinkCapacity
         })
+    }
+
+    /// Lists the nodes of `stream`, and the relay nodes that could join it, that can supply `host`.
+    fn list_linked_suppliers(&self, stream: StreamIndex, host: HostIndex) -> Vec<HostIndex> {
+        let relays = self.network.relays.iter().copied().filter(|relay| {
+            self.network.get_link(host, *relay).is_usable
+                && self.streams[stream].tree.find_index(*relay).is_none()
+                && !self.list_linked_hosts(stream, *relay).is_empty()
+        });
+        self.list_linked_hosts(stream, host).into_iter().chain(relays).collect()
     }
 
     /// Adds `host` without a backup, if necessary after moving other edges away from `supplier`.

@@ -165,8 +165,8 @@ impl Draft<'_> {
         }
     }
 
-    /// Returns whether a host's failure or return leaves the subscription of `host` without a planned
-    /// node, unless it is shed for lack of capacity.
+    /// Returns whether a failed link, or a host's failure or return, leaves the subscription of `host`
+    /// without a planned node, unless it is shed for lack of capacity.
     fn is_dormant(
         &self,
         stream: &Stream,
@@ -181,9 +181,10 @@ impl Draft<'_> {
         };
         let Degradation { state, cause, awaits_resumption, .. } = degradations[index];
         match (state, cause) {
-            _ if !awaits_resumption && !was_dormant => false,
-            (DegradationState::Inactive | DegradationState::Staged, _) => true,
-            // The only linked supplier may be suspect.
+            (DegradationState::Inactive | DegradationState::Staged, _) => {
+                awaits_resumption || was_dormant
+            }
+            // The only linked supplier may be suspect, or a link may return.
             (DegradationState::Shed, DegradationCause::NoLink) => {
                 let mut renditions = self.streams[self.find_renditions(key.0)].iter();
                 self.network.find_host(host).is_some_and(|host| {

@@ -356,3 +356,31 @@ fn second_copy_of_a_track_becomes_a_reserve_that_another_track_shares() {
     session.settle_plan();
     assert_eq!(session.plan.degradations, []);
 }
+
+#[test]
+fn subscriber_without_a_link_to_the_publisher_takes_the_rendition_of_its_only_supplier() {
+    let mut session = create_session_with_route(0, &[(1, 0, None)]);
+    let rendition = Rendition { name: "low".into(), bitrate_bps: 500_000, size: None };
+    session.get_track_mut(TrackId(0)).renditions = vec![rendition];
+    session.get_measurement_mut(HostId(2)).links.remove(&HostId(0));
+    session.add_subscription(HostId(2), TrackId(0), 0);
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(1));
+}
+
+#[test]
+fn subscriber_that_loses_its_only_supplier_beside_a_broken_link_keeps_a_dormant_node() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 1, None)]);
+    session.get_measurement_mut(HostId(2)).links.get_mut(&HostId(0)).unwrap().reachable = false;
+    session.settle_plan();
+    session.get_track_mut(TrackId(0)).subscriptions.remove(&HostId(1));
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 1);
+    let route = &session.plan.streams[&StreamId::primary(TrackId(0))].current;
+    let node = RouteNode { host: HostId(2), parent: Some(0), backup: None, subscriber: true };
+    assert_eq!((&route.nodes[1..], route.dormant_count), (&[node][..], 1));
+    session.get_measurement_mut(HostId(2)).links.get_mut(&HostId(0)).unwrap().reachable = true;
+    session.settle_plan();
+    assert_eq!(session.plan.degradations, []);
+}
