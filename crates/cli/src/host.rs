@@ -148,11 +148,7 @@ async fn serve_host(
         stage_executable: Some(find_own_executable()?),
         whip_state_directory: Some(whip_state_directory),
         track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
-<<<<<<< Updated upstream
-        has_synthetic_video: arguments.synthetic_video,
         replica_file,
-=======
->>>>>>> Stashed changes
         clock_skew,
     };
     let host = tokio::select! {

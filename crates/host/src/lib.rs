@@ -75,15 +75,8 @@ pub struct HostOptions {
     pub whip_state_directory: Option<PathBuf>,
     /// Where the default mapping of encoders' streams outlasts a restart.
     pub track_order_file: Option<PathBuf>,
-<<<<<<< Updated upstream
-    /// Whether video on `/v1/publish` in no known format has no picture, and so passes a `mask` or
-    /// `crop`. It is off by default because such bytes may be compressed video; turn it on for test
-    /// frames with random filler. See `journal/bug-mask-on-undecodable-video.md`.
-    pub has_synthetic_video: bool,
     /// Where the latest list of replicas outlasts a restart. Without it, only `invitation` counts.
     pub replica_file: Option<PathBuf>,
-=======
->>>>>>> Stashed changes
     /// `None` except in fault tests.
     pub clock_skew: Option<&'static dyn ClockSkew>,
 }

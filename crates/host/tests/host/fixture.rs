@@ -66,11 +66,7 @@ impl MockDirector {
             advertised_addresses: vec![],
             uplink_limit_bps: 100_000_000,
             stage_executable: None,
-<<<<<<< Updated upstream
-            has_synthetic_video: true,
             replica_file: None,
-=======
->>>>>>> Stashed changes
             clock_skew: None,
             whip_state_directory: None,
             track_order_file: None,
