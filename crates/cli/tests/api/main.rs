@@ -16,4 +16,5 @@ mod memory;
 mod replica_moves;
 mod replicas;
 mod request_limits;
+mod service_unit;
 mod stored_data;
