@@ -10,7 +10,8 @@ If its earlier join is lost, the epoch's fence is then kept for the other proces
 
 Another tester (a model) found two variants. The host returned to its first machine after a spare had joined in the lost commands, and that
 restart ended the only fence. So the first join after an epoch now ends nothing unless it comes from a process that was running. And a
-process of release 0.1.x, which has no instance, was ended by a join with a new invitation; that join now ends none.
+process of release 0.1.x, which has no instance, was ended by a join with a new invitation; that join now ends none. The first tester
+then found that only hosts with an invitation in the backup had an unknown process. Every host of the manifest now has one.
 
 **Other option:** A gap in the incarnations shows a lost join too, but so does every plain restart since the backup.
 
@@ -24,4 +25,5 @@ edits are then `accepted` until the spare reaches a director: the replacement is
 **Test:** `a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_it_replaced`,
 `a_host_retains_that_another_process_may_have_run_at_its_join`,
 `a_restart_after_a_restore_does_not_show_that_no_spare_has_joined_in_the_lost_history`,
-`a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release`.
+`a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release`,
+`a_host_without_an_invitation_in_the_backup_may_have_joined_in_the_lost_history`.

@@ -439,20 +439,23 @@ impl Session {
         }
     }
 
-    /// Expires every incarnation. Each other invited host gets a fence too, because it may have
-    /// joined in the lost commands.
+    /// Expires every incarnation. Each other host gets a fence too, because it may have been
+    /// invited and have joined in the lost commands.
     pub(super) fn fence_lost_history(&mut self) {
         let is_joined =
             |host: &HostId| self.members.get(host).is_some_and(|member| member.status.is_joined());
         let joined_hosts =
             Vec::from_iter(self.members.keys().filter(|host| is_joined(host)).copied());
-        let unknown_processes =
-            Vec::from_iter(self.invitations.keys().filter(|host| !is_joined(host)).map(|id| {
-                let host = &self.manifest.hosts[id];
-                let (process_id, is_relay) =
-                    (Some((*id, Incarnation(0))), host.role == HostRole::Relay);
-                (*id, Process { id: process_id, is_relay, ..Process::from_name(&host.name) })
-            }));
+        let may_be_invited = |host: &&HostId| {
+            self.rules_version >= RulesVersion::V4 || self.invitations.contains_key(host)
+        };
+        let hosts = self.manifest.hosts.keys().filter(may_be_invited);
+        let unknown_processes = Vec::from_iter(hosts.filter(|host| !is_joined(host)).map(|id| {
+            let host = &self.manifest.hosts[id];
+            let (process_id, is_relay) =
+                (Some((*id, Incarnation(0))), host.role == HostRole::Relay);
+            (*id, Process { id: process_id, is_relay, ..Process::from_name(&host.name) })
+        }));
         let revision = self.revision;
         joined_hosts.iter().for_each(|host| self.set_member_status(*host, MemberStatus::Expired));
         if self.fences.is_none() {

@@ -19,8 +19,6 @@ const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
 const MAX_TIMEOUT_GAP: Duration = Duration::from_millis(500);
 /// Without an exchange within this time, or half the gap, the gap is taken to be a pause.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A timeout that is later than this may follow a short jump, so the host asks for the time.
-const MAX_TIMEOUT_DELAY: Duration = Duration::from_millis(50);
 /// Exceeds the change of the directors' clock between two exchanges, unless it steps.
 const MIN_JUMP_US: i64 = 30_000;
 /// While the clock gives up a short jump, it runs at 1/2 of its rate.
@@ -86,11 +84,6 @@ impl SessionClock {
         let timestamp = self.find_gap(now).is_none().then(|| self.convert_time(now))?;
         self.last_verified_us.fetch_max(timestamp.0, Ordering::Relaxed);
         Some(timestamp)
-    }
-
-    /// Returns whether a timeout that was due at `due_at` may follow a jump of the monotonic clock.
-    pub fn is_timeout_late(&self, now: MonotonicTime, due_at: MonotonicTime) -> bool {
-        now - due_at.max(self.last_timeout_at).min(now) > MAX_TIMEOUT_DELAY
     }
 
     /// Returns whether the directors' clock, which has reached `timestamp`, has stepped forward since

@@ -29,6 +29,8 @@ use crate::status::{HostStatus, PeerStatus};
 
 /// How long a leaving host keeps forwarding, so that its children reach their backups.
 const HANDOVER_TIME: Duration = Duration::from_millis(400);
+/// A timeout that is later than this may follow a short jump of the clock, so the host asks for the time.
+const MAX_TIMEOUT_DELAY: Duration = Duration::from_millis(50);
 const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The queues that the driver drains.
@@ -84,6 +86,8 @@ pub(super) struct Member {
     reported_route_id: Option<RouteId>,
     next_address_report_at: MonotonicTime,
     leave_at: MonotonicTime,
+    /// The next periodic timeout, as of the latest one. The other deadlines can move into the past.
+    timeout_due_at: MonotonicTime,
 }
 
 impl Member {
@@ -131,6 +135,7 @@ impl Member {
             reported_route_id: None,
             next_address_report_at: now,
             leave_at: MonotonicTime::MAX,
+            timeout_due_at: now,
         }
     }
 
@@ -283,7 +288,7 @@ impl Member {
     }
 
     pub fn handle_timeout(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
-        if self.clock.is_timeout_late(now, self.poll_timeout()) {
+        if now > self.timeout_due_at + MAX_TIMEOUT_DELAY {
             outputs.director.direct.schedule_ping(now);
         }
         self.clock.handle_timeout(now);
@@ -309,6 +314,7 @@ impl Member {
             self.report_exit(outputs);
             outputs.events.push_event(HostEvent::Left);
         }
+        self.timeout_due_at = self.relay.poll_timeout().min(self.reporter.poll_timeout());
     }
 
     /// Returns the greatest timestamp that this process has sent.

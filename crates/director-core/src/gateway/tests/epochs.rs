@@ -693,3 +693,17 @@ fn a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release() {
         assert_eq!(is_subscriber_exposed(&replica), has_new_invitation);
     }
 }
+
+#[test]
+fn a_host_without_an_invitation_in_the_backup_may_have_joined_in_the_lost_history() {
+    let mut replica = Replica::new(2);
+    for host in ["h0", "h1"] {
+        let action = Action::RevokeInvitation { session: SESSION_NAME.into(), host: host.into() };
+        replica.apply_action(action).unwrap();
+    }
+    let backup = replica.state.clone();
+    restore_backup(&mut replica, &backup, 1);
+    replica.invite_host(0);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    assert!(is_subscriber_exposed(&replica));
+}
