@@ -6,3 +6,10 @@
 - **Cost.** A lasting overload of that peer's uplink or of the path is reported as a slow downlink.
 - **Test:** `bottleneck_behind_the_only_link_is_measured`.
 - **Still open:** `known_issue_slow_downlink_of_the_only_peer_reads_as_a_slow_uplink`.
+
+## After a join
+
+- **Found by** an independent tester (a model). The fix worked only after the first change of the manifest that followed the host's join.
+- **Cause.** The host count came from the previous manifest, which is empty at a join.
+- **Fix.** It comes from the new one.
+- **Test:** `slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manifest`.

@@ -64,7 +64,7 @@ pub struct HostArguments {
     /// This host's private key, created if missing; keep it to rejoin with the same invitation
     #[arg(long, value_name = "FILE", default_value = "trackmesh-host.key")]
     key_file: PathBuf,
-    /// The most that this host sends, such as 25Mbps [default: 90% of the measured uplink, less
+    /// The most that this host sends, such as 25Mbps [default: 98% of the measured uplink, less
     /// --broadcast-bitrate]
     #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate)]
     #[arg(conflicts_with = "broadcast_bitrate")]

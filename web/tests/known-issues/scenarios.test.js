@@ -36,7 +36,14 @@ describe("known issues in the simulator", { concurrency: availableParallelism() 
       const { stdout } = await promisify(execFile)(TRACKMESH_BINARY, options).catch(
         (error) => error,
       );
-      const { violations } = JSON.parse(stdout);
+      const { violations, gates } = JSON.parse(stdout);
+      if (scenario === "shared-uplink") {
+        // It still sheds video, which counts as a freeze, but its own gates must hold.
+        assert.deepEqual(
+          gates.map((gate) => gate.met),
+          [true, true, true, true],
+        );
+      }
       await context.test("keeps its promises and gates", { todo: "known issue" }, () => {
         assert.equal(violations[0], undefined);
       });

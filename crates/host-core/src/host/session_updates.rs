@@ -277,7 +277,7 @@ impl Member {
             .filter(|track| track.subscriptions.contains_key(&self.host))
             .map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps));
         self.endpoint.set_downlink_demand(bitrates_bps.fold(0, u64::saturating_add));
-        self.endpoint.set_session_host_count(self.manifest.hosts.len());
+        self.endpoint.set_session_host_count(manifest.hosts.len());
         self.manifest = manifest.clone();
         for track in manifest.tracks.values().filter(|track| track.publisher == self.host) {
             self.lost_tracks.retain(|name, edits| !edits.belongs_to(name, track));

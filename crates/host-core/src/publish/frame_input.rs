@@ -51,8 +51,11 @@ impl PublishedTrack {
                 }
                 self.refuse_frame(context, input, submitted, kind, timestamp)
             })?;
-        let size_check =
-            self.streams[input].validate_size(submitted.payload.len(), context.uplink_limit_bps);
+        let size_check = self.streams[input].validate_size(
+            context.links,
+            submitted.payload.len(),
+            context.uplink_limit_bps,
+        );
         // The stage may still make smaller pictures of an H.264 frame.
         if !kind.is_h264() {
             size_check.clone()?;

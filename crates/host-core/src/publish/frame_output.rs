@@ -99,7 +99,9 @@ impl PublishedTrack {
                 is_valid
                     && Some(frame.timestamp) > stream.newest_sent_timestamp
                     && payload.len() <= MAX_FRAME_BYTES
-                    && stream.validate_size(payload.len(), context.uplink_limit_bps).is_ok()
+                    && stream
+                        .validate_size(context.links, payload.len(), context.uplink_limit_bps)
+                        .is_ok()
                     && stream.stage_output.admit_picture(*keyframe)
             }
             Content::Awaited | Content::Lost => false,

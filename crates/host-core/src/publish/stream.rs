@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trackmesh_protocol::ids::{Incarnation, RouteId};
-use trackmesh_protocol::route::{Route, compute_transfer_bytes};
+use trackmesh_protocol::route::{Route, compute_transfer_bytes, estimate_signaling_bps};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
@@ -32,6 +32,9 @@ const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
 const ENCODER_IDLE_TIME: Duration = Duration::from_millis(100);
 /// Requests are coalesced, because each keyframe is a burst on every relay of the track.
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// The share of the uplink that a large frame gets. Headers and the pacer's margin take 7%, and
+/// the frames that pass it the rest.
+const PAYLOAD_PERCENT: u64 = 83;
 
 pub(super) struct OutgoingFrame<'a> {
     pub incarnation: Incarnation,
@@ -94,19 +97,30 @@ impl PublishedStream {
     /// Returns the time for which it occupies the uplink.
     pub fn validate_size(
         &self,
+        links: &Links,
         payload_bytes: usize,
         uplink_bps: u64,
     ) -> Result<Duration, PublishError> {
         let nodes = self.route.iter().flat_map(|route| route.get_planned_nodes());
-        let copy_count = nodes.filter(|node| node.parent == Some(0)).count();
-        let uplink_bytes = compute_transfer_bytes(uplink_bps, FRAME_LIFETIME);
-        match uplink_bytes.checked_div(copy_count) {
-            Some(limit_bytes) if payload_bytes > limit_bytes => {
-                Err(PublishError::FrameExceedsUplink { payload_bytes, limit_bytes, copy_count })
-            }
-            _ => Ok(FRAME_LIFETIME
-                .mul_f64((payload_bytes * copy_count) as f64 / uplink_bytes.max(1) as f64)),
+        let children = nodes.filter(|node| node.parent == Some(0));
+        let copy_count = children.clone().count();
+        if copy_count == 0 {
+            return Ok(Duration::ZERO);
         }
+        let statuses = children.filter_map(|node| links.endpoint.get_link_status(node.host));
+        let path_delay = statuses.map(|status| status.min_round_trip / 2).min().unwrap_or_default();
+        let payload_bps = (uplink_bps - estimate_signaling_bps(uplink_bps)) / 100 * PAYLOAD_PERCENT;
+        let send_time = FRAME_LIFETIME.saturating_sub(path_delay);
+        let limit_bytes = compute_transfer_bytes(payload_bps, send_time) / copy_count;
+        if payload_bytes > limit_bytes {
+            return Err(PublishError::FrameExceedsUplink {
+                payload_bytes,
+                limit_bytes,
+                copy_count,
+            });
+        }
+        let uplink_bytes = compute_transfer_bytes(uplink_bps, FRAME_LIFETIME);
+        Ok(FRAME_LIFETIME.mul_f64((payload_bytes * copy_count) as f64 / uplink_bytes.max(1) as f64))
     }
 
     /// Passes `frame` to the relay, if the stream has a route.

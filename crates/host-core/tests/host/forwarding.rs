@@ -136,6 +136,25 @@ fn a_frame_is_refused_only_if_the_uplink_cannot_send_it_in_time() {
 }
 
 #[test]
+fn a_keyframe_at_the_uplink_size_limit_is_delivered() {
+    let is_delivered = |limit_percent: usize| {
+        let mut network = Network::new(2);
+        network.set_route(&[(1, 0, None)]);
+        network.publish_frames(300);
+        let result = network.publish_frame(None, true, &vec![1; MAX_FRAME_BYTES]);
+        let Err(PublishError::FrameExceedsUplink { limit_bytes, .. }) = result else {
+            panic!("unexpected result={result:?}");
+        };
+        let payload = vec![1; limit_bytes * limit_percent / 100];
+        network.publish_frame(None, true, &payload).unwrap();
+        network.publish_frames(30);
+        network.hosts[1].frames.iter().any(|frame| frame.payload == payload)
+    };
+    assert!(is_delivered(50));
+    assert!(is_delivered(100), "the accepted keyframe is lost");
+}
+
+#[test]
 fn a_second_copy_repairs_loss_only_where_a_retransmission_would_be_late() {
     for (delay_ms, has_duplicates) in [(20, false), (140, true)] {
         let mut network = Network::with_links(2, 25_000_000, Duration::from_millis(delay_ms));

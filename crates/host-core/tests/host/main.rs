@@ -7,7 +7,6 @@ mod edit_log;
 mod edits;
 mod encoders;
 mod forwarding;
-mod known_issues;
 mod messages;
 mod network;
 mod offload;

@@ -1,6 +1,7 @@
 //! Measures the capacity of the uplink, and derives the default uplink limit from it.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -25,8 +26,17 @@ const SATURATION_PERCENT: u64 = 85;
 const AGREEMENT_PERCENT: u64 = 3;
 const MIN_SATURATED_TRAINS: usize = 3;
 const MAX_SATURATED_TRAINS: usize = 10;
+/// A train shares the uplink with a running broadcast, whose rate the limit would then lack twice.
+/// A burst enters the queue too fast for that, and leaves it at the full capacity.
+const BURST_RATE_FACTOR: u64 = 32;
+/// The time in which a burst passes at the rate of the best train. Most router queues hold more.
+const BURST_QUEUE_DURATION: Duration = Duration::from_millis(80);
+const BURST_COUNT: usize = 5;
+/// The rates of a burst that other traffic can explain, as a share of the best train's. A lower one
+/// is noise, and a higher one the burst allowance of a shaper.
+const BURST_PERCENT_RANGE: RangeInclusive<u64> = 108..=150;
 /// The share of the capacity that the show and the broadcast may use together.
-const USABLE_PERCENT: u64 = 90;
+const USABLE_PERCENT: u64 = 98;
 /// The share of the capacity that the show gets even if the broadcast then does not fit.
 const MIN_LIMIT_PERCENT: u64 = 40;
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
@@ -59,7 +69,7 @@ pub async fn measure_uplink_limit(
     Ok(uplink_limit_bps)
 }
 
-/// Returns the highest rate, in IP bits per second, at which `director` received a train.
+/// Returns the capacity of the uplink to `director`, in IP bits per second.
 pub async fn measure_capacity(
     prober: &mut Prober,
     director: SocketAddr,
@@ -92,13 +102,21 @@ pub struct Train {
     pub packet_count: usize,
 }
 
+enum SearchPhase {
+    Trains,
+    Bursts,
+    Complete,
+}
+
 /// Chooses the trains of one measurement and evaluates them, without I/O.
 pub struct CapacitySearch {
     packet_bits: u64,
     rate_bps: u64,
     /// The results at `rate_bps`, ascending. A shaper's burst allowance can inflate earlier ones.
     results_bps: Vec<u64>,
-    is_complete: bool,
+    /// The results of the bursts, which follow saturated trains. Ascending.
+    burst_results_bps: Vec<u64>,
+    phase: SearchPhase,
 }
 
 impl CapacitySearch {
@@ -106,21 +124,42 @@ impl CapacitySearch {
     pub const QUEUE_ALLOWANCE: Duration = QUEUE_ALLOWANCE;
 
     pub fn new(packet_bits: u64) -> Self {
-        Self { packet_bits, rate_bps: MIN_TRAIN_RATE_BPS, results_bps: vec![], is_complete: false }
+        Self {
+            packet_bits,
+            rate_bps: MIN_TRAIN_RATE_BPS,
+            results_bps: Vec::new(),
+            burst_results_bps: Vec::new(),
+            phase: SearchPhase::Trains,
+        }
     }
 
     /// Returns `None` once the measurement is complete.
     pub fn get_next_train(&self) -> Option<Train> {
-        let train_bits = self.rate_bps * TRAIN_DURATION.as_millis() as u64 / 1000;
-        let packet_count = (train_bits / self.packet_bits) as usize;
-        (!self.is_complete).then_some(Train { rate_bps: self.rate_bps, packet_count })
+        let (rate_bps, duration) = match self.phase {
+            SearchPhase::Trains => (self.rate_bps, TRAIN_DURATION),
+            SearchPhase::Bursts => (
+                self.get_best_train_bps() * BURST_RATE_FACTOR,
+                BURST_QUEUE_DURATION / BURST_RATE_FACTOR as u32,
+            ),
+            SearchPhase::Complete => return None,
+        };
+        let train_bits = rate_bps * duration.as_micros() as u64 / 1_000_000;
+        Some(Train { rate_bps, packet_count: (train_bits / self.packet_bits) as usize })
     }
 
     /// `arrival_times_us` are the director's timestamps of the answered packets. `duration` runs
     /// from sending the first of them to the last response, less the shortest round trip.
     pub fn add_result(&mut self, arrival_times_us: &[i64], duration: Duration) {
-        let arrival_bps =
-            compute_arrival_rate(arrival_times_us, self.packet_bits).min(self.rate_bps);
+        let arrival_bps = compute_arrival_rate(arrival_times_us, self.packet_bits);
+        if let SearchPhase::Bursts = self.phase {
+            self.burst_results_bps.push(arrival_bps);
+            self.burst_results_bps.sort_unstable();
+            if self.burst_results_bps.len() == BURST_COUNT {
+                self.phase = SearchPhase::Complete;
+            }
+            return;
+        }
+        let arrival_bps = arrival_bps.min(self.rate_bps);
         let is_saturated = arrival_bps < self.rate_bps / 100 * SATURATION_PERCENT;
         if !is_saturated && self.rate_bps < MAX_TRAIN_RATE_BPS {
             (self.rate_bps, self.results_bps) = (2 * self.rate_bps, Vec::new());
@@ -131,11 +170,22 @@ impl CapacitySearch {
         let response_bps = train_bits * 1_000_000 / (duration.as_micros() as u64).max(1);
         self.results_bps.push(arrival_bps.min(response_bps));
         self.results_bps.sort_unstable();
-        self.is_complete = !is_saturated || is_conclusive(&self.results_bps);
+        if !is_saturated {
+            self.phase = SearchPhase::Complete;
+        } else if is_conclusive(&self.results_bps) {
+            self.phase = SearchPhase::Bursts;
+        }
     }
 
-    /// Returns the highest rate, in IP bits per second, at which a train arrived.
+    /// Returns the capacity in IP bits per second, including what other traffic uses.
     pub fn get_capacity_bps(&self) -> u64 {
+        let train_bps = self.get_best_train_bps();
+        (self.burst_results_bps.get(BURST_COUNT / 2).copied())
+            .filter(|burst_bps| BURST_PERCENT_RANGE.contains(&(burst_bps * 100 / train_bps.max(1))))
+            .unwrap_or(train_bps)
+    }
+
+    fn get_best_train_bps(&self) -> u64 {
         self.results_bps.last().copied().unwrap_or_default()
     }
 }

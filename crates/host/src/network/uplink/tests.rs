@@ -14,7 +14,7 @@ fn the_arrival_rate_ignores_an_initial_burst_and_a_stall_of_the_director() {
 
 #[test]
 fn the_default_limit_reserves_the_broadcast_unless_the_uplink_is_slow() {
-    for (capacity_kbps, expected_kbps) in [(35_000, 23_500), (10_000, 4_000), (50, 100)] {
+    for (capacity_kbps, expected_kbps) in [(35_000, 26_300), (10_000, 4_000), (50, 100)] {
         assert_eq!(compute_uplink_limit(1000 * capacity_kbps, 8_000_000), 1000 * expected_kbps);
     }
 }

@@ -23,15 +23,17 @@ fn measure_limits_mbps(settings: &str) -> Vec<f64> {
 #[test]
 fn a_host_measures_its_uplink_beside_its_broadcast_unless_a_limit_is_set() {
     for (settings, expected_mbps) in [
-        ("broadcast = '6 Mbps', broadcast_start_at = '5s'", 13.5..15.5),
-        ("broadcast = '6 Mbps'", 9.0..14.5),
-        ("uplink = '50 Mbps'", 35.0..39.0),
+        ("broadcast = '6 Mbps', broadcast_start_at = '5s'", 15.5..17.0),
+        ("broadcast = '6 Mbps'", 12.0..18.0),
+        ("uplink = '50 Mbps'", 39.0..42.0),
     ] {
         let limits_mbps = measure_limits_mbps(settings);
         assert_eq!(limits_mbps.len(), 20);
         let is_expected = limits_mbps.iter().all(|limit| expected_mbps.contains(limit));
         assert!(is_expected, "{settings}: limits_mbps={limits_mbps:?}");
     }
+    let mean_mbps = measure_limits_mbps("broadcast = '6 Mbps'").iter().sum::<f64>() / 20.0;
+    assert!(mean_mbps > 15.0, "the running broadcast is subtracted twice: mean_mbps={mean_mbps}");
     assert!(measure_limits_mbps("uplink_limit = '18 Mbps'").is_empty());
 }
 

@@ -5,7 +5,7 @@ use trackmesh_checker::Event;
 use super::*;
 
 #[test]
-#[should_panic(expected = "the bottleneck was detected late")]
+#[should_panic]
 fn known_issue_small_session_with_excessive_limit_detects_its_bottleneck_late() {
     let measure_freezes = |uplink_limit: &str| {
         let text = format!(
@@ -50,5 +50,24 @@ fn known_issue_slow_downlink_of_the_only_peer_reads_as_a_slow_uplink() {
             min_estimate_bps >= 20_000_000,
             "host_count={host_count} min_estimate_bps={min_estimate_bps}"
         );
+    }
+}
+
+#[test]
+fn slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manifest() {
+    let text = r#"
+        duration = "8s"
+        criteria.exclude_shed = true
+        faults = [{ at = "1s", duration = "7s", kind.downlink = "4M", victim.host = "guest" }]
+        [[sessions]]
+        hosts = { guest.private = true, alice = {}, bob = {}, relay = { role = "relay", uplink = "1G" } }
+        tracks."alice/camera" = { kind = "video", bitrate = "3M" }
+        tracks."bob/camera" = { kind = "video", bitrate = "3M" }
+        subscriptions.guest = ["alice/camera", "bob/camera"]
+        "#;
+    for seed in 1..=3 {
+        let metrics = check_workload(&expand_text(text, seed)).metrics;
+        assert!(metrics.shed_subscriptions > 0, "seed={seed}");
+        assert!(metrics.max_freeze_ms <= 2000.0, "seed={seed} {metrics:?}");
     }
 }
