@@ -16,4 +16,4 @@ when a link was lost, so while reports are missing it waits up to 600 ms before 
 **Test:** `down_host_returns_on_a_tied_vote`, `host_that_keeps_a_minority_of_its_links_is_up_until_it_crashes`,
 `crashed_private_host_goes_down_without_a_relay_node`.
 
-**Still open:** Subscriptions can freeze for seconds meanwhile: `known_issue_a_host_that_keeps_one_of_four_links_causes_a_freeze`.
+The freezes in that time are in `bug-starved-hosts-wait-for-each-other.md`.

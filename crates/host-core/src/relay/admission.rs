@@ -116,7 +116,8 @@ pub(super) fn admit_outputs(
         for (&route, position) in stream.positions.iter_mut() {
             let is_relayed = position.upstream.is_some();
             let lacks_supplier = position.upstream.as_ref().is_some_and(Upstream::lacks_supplier);
-            let leaving = leaving || position.needs_handover(links);
+            let needs_handover = position.needs_handover(links);
+            let leaving = leaving || needs_handover;
             let revoked_hosts = position.list_revoked_hosts(links.now);
             position.outputs.retain_mut(|output| {
                 let restriction = restrictions.get(&(stream.id, output.host)).copied();
@@ -138,7 +139,9 @@ pub(super) fn admit_outputs(
                 if is_bypass && links.now - stream.bypass_started_at >= BYPASS_PERIOD {
                     stream.bypass_started_at = links.now;
                 }
-                if declined && !output.declined && !output.is_unrequested() {
+                // A child returns to a parent that still delivers, and would not notice its revocation.
+                let is_repeated = needs_handover && is_active && output.sending;
+                if declined && (!output.declined || is_repeated) && !output.is_unrequested() {
                     send_decline(links, output.host, stream.id, route);
                 }
                 if is_shed && is_relayed && output.sending {

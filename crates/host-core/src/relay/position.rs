@@ -229,6 +229,13 @@ impl RoutePosition {
         declined.map(|output| output.host).filter(|host| self.is_dormant(*host))
     }
 
+    /// Returns the children that have released their copy and get none. Their new supplier may depend
+    /// on their own leases, so that no other host tells them of newer frames.
+    pub fn iter_suspended_hosts(&self, now: MonotonicTime) -> impl Iterator<Item = HostId> {
+        let outputs = self.outputs.iter().filter(|output| !output.sending);
+        outputs.filter(move |output| now < output.released_until).map(|output| output.host)
+    }
+
     /// Returns the backups of this host's children that must detect its failure themselves.
     pub fn iter_distant_backups(&self, links: &Links) -> impl Iterator<Item = HostId> {
         let children =

@@ -37,7 +37,7 @@ pub(super) enum RequestOutcome {
 }
 
 impl Stream {
-    /// Tells the protected hosts and the declined dormant children how far this host has received the stream.
+    /// Tells the protected hosts and the children that get no copy how far this host has received the stream.
     pub fn send_advertisements(&self, links: &mut Links) {
         let (Some(position), Some((frame, newest))) =
             (self.get_current_position(), self.window.get_newest_frame())
@@ -47,7 +47,11 @@ impl Stream {
         let signal =
             Signal::Advertisement { incarnation: self.incarnation, segment: newest.segment, frame };
         let body = encode_signal(self.id, &signal);
-        for host in position.iter_protected_hosts().chain(position.iter_declined_dormant_hosts()) {
+        for host in position
+            .iter_protected_hosts()
+            .chain(position.iter_declined_dormant_hosts())
+            .chain(position.iter_suspended_hosts(links.now))
+        {
             if !links.is_absent(host) {
                 links.send_advertisement(host, newest.captured_at, &body);
             }
@@ -207,6 +211,16 @@ impl Stream {
         let Some(&node) = position.find_node(peer).filter(|_| may_supply) else {
             return RequestOutcome::Refused;
         };
+        // If the backup is starved too, only this request shows that the stream may continue.
+        if request.is_starved
+            && request.cause == RepairCause::Silence
+            && links.is_reachable(position.route.publisher())
+            && let Some(upstream) = &mut position.upstream
+            && upstream.parent == peer
+            && upstream.is_supplied_by_parent()
+        {
+            upstream.handle_decline(now, peer);
+        }
         let peer_end_frame = request.first_frame + request.holdings.len() as u64;
         if request.cause == RepairCause::Hole {
             let is_video_queued = position.route.kind == TrackKind::Video

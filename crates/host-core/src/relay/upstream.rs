@@ -199,6 +199,13 @@ impl Upstream {
         if now - captured_at > MAX_TIMELY_AGE && !is_publisher_lease {
             return;
         }
+        if self.inherited_supplier == Some(from)
+            && self.has_silent_lease(now)
+            && let Some(lease) = self.lease.as_mut().filter(|lease| lease.supplier != from)
+        {
+            // A probe has succeeded. The silent lease expires at its supplier.
+            *lease = HeldLease::new(now, from, lease.cause);
+        }
         if from == self.parent {
             self.parent_activity.record_fragment(now, frame);
             self.inherited_cause = None;
@@ -222,6 +229,15 @@ impl Upstream {
     pub fn lacks_supplier(&self) -> bool {
         self.is_starved
             && self.lease.as_ref().is_none_or(|lease| lease.activity.latest_frame.is_none())
+    }
+
+    /// Returns whether this host is starved, and its lease has delivered nothing for one deadline.
+    /// The stream may be idle, but the supplier may also wait for this host.
+    fn has_silent_lease(&self, now: MonotonicTime) -> bool {
+        self.is_starved
+            && self.lease.as_ref().is_some_and(|lease| {
+                now - lease.activity.latest.max(lease.requested_at) > DELIVERY_DEADLINE
+            })
     }
 
     pub fn handle_decline(&mut self, now: MonotonicTime, from: HostId) {
@@ -276,7 +292,10 @@ impl Upstream {
         }
         let action = match cause {
             _ if self.lease.is_some() => {
-                self.review_lease(links, cause, is_overdue, stream_idle_time)
+                self.review_lease(links, cause, is_overdue, stream_idle_time).or_else(|| {
+                    let needs_probe = cause.is_some() && self.has_silent_lease(now);
+                    needs_probe.then(|| self.probe_alternative(links)).flatten()
+                })
             }
             Some(cause) => {
                 self.request_lease(links, cause).or_else(|| self.retry_lease(links, cause))
@@ -371,8 +390,11 @@ impl Upstream {
             return None;
         }
         self.next_fetch_at = links.now + LEASE_RENEWAL_INTERVAL;
-        let mut reachable = self.alternatives.iter().filter(|host| links.is_reachable(**host));
-        let supplier = *reachable.nth(self.probe_count.checked_rem(reachable.clone().count())?)?;
+        let current_supplier = self.lease.as_ref().map(|lease| lease.supplier);
+        let mut candidates = self.alternatives.clone();
+        candidates.retain(|host| links.is_reachable(*host) && Some(*host) != current_supplier);
+        candidates.sort_by_key(|host| *host != self.publisher);
+        let supplier = candidates[self.probe_count.checked_rem(candidates.len())?];
         self.probe_count += 1;
         self.inherited_supplier = Some(supplier);
         Some(RepairAction::Renew { supplier, cause: RepairCause::Silence })

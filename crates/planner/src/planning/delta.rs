@@ -182,8 +182,12 @@ impl Draft<'_> {
 
     fn find_unprotected_cause(&self, stream: &Stream, host: HostIndex) -> DegradationCause {
         let nodes = stream.tree.nodes();
+        let other_relays = (self.network.relays.iter().copied())
+            .filter(|relay| stream.tree.find_index(*relay).is_none());
+        let suppliers = nodes.iter().map(|node| node.host).chain(other_relays);
         let has_two_links = |host| {
-            nodes.iter().filter(|node| self.network.get_link(host, node.host).is_usable).count() > 1
+            let is_usable = |other: &HostIndex| self.network.get_link(host, *other).is_usable;
+            suppliers.clone().filter(is_usable).count() > 1
         };
         if has_two_links(host) && has_two_links(nodes[0].host) {
             DegradationCause::BackupCapacity

@@ -384,3 +384,14 @@ fn subscriber_that_loses_its_only_supplier_beside_a_broken_link_keeps_a_dormant_
     session.settle_plan();
     assert_eq!(session.plan.degradations, []);
 }
+
+#[test]
+fn subscriber_that_a_full_relay_node_could_protect_lacks_capacity_and_no_link() {
+    let mut session = create_session_with_route(1, &[(1, 0, None), (2, 1, None)]);
+    session.get_measurement_mut(HostId(2)).links.remove(&HostId(0));
+    limit_uplink(&mut session, HostId(5), 0);
+    session.settle_plan();
+    let causes = session.plan.degradations.iter().map(|entry| (entry.state, entry.cause));
+    let expected = (DegradationState::Unprotected, DegradationCause::BackupCapacity);
+    assert_eq!(Vec::from_iter(causes), [expected]);
+}

@@ -47,8 +47,7 @@ fn uplink_stalls_that_get_hosts_declared_down_stop_no_track() {
 }
 
 #[test]
-#[should_panic(expected = "max_freeze_ms=")]
-fn known_issue_a_host_that_keeps_one_of_four_links_causes_a_freeze() {
+fn a_host_that_keeps_one_of_four_links_resumes_within_2_s() {
     let text = r#"
         duration = "8s"
         host_defaults = { uplink = "4M" }
@@ -65,7 +64,7 @@ fn known_issue_a_host_that_keeps_one_of_four_links_causes_a_freeze() {
         tracks_per_host = { video = 1, audio = 0 }
         video.bitrate = "400 kbps"
     "#;
-    for seed in 1..=12 {
+    for seed in 1..=40 {
         let max_freeze_ms = check_workload(&expand_text(text, seed)).metrics.max_freeze_ms;
         assert!(max_freeze_ms < 2000.0, "seed={seed} max_freeze_ms={max_freeze_ms}");
     }
