@@ -65,7 +65,7 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let key = GroupKey::new(&group.group_key);
         let consensus_thread = RuntimeThread::start("consensus")?;
         let context = consensus_thread.handle.enter();
-        let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?)?);
+        let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?));
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
         let (consensus, messages) = Consensus::open(replica, disk, transport.clone())
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;

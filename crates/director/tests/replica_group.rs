@@ -599,3 +599,21 @@ async fn a_group_stops_once_its_restore_has_formed_at_the_address_of_a_voter() {
         assert_error_contains(replica.wait_for_exit().await, "a restore has replaced this group");
     }
 }
+
+/// It can fail only where BBR is the system's default.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn neither_end_of_a_replica_connection_uses_bbr() {
+    let group = Group::create_files(&ValueList::default());
+    let _replicas = group.start_replicas().await;
+    let port = group.get_address(0).port();
+    // A connection that is still in its handshake has the default.
+    retry_until_ok(async || {
+        let filter = format!("sport = :{port} or dport = :{port}");
+        let mut command = std::process::Command::new("ss");
+        let output = command.args(["-Htni", "state", "established", &filter]).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        if text.contains("rtt:") && !text.contains("bbr") { Ok(()) } else { Err(text) }
+    })
+    .await;
+}

@@ -237,6 +237,7 @@ pub fn move_to_current_runtime(
         Either::Left(tls_stream) => tls_stream.get_mut().0,
         Either::Right(socket) => socket,
     };
+    crate::upgrade_client::avoid_bbr(socket);
     let duplicate = SockRef::from(&*socket).try_clone()?;
     duplicate.set_nonblocking(true)?;
     *socket = TcpStream::from_std(duplicate.into())?;

@@ -10,6 +10,7 @@ pub mod stun;
 mod text_file;
 pub mod tls;
 mod unix_time;
+mod upgrade_client;
 mod warning_throttle;
 
 #[cfg(test)]
@@ -28,4 +29,5 @@ pub use service::{
 };
 pub use text_file::{read_limited_text_file, read_text_file};
 pub use unix_time::read_unix_time_us;
+pub use upgrade_client::UpgradeClient;
 pub use warning_throttle::WarningThrottle;

@@ -69,6 +69,7 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             RaftRequest::PreVote(request) => {
                 self.check_floor(request.last_log_id)?;
+                self.check_no_transfer()?;
                 encode_result(raft.pre_vote(request).await)
             }
             RaftRequest::Vote(request) => {

@@ -66,10 +66,7 @@ impl<S: ReplicatedState> Consensus<S> {
             *self.inner.round_trip.lock() = round_trip.unwrap_or_default();
             let needs_change = round_trip.is_some_and(|round_trip| match is_distant {
                 // A large entry can fill the queue of a slow link, and must not be interrupted.
-                false => {
-                    round_trip > MAX_NEAR_ROUND_TRIP
-                        && self.inner.large_command_lock.try_lock().is_ok()
-                }
+                false => round_trip > MAX_NEAR_ROUND_TRIP && !self.has_large_transfer(),
                 // Long timeouts do a leader no harm, and replacing its instance takes an election.
                 true => round_trip < MAX_NEAR_ROUND_TRIP / 2 && !self.get_leadership().is_leader,
             });

@@ -21,6 +21,8 @@ const HEARTBEAT_INTERVAL_MS: u64 = 50;
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..350;
 /// Without contact between the leader and a majority for this long, there is no leader to report.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replaces it while a large entry competes with the heartbeats.
+const TRANSFER_CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
 const LEADERSHIP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -187,7 +189,10 @@ impl<S: ReplicatedState> Consensus<S> {
             if self.check_sole_leadership(&metrics).is_err() {
                 continue;
             }
-            let contact_timeout = self.get_timeout_factor() * LEADER_CONTACT_TIMEOUT;
+            let contact_timeout = match self.has_large_transfer() {
+                true => TRANSFER_CONTACT_TIMEOUT,
+                false => self.get_timeout_factor() * LEADER_CONTACT_TIMEOUT,
+            };
             let mut current = derive_leadership(&metrics, previous.is_ready, contact_timeout);
             current.leader.take_if(|leader| Some(*leader) == *self.inner.unusable_leader.lock());
             drop(metrics);

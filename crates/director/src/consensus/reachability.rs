@@ -17,7 +17,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use super::membership::is_majority;
 use super::replica::Consensus;
 use super::rpc::{Reply, Request, TrafficClass, call_replica, encode_reply};
-use super::types::{LogId, Metrics, ReplicaId, ReplicatedState};
+use super::types::{ConsensusError, LogId, Metrics, ReplicaId, ReplicatedState};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,6 +30,8 @@ const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(1);
 /// Intervals for which a leader without a majority keeps sending, and then sends nothing.
 const SENDING_INTERVALS: u32 = 5;
 const SUSPENDED_INTERVALS: u32 = 6;
+/// Covers two retransmissions of a segment between distant replicas.
+const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Announces the membership to each other member, and keeps the connections to it working, so
@@ -64,6 +66,26 @@ impl<S: ReplicatedState> Consensus<S> {
             sleep(PROBE_INTERVAL).await;
             while let Some(Some(_)) = calls.next().now_or_never() {}
         }
+    }
+
+    /// Call it for each part of a request that is slow to send, and with `false` at its end.
+    pub(super) fn record_transfer_progress(&self, is_incomplete: bool) {
+        *self.inner.transfer_progress_time.lock() = is_incomplete.then(tokio::time::Instant::now);
+    }
+
+    /// Fails while a large request arrives. It shows that the leader runs, and can overflow the queue
+    /// that it shares with the heartbeats. A new leader would discard it, and its retry do the same.
+    pub(super) fn check_no_transfer(&self) -> Result<(), ConsensusError> {
+        match *self.inner.transfer_progress_time.lock() {
+            Some(time) if time.elapsed() < TRANSFER_STALL_TIMEOUT => {
+                Err(ConsensusError::from_rejection("the replica is receiving a large request"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn has_large_transfer(&self) -> bool {
+        self.inner.large_command_lock.try_lock().is_err() || self.check_no_transfer().is_err()
     }
 
     /// Replies with the last applied log ID.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, broadcast, mpsc, watch};
+use tokio::time::Instant;
 
 use super::floor::FloorState;
 use super::membership::list_voter_addresses;
@@ -77,6 +78,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub unusable_leader: Mutex<Option<ReplicaId>>,
     /// On the leader, the probe intervals since each connected follower's last probe.
     pub silent_intervals: Mutex<BTreeMap<ReplicaId, u32>>,
+    /// When a part of a large request last arrived, until that request is complete.
+    pub transfer_progress_time: Mutex<Option<Instant>>,
     /// Set while a leader without a majority sends no appends and snapshots.
     pub is_replication_suspended: Arc<AtomicBool>,
     pub leadership: watch::Sender<Leadership>,
@@ -111,6 +114,7 @@ impl<S: ReplicatedState> Consensus<S> {
             divergence: SetOnce::new(),
             unusable_leader: Mutex::default(),
             silent_intervals: Mutex::default(),
+            transfer_progress_time: Mutex::default(),
             is_replication_suspended: Arc::default(),
             leadership: watch::Sender::default(),
             message_queue,

@@ -57,7 +57,8 @@ async fn serve_connection<S: ReplicatedState>(
     let read_requests = async {
         let mut handlers = JoinSet::new();
         loop {
-            let RequestFrame { request_id, request } = read_frame(&mut reader).await?;
+            let on_progress = |is_incomplete| consensus.record_transfer_progress(is_incomplete);
+            let RequestFrame { request_id, request } = read_frame(&mut reader, on_progress).await?;
             let Some(request_id) = request_id else {
                 // Notifications are executed here to keep their order.
                 consensus.handle_request(request).await.ok();

@@ -25,7 +25,7 @@ pub(crate) use inbound::create_replica_router;
 pub(crate) use outbound::ConnectionPool;
 
 use super::byte_stream::ByteStream;
-use super::rpc::{Reply, Request};
+use super::rpc::{Reply, Request, compute_transfer_time};
 
 const REPLICA_PATH: &str = "/v1/replica";
 /// The value of the `Upgrade` header, which carries the version of the wire format.
@@ -38,6 +38,8 @@ const MAX_FRAME_BYTES: usize = 2 << 30;
 /// Limit on the queued frames of a connection, and on its requests in flight.
 const QUEUE_CAPACITY: usize = 32_768;
 const MAX_FRAMES_PER_FLUSH: usize = 64;
+/// One TLS record.
+const PROGRESS_BYTES: usize = 16 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct RequestFrame {
@@ -69,14 +71,29 @@ fn encode_frame(frame: &impl Serialize) -> ByteStream {
     Bytes::from(encode_stored(frame)).into()
 }
 
-/// Not safe to cancel.
+/// Not safe to cancel. For a frame that is slow to send, `on_progress` gets `true` before each read,
+/// and `false` at the end.
 async fn read_frame<T: DeserializeOwned>(
     reader: &mut (impl AsyncRead + Unpin),
+    on_progress: impl Fn(bool),
 ) -> anyhow::Result<T> {
     let length = reader.read_u32().await? as usize;
     check_frame_length(length)?;
     let mut frame = vec![0; length];
-    reader.read_exact(&mut frame).await?;
+    if compute_transfer_time(length).is_zero() {
+        reader.read_exact(&mut frame).await?;
+    } else {
+        let read_parts = async {
+            for part in frame.chunks_mut(PROGRESS_BYTES) {
+                on_progress(true);
+                reader.read_exact(part).await?;
+            }
+            anyhow::Ok(())
+        };
+        let result = read_parts.await;
+        on_progress(false);
+        result?;
+    }
     Ok(decode(&frame)?)
 }
 

@@ -8,12 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream};
+use hyper::StatusCode;
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use reqwest::{StatusCode, Upgraded, header};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use trackmesh_support::tls::{KeyPin, create_http_client_builder};
+use trackmesh_support::UpgradeClient;
+use trackmesh_support::tls::KeyPin;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::resolver::CachingResolver;
@@ -30,9 +32,8 @@ use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// For the call that tests an idle connection, whose next request may have a timeout of minutes.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Closes a connection whose data stays unacknowledged in the middle of a long transfer.
-#[cfg(target_os = "linux")]
-const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Upgraded = TokioIo<hyper::upgrade::Upgraded>;
 
 struct QueuedRequest {
     request: Request,
@@ -43,7 +44,7 @@ struct QueuedRequest {
 
 #[derive(Clone)]
 struct Connector {
-    http_client: reqwest::Client,
+    http_client: UpgradeClient,
     resolver: Arc<CachingResolver>,
     key: GroupKey,
     /// The latest [`RESTORE_TIME_HEADER`] from each address.
@@ -59,17 +60,14 @@ pub(crate) struct ConnectionPool {
 
 impl ConnectionPool {
     /// The connections run on the current runtime, whichever thread sends a request.
-    pub fn new(key: GroupKey, pin: KeyPin) -> anyhow::Result<Self> {
+    pub fn new(key: GroupKey, pin: KeyPin) -> Self {
         let resolver = Arc::new(CachingResolver::default());
-        let builder = create_http_client_builder(Some(pin)).dns_resolver(resolver.clone());
-        #[cfg(target_os = "linux")]
-        let builder = builder.tcp_user_timeout(TCP_USER_TIMEOUT);
-        let http_client = builder.build()?;
-        Ok(Self {
+        let http_client = UpgradeClient::new(pin);
+        Self {
             connector: Connector { http_client, resolver, key, restore_times: Arc::default() },
             runtime: Handle::current(),
             queues: Mutex::default(),
-        })
+        }
     }
 
     /// Returns when the group that last answered at `address` was restored, if it has formed.
@@ -132,10 +130,9 @@ impl Transport for ConnectionPool {
 impl Connector {
     /// The only place where a connection to a replica is opened.
     async fn open_connection(&self, address: &str) -> anyhow::Result<Upgraded> {
-        let request = (self.http_client.get(format!("https://{address}{REPLICA_PATH}")))
-            .header(header::CONNECTION, "upgrade")
-            .header(header::UPGRADE, UPGRADE_PROTOCOL)
-            .send();
+        let addresses = self.resolver.resolve_address(address).await.map_err(anyhow::Error::msg)?;
+        let request =
+            self.http_client.request_upgrade(&addresses, address, REPLICA_PATH, UPGRADE_PROTOCOL);
         let response = limit_handshake_step(request).await?;
         let restore_time = (response.headers().get(RESTORE_TIME_HEADER))
             .and_then(|value| value.to_str().ok()?.parse().ok());
@@ -145,7 +142,7 @@ impl Connector {
             status == StatusCode::SWITCHING_PROTOCOLS,
             "the server refused protocol={UPGRADE_PROTOCOL} with status={status}"
         );
-        let mut stream = response.upgrade().await?;
+        let mut stream = TokioIo::new(limit_handshake_step(hyper::upgrade::on(response)).await?);
         limit_handshake_step(self.key.authenticate_peer(&mut stream, Role::Initiator)).await?;
         Ok(stream)
     }
@@ -153,7 +150,6 @@ impl Connector {
     async fn serve_queue(self, address: String, mut queue: mpsc::Receiver<QueuedRequest>) {
         let mut last_failure = None;
         while let Some(first) = queue.recv().await {
-            self.resolver.refresh_address(&address).await;
             match self.open_connection(&address).await {
                 Ok(stream) => {
                     last_failure = None;
@@ -225,7 +221,7 @@ async fn exchange_frames(
     });
     let read_replies = async {
         loop {
-            let ReplyFrame { request_id, reply } = read_frame(&mut reader).await?;
+            let ReplyFrame { request_id, reply } = read_frame(&mut reader, |_| ()).await?;
             *last_reply_time.lock() = Instant::now();
             if let Some(reply_sender) = pending.lock().remove(&request_id) {
                 reply_sender.send(reply).ok();

@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::watch;
 
 /// How long a lookup may delay a connection to a host whose earlier addresses are known.
@@ -23,12 +22,9 @@ pub(super) struct CachingResolver(Mutex<HashMap<String, watch::Sender<HostRecord
 
 impl CachingResolver {
     /// Precedes each connection to `address`, so that the lookup is not part of its timeout.
-    pub async fn refresh_address(&self, address: &str) {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    pub async fn resolve_address(&self, address: &str) -> Result<Vec<SocketAddr>, String> {
         let lookup = tokio::net::lookup_host(address.to_owned());
-        // With port 0, the HTTP client takes the port of its URL.
-        let remove_port = |address: SocketAddr| SocketAddr::new(address.ip(), 0);
-        self.refresh_host(host, async move { Ok(lookup.await?.map(remove_port).collect()) }).await;
+        self.refresh_host(address, async move { Ok(lookup.await?.collect()) }).await
     }
 
     /// Starts `lookup` unless one for `host` is running.
@@ -36,7 +32,7 @@ impl CachingResolver {
         &self,
         host: &str,
         lookup: impl Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
-    ) {
+    ) -> Result<Vec<SocketAddr>, String> {
         let sender = self.get_record(host);
         let mut receiver = sender.subscribe();
         if sender.send_if_modified(|record| !std::mem::replace(&mut record.is_lookup_running, true))
@@ -56,6 +52,7 @@ impl CachingResolver {
         tokio::time::timeout(timeout, receiver.wait_for(|record| !record.is_lookup_running))
             .await
             .ok();
+        receiver.borrow().addresses.clone()
     }
 
     fn get_record(&self, host: &str) -> watch::Sender<HostRecord> {
@@ -64,13 +61,6 @@ impl CachingResolver {
             watch::Sender::new(HostRecord { addresses, is_lookup_running: false })
         };
         self.0.lock().entry(host.to_owned()).or_insert_with(create_record).clone()
-    }
-}
-
-impl Resolve for CachingResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        let addresses = self.get_record(name.as_str()).borrow().addresses.clone();
-        Box::pin(async { Ok(Box::new(addresses?.into_iter()) as Addrs) })
     }
 }
 
@@ -96,8 +86,7 @@ mod tests {
                 Ok(vec![answer.ok_or(io::ErrorKind::TimedOut)?])
             };
             let started_at = Instant::now();
-            resolver.refresh_host("replica", lookup).await;
-            let address = resolver.resolve("replica".parse().unwrap()).await.unwrap().next();
+            let address = resolver.refresh_host("replica", lookup).await.unwrap().pop();
             assert_eq!((address, started_at.elapsed()), (Some(expected_address), expected_delay));
             sleep(2 * lookup_time).await;
         }

@@ -10,7 +10,7 @@ use super::cluster::Cluster;
 use super::disk::DiskFault;
 use super::schedule::run_distance_schedule;
 use super::tests::{check_scenario, read_seed_range, write_through};
-use crate::consensus::rpc::{LeaderRequest, Request};
+use crate::consensus::rpc::{LeaderRequest, RaftRequest, Request};
 use crate::consensus::types::EncodedCommand;
 
 /// Returns the index of the leader, followed by those of the others.
@@ -107,6 +107,40 @@ fn a_large_entry_crosses_slow_links_without_an_election() {
         assert_write_succeeds(cluster, follower, 3).await;
         assert_eq!(replica.get_leadership().term, term);
     });
+}
+
+#[test]
+fn heartbeats_that_a_large_entry_displaces_cause_no_election() {
+    check_scenario(3, async |cluster| {
+        let [leader, ..] = list_from_leader::<3>(cluster);
+        cluster.network.state.lock().bytes_per_second = Some(125_000.0);
+        let replica = cluster.find_replica(leader).unwrap();
+        let term = replica.get_leadership().term;
+        let command = EncodedCommand(vec![0; 1_000_000].into());
+        let mut commit = std::pin::pin!(replica.commit_command(term, command));
+        timeout(Duration::from_secs(1), &mut commit).await.unwrap_err();
+        cluster.network.state.lock().request_filter = Some(Box::new(|_, _, request| {
+            !matches!(request, Request::Raft { request: RaftRequest::Heartbeat(_), .. })
+        }));
+        timeout(Duration::from_secs(2), &mut commit).await.unwrap_err();
+        cluster.network.state.lock().request_filter = None;
+        timeout(Duration::from_secs(10), commit).await.unwrap().unwrap();
+        assert_write_succeeds(cluster, leader, 15).await;
+        assert_eq!(replica.get_leadership().term, term);
+    });
+}
+
+#[test]
+fn a_failed_leader_is_replaced_with_round_trips_below_the_lease() {
+    for latency_ms in [95, 145] {
+        check_scenario(3, async |cluster| {
+            cluster.network.state.lock().latency = Some(Duration::from_millis(latency_ms));
+            sleep(Duration::from_secs(3)).await;
+            let [leader, follower, _] = list_from_leader(cluster);
+            cluster.crash_replica(leader);
+            assert_write_succeeds(cluster, follower, 15).await;
+        });
+    }
 }
 
 #[test]

@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, OptionFuture};
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trackmesh_protocol::codec::{decode, encode_stored};
 
 use super::SharedRng;
 use super::value_list::ValueList;
 use crate::consensus::byte_stream::ByteStream;
-use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
+use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport, compute_transfer_time};
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ConsensusError};
 
@@ -92,7 +93,19 @@ impl Network {
             tokio::time::sleep(Duration::from_secs(1)).await;
             return None;
         }
-        tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate)).await;
+        let record_progress = |is_incomplete| {
+            let process = self.find_running_process(destination);
+            if let Some(process) = process.filter(|_| !compute_transfer_time(byte_count).is_zero())
+            {
+                process.consensus.record_transfer_progress(is_incomplete);
+            }
+        };
+        let end_time = Instant::now() + Duration::from_secs_f64(byte_count as f64 / rate);
+        while Instant::now() < end_time {
+            record_progress(true);
+            tokio::time::sleep_until(end_time.min(Instant::now() + Duration::from_secs(1))).await;
+        }
+        record_progress(false);
         self.transmit_message(source, destination).await
     }
 
