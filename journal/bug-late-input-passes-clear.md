@@ -7,7 +7,7 @@ was too low in five cases:
 
 | Case | Fix |
 |---|---|
-| Lateness that was steady for 1.5 s, or rose for 10 s, became the new normal | It counts from the least transit of the connection, corrected for drift and for the slewing of the session clock |
+| Lateness that was steady for 1.5 s, rose for 10 s, or swung as with repeated stalls, became the new normal | It counts from the least transit of the connection, corrected for drift and for the slewing of the session clock |
 | The first frame counted as current, although a burst followed | Until 500 ms have passed without a gain on real time, a frame may be 10 s old |
 | A pause of WHIP audio, or a step that a sender report caused, counted for 5 s or not at all | It counts until audio arrives early or a report confirms it. libdatachannel's reports show a backlog as a pause, so they confirm nothing, and one that has jumped moves no stream |
 | The publisher disregarded a delay of under 400 ms, such as that of ffmpeg's batches | It applies any stated delay. Ingest omits only jitter of up to 80 ms |

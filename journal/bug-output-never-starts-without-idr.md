@@ -7,7 +7,7 @@
 **Fix:** Ingest repeats the parameter sets at each recovery point, and both start there. The output omits the B-frames that
 precede it. A recovery point is still no keyframe, so source frames never resume at one after an edit.
 
-**Remains:** the compositor page, and a stage that starts late, still need an IDR picture. After a loss, intra refresh shows stale
+[The page and the stage](bug-stream-without-idr-has-no-picture.md) followed later. **Remains:** after a loss, intra refresh shows stale
 regions for one cycle.
 
 **Test:** `video_starts_and_resumes_at_a_recovery_point_except_after_an_edit`,

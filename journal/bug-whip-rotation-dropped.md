@@ -4,9 +4,11 @@
 
 **Cause:** The answer accepted `urn:3gpp:video-orientation`, which frames cannot carry.
 
-**Fix:** The answer declines it, which obliges the sender to rotate the pixels.
+**Failed attempt:** the answer declined it, which obliges the sender to rotate the pixels. Chromium then sends nothing for a `VideoFrame` with a rotation.
 
-**Cost:** Chromium then sends nothing for a `VideoFrame` to which a page gave a rotation. The host reports the stream without
-frames. No phone was tested.
+**Fix:** The answer accepts it, and the media stage turns each such picture before masks apply.
 
-**Test:** `the_answer_leaves_the_rotation_of_pictures_to_the_encoder`.
+**Cost:** rotated video is encoded again, and is withheld while the stage is unavailable. No phone was tested.
+
+**Test:** `a_picture_is_rotated_before_its_masks_apply`, and "a VideoFrame of Chromium with a rotation is delivered upright" in
+`web/tests/encoders/whip.test.js`.

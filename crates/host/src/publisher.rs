@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use trackmesh_host_core::{FrameAnnotations, PublishError, PublishReceipt};
-use trackmesh_media::ingest::TrackTarget;
+use trackmesh_media::ingest::{TrackFrame, TrackTarget};
 use trackmesh_media::output::describe_format;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::name::{find_spelling, fold_name};
@@ -223,8 +223,10 @@ impl Publisher {
         Ok(self.backlog.insert(backlog).clone())
     }
 
-    pub(crate) fn set_added_delay(&mut self, added_delay: Duration) {
-        self.annotations.get_mut().added_delay = added_delay;
+    pub(crate) fn set_ingest_annotations(&mut self, frame: &TrackFrame) {
+        let next = self.annotations.get_mut();
+        (next.added_delay, next.quarter_turns) = (frame.added_delay, frame.quarter_turns);
+        next.is_recovery_point = frame.is_recovery_point;
     }
 
     /// Makes the next frame carry `gap`.

@@ -34,11 +34,14 @@ pub struct PictureSize {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StageJob {
     pub timestamp: SessionTimestamp,
+    /// Decoding can start here. It is also set at a recovery point, if the stage is not decoding.
     pub is_idr: bool,
     /// The job has no access unit. The pictures up to `timestamp` stop waiting for B-frames.
     pub is_flush: bool,
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
+    /// Rotates the picture clockwise, before the regions apply.
+    pub quarter_turns: u8,
     /// The regions to blacken.
     pub masks: Vec<Region>,
     /// The regions whose outside to blacken.

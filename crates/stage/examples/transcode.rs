@@ -35,6 +35,7 @@ fn main() -> anyhow::Result<()> {
             is_idr,
             is_flush: false,
             payload: frame.payload.into(),
+            quarter_turns: 0,
             masks: Vec::new(),
             crops: Vec::new(),
             outputs: outputs

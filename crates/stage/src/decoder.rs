@@ -5,7 +5,7 @@ use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, VideoSignalType};
 use h264_reader::nal::{Nal, RefNal, UnitType, WritableNal};
 use openh264::decoder::{DecodedYUV, DecoderConfig, Flush};
 use openh264::nal_units;
-use trackmesh_media::codec::h264::parse_sequence_set;
+use trackmesh_media::codec::h264::{AccessUnit, parse_sequence_set};
 
 /// OpenH264 reorders the pictures of the Main and High profiles by a heuristic, which holds one
 /// even without B-frames, and its flush leaks picture buffers. It decodes a stream that declares
@@ -36,6 +36,17 @@ impl Decoder {
         let config = DecoderConfig::new().flush_after_decode(Flush::NoFlush);
         let codec = openh264::decoder::Decoder::with_api_config(crate::load_library()?, config)?;
         Ok(Self { codec, declared_reorder_depth: 0, display_format: DisplayFormat::default() })
+    }
+
+    /// Returns a decoder that can continue with `recovery_point`. Until the stream has recovered,
+    /// its pictures are partly black.
+    pub fn with_black_references(recovery_point: &AccessUnit) -> anyhow::Result<Self> {
+        let references = recovery_point.build_black_references();
+        let mut decoder = Self::new()?;
+        for picture in references.context("decoding cannot start at this H.264 recovery point")? {
+            decoder.decode_picture(&picture.to_annex_b())?;
+        }
+        Ok(decoder)
     }
 
     /// Returns `None` if `access_unit` has no picture.

@@ -34,6 +34,25 @@ impl Picture {
         Self { size, planes }
     }
 
+    /// Turns the picture clockwise.
+    pub fn rotate(mut self, quarter_turns: u8) -> Self {
+        if quarter_turns & 2 != 0 {
+            self.planes.iter_mut().for_each(|plane| plane.reverse());
+        }
+        if quarter_turns & 1 != 0 {
+            for (plane, factor) in self.planes.iter_mut().zip(SUBSAMPLING) {
+                let width = (self.size.width / factor) as usize;
+                let mut rotated = Vec::with_capacity(plane.len());
+                for column in 0..width {
+                    rotated.extend(plane.chunks_exact(width).rev().map(|row| row[column]));
+                }
+                *plane = rotated;
+            }
+            self.size = PictureSize { width: self.size.height, height: self.size.width };
+        }
+        self
+    }
+
     pub fn fill_black(&mut self, area: &HiddenArea, black_luma: u8) {
         let values = [black_luma, NEUTRAL_CHROMA, NEUTRAL_CHROMA];
         for ((plane, value), factor) in self.planes.iter_mut().zip(values).zip(SUBSAMPLING) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, ensure};
 use fast_image_resize::Resizer;
+use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_protocol::stage::{StageJob, StageOutput, StagePicture};
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -34,7 +35,7 @@ struct PendingPicture {
 
 #[derive(Default)]
 pub struct Transcoder {
-    /// `None` until an IDR picture.
+    /// `None` until an IDR picture or a recovery point.
     decoder: Option<Decoder>,
     /// The decoded pictures that a later job's picture may precede; `None` if one has no output.
     reorder_buffer: BTreeMap<SessionTimestamp, Option<PendingPicture>>,
@@ -71,7 +72,10 @@ impl Transcoder {
         if job.is_idr {
             self.release_pictures(0, pictures)?;
             self.recent_timestamps.retain(|timestamp| *timestamp < job.timestamp);
-            if self.decoder.is_none() {
+            let access_unit = AccessUnit::parse(&job.payload);
+            if !access_unit.is_keyframe() && access_unit.is_recovery_point() {
+                self.decoder = Some(Decoder::with_black_references(&access_unit)?);
+            } else if self.decoder.is_none() {
                 self.decoder = Some(Decoder::new()?);
             }
         }
@@ -86,7 +90,8 @@ impl Transcoder {
             ensure!(!job.is_idr, "the IDR frame at timestamp={} has no picture", job.timestamp);
             return Ok(());
         };
-        let pending = (!job.outputs.is_empty()).then(|| Picture::copy_from(&decoded));
+        let pending = (!job.outputs.is_empty())
+            .then(|| Picture::copy_from(&decoded).rotate(job.quarter_turns));
         let pending = pending.map(|mut picture| {
             let display_format = decoder.display_format.clone();
             let signal_type = display_format.signal_type.as_ref();

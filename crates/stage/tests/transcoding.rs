@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 
+use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_media::ingest::SourceEvent;
 use trackmesh_media::mpegts::{Demuxer, Framing};
 use trackmesh_protocol::layout::Region;
@@ -54,6 +55,7 @@ fn build_jobs(options: &str, outputs: &[StageOutput]) -> Vec<StageJob> {
         is_idr: index % 40 == 0,
         is_flush: false,
         payload: frame.payload.into(),
+        quarter_turns: 0,
         masks: Vec::new(),
         crops: Vec::new(),
         outputs: outputs.to_vec(),
@@ -93,14 +95,7 @@ fn each_kind_of_stream_keeps_its_pictures_and_their_order() {
         assert!(pictures.is_sorted_by_key(|picture| picture.timestamp));
         let expected = decode_luma(jobs.iter().map(|job| &job.payload), SIZE);
         let actual = decode_luma(pictures.iter().map(|picture| &picture.payload), SIZE);
-        assert_eq!(actual.len(), pictures.len());
-        for (index, (actual, expected)) in actual.iter().zip(expected).enumerate() {
-            let errors =
-                actual.iter().zip(&expected).map(|(a, b)| f64::from(a.abs_diff(*b)).powi(2));
-            let psnr_db =
-                10.0 * (255.0 * 255.0 * actual.len() as f64 / errors.sum::<f64>()).log10();
-            assert!(psnr_db > 35.0, "options={options:?} index={index} psnr_db={psnr_db}");
-        }
+        assert_similar_pictures(&actual, &expected[..pictures.len()], options);
     }
 }
 
@@ -258,5 +253,69 @@ fn known_issue_a_moving_mask_keeps_dark_content_until_its_next_keyframe() {
         let pictures = transcode_jobs(&jobs[..12]);
         let luma = decode_luma(pictures.iter().map(|it| &it.payload), SIZE)[11][48 * 328 + 70];
         assert!(luma < 24, "the mask shows the earlier picture: luma={luma}");
+    }
+}
+
+fn assert_similar_pictures(actual: &[Vec<u8>], expected: &[Vec<u8>], label: &str) {
+    assert_eq!(actual.len(), expected.len(), "{label}");
+    for (index, (actual, expected)) in actual.iter().zip(expected).enumerate() {
+        let errors = actual.iter().zip(expected).map(|(a, b)| f64::from(a.abs_diff(*b)).powi(2));
+        let psnr_db = 10.0 * (255.0 * 255.0 * actual.len() as f64 / errors.sum::<f64>()).log10();
+        assert!(psnr_db > 35.0, "{label} index={index} psnr_db={psnr_db}");
+    }
+}
+
+/// Starts at the second recovery point, and checks the pictures from the third on.
+fn check_start_at_recovery_point(options: &str) {
+    let mut jobs = build_jobs(options, &[OUTPUT]);
+    let expected = decode_luma(jobs.iter().map(|job| &job.payload), SIZE);
+    let is_recovery_point =
+        |index: &usize| AccessUnit::parse(&jobs[*index].payload).is_recovery_point();
+    let starts = Vec::from_iter((1..jobs.len()).filter(is_recovery_point));
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.is_idr = index == starts[1];
+        job.outputs.retain(|_| index >= starts[2]);
+    }
+    let pictures = transcode_jobs(&jobs[starts[1]..]);
+    assert!(pictures.len() >= 25, "options={options:?}");
+    let first_index = (pictures[0].timestamp.0 - jobs[0].timestamp.0) as usize / 40_000;
+    let actual = decode_luma(pictures.iter().map(|picture| &picture.payload), SIZE);
+    assert_similar_pictures(&actual, &expected[first_index..][..actual.len()], options);
+}
+
+#[test]
+fn decoding_can_start_at_a_recovery_point() {
+    for options in [
+        "-tune zerolatency -intra-refresh 1 -g 23",
+        "-profile:v baseline -intra-refresh 1 -g 16",
+        "-intra-refresh 1 -g 20 -b-pyramid none",
+        "-g 20 -b-pyramid none -x264-params open-gop=1:b-adapt=0",
+        "-preset slow -g 21 -b-pyramid none -x264-params open-gop=1",
+    ] {
+        check_start_at_recovery_point(options);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the H.264 stream is damaged")]
+fn known_issue_the_stage_cannot_start_at_a_recovery_point_of_a_b_pyramid() {
+    check_start_at_recovery_point("-intra-refresh 1 -g 20");
+}
+
+#[test]
+fn a_picture_is_rotated_before_its_masks_apply() {
+    for (quarter_turns, filter) in
+        [(1, "transpose=clock"), (2, "hflip,vflip"), (3, "transpose=cclock")]
+    {
+        let mut jobs = build_jobs("-frames 5 -bf 0", &[OUTPUT]);
+        for job in &mut jobs {
+            job.quarter_turns = quarter_turns;
+            job.masks = vec![Region { height: 0.5, ..Region::default() }];
+        }
+        let options = format!("-frames 5 -bf 0 -vf {filter},drawbox=0:0:iw:ih/2:black:fill -qp 1");
+        let expected = decode_luma(build_jobs(&options, &[]).iter().map(|job| &job.payload), SIZE);
+        let actual =
+            decode_luma(transcode_jobs(&jobs).iter().map(|picture| &picture.payload), SIZE);
+        assert_similar_pictures(&actual, &expected, filter);
     }
 }

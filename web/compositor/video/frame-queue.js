@@ -1,6 +1,6 @@
 /** @import { AppliedEdit } from "../../common/protocol.js" */
 /** @import { EncodedFrame } from "../messages.js" */
-import { H264Adapter } from "./h264.js";
+import { H264Adapter, buildReferenceFrames, isRecoveryPoint } from "./h264.js";
 
 /** Hardware decoders have few output buffers, so frames wait for their time in encoded form. */
 const MAX_DECODED_FRAMES = 3;
@@ -32,6 +32,8 @@ export class FrameQueue {
   #decoder = null;
   /** @type {string | null} The configured codec; null while a keyframe is needed. */
   #codec = null;
+  /** The decoder has started at the latest recovery point, so its pictures are incomplete. */
+  #isRecovering = false;
   #adapter = new H264Adapter();
   /** The timestamp of the frame that caused the unanswered request for a keyframe. */
   #requestTimestampUs = -Infinity;
@@ -148,7 +150,7 @@ export class FrameQueue {
     if (isBlank) {
       this.#requestTimestampUs = -Infinity;
       this.#insertFrame({ timestampUs: frame.timestamp_us, edits: frame.edits, image: null });
-    } else if (frame.keyframe || this.#codec !== null) {
+    } else if (frame.keyframe || this.#codec !== null || isRecoveryPoint(frame.payload)) {
       try {
         this.#decodeFrame(frame);
         this.#retainFrame(frame);
@@ -179,14 +181,21 @@ export class FrameQueue {
   /** @param {EncodedFrame} frame */
   #decodeFrame({ keyframe, payload, timestamp_us: timestamp, edits }) {
     this.#decoder ??= this.#createDecoder();
-    if (keyframe) {
+    const needsReferences = !keyframe && this.#codec === null;
+    this.#isRecovering =
+      needsReferences || (this.#isRecovering && !keyframe && !isRecoveryPoint(payload));
+    if (keyframe || needsReferences) {
       const { codec, data } = this.#adapter.adaptKeyframe(payload);
       payload = data;
       if (codec !== this.#codec) this.#decoder.configure({ codec, optimizeForLatency: true });
       this.#codec = codec;
       this.#requestTimestampUs = -Infinity;
     }
-    if (this.#pendingEdits.set(timestamp, edits).size > MAX_ENCODED_FRAMES) {
+    for (const [index, data] of (needsReferences ? buildReferenceFrames(payload) : []).entries()) {
+      const type = index === 0 ? "key" : "delta";
+      this.#decoder.decode(new EncodedVideoChunk({ type, timestamp: index, data }));
+    }
+    if (!this.#isRecovering && this.#pendingEdits.set(timestamp, edits).size > MAX_ENCODED_FRAMES) {
       throw new Error(`the decoder returned no image for ${MAX_ENCODED_FRAMES} frames`);
     }
     this.#decoder.decode(

@@ -1,14 +1,16 @@
 // H.264 access units in Annex B form. Section numbers are those of ITU-T H.264.
 import { BitReader } from "./bitstream.js";
+import { buildReferencePictures, hasRecoveryMessage } from "./recovery-point.js";
 import { declareNoReordering, parseSequenceSet } from "./sequence-set.js";
 
 const NON_IDR_SLICE = 1;
 const IDR_SLICE = 5;
+const SUPPLEMENTAL_INFORMATION = 6;
 const SEQUENCE_PARAMETER_SET = 7;
 const PICTURE_PARAMETER_SET = 8;
 const ACCESS_UNIT_DELIMITER = 9;
 const B_SLICE_TYPE = 1;
-/** Holds `first_mb_in_slice` and `slice_type` at any picture size. */
+/** Holds `slice_type` of any slice, and `pic_order_cnt_lsb` of a first one. */
 const SLICE_HEADER_PREFIX_BYTES = 12;
 const START_CODE = [0, 0, 0, 1];
 /** A stream that may use B-frames is taken to have none after this many frames without one. */
@@ -86,6 +88,41 @@ export class H264Adapter {
     this.assumesNoBFrames ||= sequenceSet.allowsBFrames && !hasBFrames;
     return hasBFrames ? unit : declareNoReordering(unit, sequenceSet);
   }
+}
+
+/**
+ * Returns whether decoding can start at a frame that is not a keyframe.
+ *
+ * @param {Uint8Array} accessUnit
+ */
+export function isRecoveryPoint(accessUnit) {
+  const { headerUnits } = splitAccessUnit(accessUnit);
+  return (
+    headerUnits.some((unit) => getUnitType(unit) === SEQUENCE_PARAMETER_SET) &&
+    headerUnits.some(
+      (unit) => getUnitType(unit) === SUPPLEMENTAL_INFORMATION && hasRecoveryMessage(unit),
+    )
+  );
+}
+
+/**
+ * Returns the access units, from an IDR picture on, that a decoder needs before a recovery point.
+ *
+ * @param {Uint8Array} accessUnit
+ */
+export function buildReferenceFrames(accessUnit) {
+  const { headerUnits, slices } = splitAccessUnit(accessUnit);
+  const sequenceUnit = headerUnits.find((unit) => getUnitType(unit) === SEQUENCE_PARAMETER_SET);
+  const sequenceSet = sequenceUnit && parseSequenceSet(sequenceUnit);
+  if (!sequenceSet) throw new Error("the recovery point has no valid SPS");
+  const pictures = buildReferencePictures(
+    sequenceSet,
+    slices.subarray(0, SLICE_HEADER_PREFIX_BYTES),
+  );
+  pictures[0].unshift(sequenceUnit);
+  return pictures.map((units) =>
+    Uint8Array.from(units.flatMap((unit) => [...START_CODE, ...unit])),
+  );
 }
 
 /** @param {Uint8Array} unit */

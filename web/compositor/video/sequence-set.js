@@ -1,4 +1,5 @@
-// The fields of an H.264 sequence parameter set (SPS) that determine a decoder's output delay.
+// The fields of an H.264 sequence parameter set (SPS) that determine a decoder's output delay,
+// and the syntax of slice headers.
 // Section numbers are those of ITU-T H.264.
 import { BitReader, encodeUnit, encodeUnsigned } from "./bitstream.js";
 
@@ -22,21 +23,21 @@ export function parseSequenceSet(unit) {
   const reader = new BitReader(unit);
   const profile = reader.readBits(8);
   reader.readBits(16); // Constraint flags and level_idc
-  reader.skipCodes(1); // seq_parameter_set_id
+  const id = reader.readUnsigned();
   if (PROFILES_WITH_CHROMA_FORMAT.includes(profile)) skipChromaFormat(reader);
-  reader.skipCodes(1); // log2_max_frame_num_minus4
+  const frameNumberBitCount = reader.readUnsigned() + 4;
   const orderCountType = reader.readUnsigned();
-  if (orderCountType === 0) {
-    reader.skipCodes(1); // log2_max_pic_order_cnt_lsb_minus4
-  } else if (orderCountType === 1) {
-    reader.readFlag(); // delta_pic_order_always_zero_flag
+  const orderCountBitCount = orderCountType === 0 ? reader.readUnsigned() + 4 : 0;
+  const hasOrderCountDelta = orderCountType === 1 && !reader.readFlag();
+  if (orderCountType === 1) {
     reader.skipCodes(2); // offset_for_non_ref_pic and offset_for_top_to_bottom_field
     reader.skipCodes(reader.readUnsigned()); // offset_for_ref_frame
   }
   const referenceFrameCount = reader.readUnsigned();
   reader.readFlag(); // gaps_in_frame_num_value_allowed_flag
-  reader.skipCodes(2); // Width and height
-  if (!reader.readFlag()) reader.readFlag(); // mb_adaptive_frame_field_flag
+  const [columnCount, rowCount] = [reader.readUnsigned() + 1, reader.readUnsigned() + 1];
+  const isProgressive = reader.readFlag();
+  if (!isProgressive) reader.readFlag(); // mb_adaptive_frame_field_flag
   reader.readFlag(); // direct_8x8_inference_flag
   if (reader.readFlag()) reader.skipCodes(4); // Cropping
   const hasVui = reader.readFlag();
@@ -47,6 +48,12 @@ export function parseSequenceSet(unit) {
   const hasRestriction = hasVui && reader.readFlag();
   if (reader.hasOverrun) return null;
   return {
+    id,
+    frameNumberBitCount,
+    orderCountBitCount,
+    hasOrderCountDelta,
+    macroblockCount: columnCount * rowCount,
+    isProgressive,
     allowsBFrames: profile !== BASELINE_PROFILE && orderCountType !== ORDER_COUNT_IN_DECODING_ORDER,
     referenceFrameCount,
     hasRestriction,

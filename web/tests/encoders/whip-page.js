@@ -38,6 +38,36 @@ async function publishFakeDevices({ url, token, videoCodec }) {
   return { status: response.status, location: response.headers.get("location"), body };
 }
 
+/** Runs in the page. Publishes one video track, whose top is noise, for each of `rotations`. */
+export async function publishVideoTracks({ url, rotations }) {
+  const connection = (globalThis.connection = new RTCPeerConnection({
+    bundlePolicy: "max-bundle",
+  }));
+  const canvas = new OffscreenCanvas(320, 180);
+  const image = new ImageData(canvas.width, canvas.height);
+  for (const rotation of rotations) {
+    const track = new globalThis.MediaStreamTrackGenerator({ kind: "video" });
+    const writer = track.writable.getWriter();
+    setInterval(() => {
+      crypto.getRandomValues(image.data.subarray(0, 65_536));
+      canvas.getContext("2d").putImageData(image, 0, 0);
+      writer.write(new VideoFrame(canvas, { timestamp: performance.now() * 1000, rotation }));
+    }, 33);
+    const { codecs } = RTCRtpSender.getCapabilities("video");
+    connection
+      .addTransceiver(track, { direction: "sendonly" })
+      .setCodecPreferences(codecs.filter(({ mimeType }) => mimeType === "video/H264"));
+  }
+  await connection.setLocalDescription();
+  const headers = { "content-type": "application/sdp" };
+  const response = await fetch(url, {
+    method: "POST",
+    headers,
+    body: connection.localDescription.sdp,
+  });
+  await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });
+}
+
 /** Opens a Chromium page that can publish its fake camera and microphone to `session`. */
 export async function openWhipPage(session) {
   const browser = await launchBrowser([

@@ -13,7 +13,7 @@ import {
   startRecording,
 } from "./ffmpeg.js";
 import { BITRATES_BPS, EncoderSession, buildApiUrl } from "./session.js";
-import { openWhipPage } from "./whip-page.js";
+import { openWhipPage, publishVideoTracks } from "./whip-page.js";
 
 const INSTALLED_FFMPEG = `${import.meta.dirname}/../../../target/whip-ffmpeg/bin/ffmpeg`;
 const WHIP_FFMPEG =
@@ -148,5 +148,26 @@ test("invalid WHIP requests are refused", async (context) => {
       body: "v=0",
     });
     assert.equal(response.status, expectedStatus, `${method} ${requestUrl}`);
+  }
+});
+
+test("a VideoFrame of Chromium with a rotation is delivered upright", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const { page } = await openWhipPage(session);
+  const url = buildApiUrl(session.publisher, "/v1/whip");
+  await page.evaluate(publishVideoTracks, { url, rotations: [90, 270] });
+  await session.waitForFrames(["camera", "screen"], 5);
+  for (const [name, noisyIndex] of [
+    ["camera", 1],
+    ["screen", 0],
+  ]) {
+    const { payload } = session.frames[name].find(({ keyframe }) => keyframe);
+    const probe = "ffprobe -v error -of json -show_entries stream=width,height -f h264 -";
+    const [{ width, height }] = JSON.parse(runTool(probe, payload).stdout).streams;
+    assert(height > width, `width=${width} height=${height}`);
+    const command =
+      "ffmpeg -v error -f h264 -i - -vf scale=2:1:flags=area -pix_fmt gray -f rawvideo -";
+    const levels = runTool(command, payload).stdout;
+    assert(levels[noisyIndex] > levels[1 - noisyIndex] + 10, `levels=${[...levels]} track=${name}`);
   }
 });

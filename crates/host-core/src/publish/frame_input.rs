@@ -229,6 +229,12 @@ impl PublishedTrack {
         let newest = stream.gate.newest_timestamp;
         let passed_operations = list_passed_operations(submitted, timestamp, &self.edits);
         let is_edited = !frame.edits.is_empty() || !passed_operations.is_empty();
+        // Subscribers that get the stage's pictures lack the references of the source.
+        if submitted.annotations.is_recovery_point && !stream.stage_output.is_active {
+            let added_delay = submitted.annotations.added_delay;
+            stream.gate.open_at_recovery_point(timestamp, added_delay, &self.edits);
+        }
+        let is_edited = is_edited || submitted.annotations.quarter_turns != 0;
         let is_unedited = stream.gate.admit_frame(kind, timestamp, is_edited, &self.edits);
         let removes_payload = frame.edits.removes_payload();
         let reveals_muted_audio = self.descriptor.kind == TrackKind::Audio
@@ -337,11 +343,14 @@ impl PublishedTrack {
         let (now, is_idr) = (context.links.now, kind == PayloadKind::Idr);
         // A subscriber of any rendition may change to this one.
         let has_readers = (0..self.streams.len()).any(|index| self.has_readers(context, index));
-        self.streams[input].stage.admit_job(now, timestamp, is_idr, has_readers).then(|| StageJob {
+        let stage = &mut self.streams[input].stage;
+        let is_idr = stage.select_start(is_idr, submitted.annotations.is_recovery_point);
+        stage.admit_job(now, timestamp, is_idr, has_readers).then(|| StageJob {
             timestamp,
             is_idr,
             is_flush: false,
             payload: submitted.payload.to_vec(),
+            quarter_turns: submitted.annotations.quarter_turns,
             masks: Vec::new(),
             crops: Vec::new(),
             outputs: Vec::new(),

@@ -75,6 +75,10 @@ pub struct FrameAnnotations {
     pub max_wait: Duration,
     /// How far ingest has moved the frame's timestamp past its capture time.
     pub added_delay: Duration,
+    /// A decoder can start at this H.264 picture, although it is no IDR picture.
+    pub is_recovery_point: bool,
+    /// The clockwise rotation that the stage must apply.
+    pub quarter_turns: u8,
     /// What the source's frames have proven, also before the host joined or the track was added.
     pub codec: Option<VideoCodec>,
     /// The source has declared that its video payloads in no known format have no picture.

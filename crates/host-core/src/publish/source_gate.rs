@@ -3,6 +3,8 @@
 //! A picture that is predicted from a hidden one shows what changed there. So once an edit
 //! touches a group of pictures, none of its remaining source frames passes.
 
+use std::time::Duration;
+
 use trackmesh_protocol::stage::is_annex_b;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -12,6 +14,8 @@ use super::synthetic_payload::has_raw_pixels;
 use super::video_signature::{has_long_start_code, has_video_signature};
 
 const MAX_REFUSED_IDR_COUNT: u32 = 2;
+/// The pictures from a recovery point on are taken to refer to none that is older than this.
+const MAX_REFERENCE_AGE: Duration = Duration::from_secs(10);
 const START_CODE: [u8; 3] = [0, 0, 1];
 /// The forbidden bit and the type of a NAL unit header.
 const UNIT_TYPE_MASK: u8 = 0x9f;
@@ -182,6 +186,20 @@ impl SourceGate {
         self.is_group_edited |= is_touched;
         self.unedited_since.take_if(|_| is_touched);
         self.unedited_since.is_some() && Some(timestamp) >= self.open_group_start
+    }
+
+    /// Lets frames pass from a recovery point on, unless an edit may have hidden their references.
+    pub fn open_at_recovery_point(
+        &mut self,
+        timestamp: SessionTimestamp,
+        added_delay: Duration,
+        ledger: &EditLedger,
+    ) {
+        let age_us = (added_delay + MAX_REFERENCE_AGE).as_micros() as u64;
+        let oldest_reference = SessionTimestamp(timestamp.0.saturating_sub(age_us));
+        if !self.is_group_edited && !ledger.has_clear_between(oldest_reference, timestamp) {
+            self.unedited_since.get_or_insert(timestamp);
+        }
     }
 
     pub fn refuse_frame(&mut self, kind: PayloadKind) {

@@ -45,6 +45,9 @@ pub(super) struct StageSession {
     jobs: VecDeque<PendingJob>,
     /// Whether the stage got every frame since an IDR picture.
     is_decoding: bool,
+    /// Whether it has started at the latest recovery point instead. Its pictures are then incomplete,
+    /// and show differences from earlier ones, which an edit may hide.
+    is_recovering: bool,
     /// The first error since the latest success.
     failure: Option<String>,
     /// Whether the latest IDR picture failed, so that waiting for the next one may not help.
@@ -62,6 +65,14 @@ pub(super) struct StageSession {
 }
 
 impl StageSession {
+    /// Returns whether the frame's job can start the stage. Call it before `admit_job`.
+    pub fn select_start(&mut self, is_idr: bool, is_recovery_point: bool) -> bool {
+        if is_idr || is_recovery_point {
+            self.is_recovering = !is_idr && !self.is_decoding;
+        }
+        is_idr || is_recovery_point && self.is_recovering
+    }
+
     /// Returns whether the stage must decode the frame. If so, the caller submits a job.
     pub fn admit_job(
         &mut self,
@@ -146,7 +157,7 @@ impl StageSession {
         }
         let failure =
             || self.failure.clone().map_or(StageError::AwaitingKeyframe, StageError::Failed);
-        (!self.is_decoding).then(failure)
+        (!self.is_decoding || self.is_recovering).then(failure)
     }
 
     /// Returns false unless a job with `timestamp` awaits its result.

@@ -586,3 +586,30 @@ fn a_fade_withholds_no_delayed_frame() {
         None
     );
 }
+
+#[test]
+fn a_stream_without_an_idr_picture_starts_at_a_recovery_point_that_no_edit_precedes() {
+    for (edit, expected) in [
+        (None, "...ssssssssssssssssssssssssssssss"),
+        (Some((MASK, 20, 25)), "...sssssssssssssssssMmmmmeeeeeeee"),
+        (Some((MASK, 8, 18)), "...sssss.....Mmmmmeeeeeeeeeeeeeee"),
+        (Some((EditOperation::Blank, 1, 3)), ".__..........Eeeeeeeeeeeeeeeeeeee"),
+    ] {
+        let mut show = Show::start(false);
+        edit.inspect(|(operation, first, end)| show.schedule_edit(*operation, *first, *end));
+        for index in 0..40 {
+            let metadata =
+                PublishMetadata { keyframe: false, timestamp_us: Some(show.get_timestamp(index)) };
+            let annotations =
+                FrameAnnotations { is_recovery_point: index % 10 == 3, ..Default::default() };
+            let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+            let payload = [0, 0, 1, 0x41, b's'];
+            // The pictures show which frames were withheld.
+            core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations)
+                .ok();
+            show.run_stages();
+            show.network.advance_time(INTERVAL_MS);
+        }
+        assert_eq!(show.describe_pictures(1, 33), expected);
+    }
+}

@@ -95,6 +95,9 @@ impl IngestSession {
             SourceEvent::Continuity { stream_index, decode_time_us } => {
                 self.pipeline.handle_continuity(stream_index, decode_time_us);
             }
+            SourceEvent::Rotation { stream_index, quarter_turns } => {
+                self.pipeline.handle_rotation(stream_index, quarter_turns);
+            }
             SourceEvent::Warning(warning) => self.record.record_warning(warning),
             SourceEvent::DataLoss { stream_index, cause } => {
                 self.pipeline.handle_data_loss(stream_index, cause);
@@ -293,7 +296,9 @@ impl IngestSession {
             return Ok(());
         }
         let status = &self.record.list_streams()[stream_index..=stream_index];
-        if !frame.keyframe || frame.timestamp <= self.find_newest_timestamp(status) {
+        if !(frame.keyframe || frame.is_recovery_point)
+            || frame.timestamp <= self.find_newest_timestamp(status)
+        {
             self.pipeline.handle_keyframe_request(now, stream_index);
             return Ok(());
         }
@@ -346,15 +351,16 @@ impl IngestSession {
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
         }
         let Some(publisher) = &mut self.publishers[stream_index] else { return Ok(Ok(())) };
-        let Some(TrackFrame { timestamp, added_delay, keyframe, payload }) = frame else {
+        let Some(frame) = frame else {
             publisher.record_loss();
             return Ok(publisher.record_withheld_frame().await);
         };
+        publisher.set_ingest_annotations(&frame);
+        let TrackFrame { timestamp, keyframe, payload, .. } = frame;
         // An encoder that replaces this one while the frame is queued must start after it.
         self.record.update_stream(stream_index, |stream| stream.record_timestamp(timestamp));
         let metadata = PublishMetadata { keyframe, timestamp_us: Some(timestamp) };
         let payload_bytes = payload.len();
-        publisher.set_added_delay(added_delay);
         let result = publisher.publish_frame(metadata, payload).await;
         Ok(result.map(|receipt| {
             self.record.update_stream(stream_index, |stream| {

@@ -44,6 +44,11 @@ pub enum SourceEvent {
         stream_index: usize,
         decode_time_us: i64,
     },
+    /// The stream's later pictures must be turned clockwise.
+    Rotation {
+        stream_index: usize,
+        quarter_turns: u8,
+    },
     /// At least one frame of the stream is missing before its next one.
     DataLoss {
         stream_index: usize,
@@ -136,7 +141,7 @@ pub enum IngestWarning {
     )]
     UnrelatedTimes,
     #[error(
-        "the encoder offered stream_index={stream_index}, but sent no frame of it at the start (Chromium sends no VideoFrame that has a rotation)"
+        "the encoder offered stream_index={stream_index}, but sent no frame of it at the start"
     )]
     StreamWithoutFrames { stream_index: usize },
     #[error("a keyframe has no valid SPS and PPS (ffmpeg: -bsf:v dump_extra)")]

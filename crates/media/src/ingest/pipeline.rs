@@ -30,6 +30,9 @@ pub struct TrackFrame {
     /// bursts. Jitter does not count.
     pub added_delay: Duration,
     pub keyframe: bool,
+    pub is_recovery_point: bool,
+    /// The clockwise rotation that the picture needs.
+    pub quarter_turns: u8,
     pub payload: Bytes,
 }
 
@@ -49,6 +52,7 @@ struct VideoStream {
     /// once pauses recur.
     continuity_time_us: Option<i64>,
     has_assumed_loss: bool,
+    quarter_turns: u8,
 }
 
 enum Stream {
@@ -132,6 +136,12 @@ impl IngestPipeline {
         }
     }
 
+    pub fn handle_rotation(&mut self, stream_index: usize, quarter_turns: u8) {
+        if let Stream::H264(video) = &mut self.streams[stream_index] {
+            video.quarter_turns = quarter_turns;
+        }
+    }
+
     /// A stream that continues shows that the others have paused, and lost nothing.
     fn record_contiguous_input(&mut self, frame: &SourceFrame) {
         for (index, stream) in self.streams.iter_mut().enumerate() {
@@ -183,6 +193,7 @@ impl IngestPipeline {
     ) -> Result<Option<TrackFrame>, IngestError> {
         self.record_contiguous_input(&frame);
         let (mut keyframe, mut order) = (true, FrameOrder::Sequential);
+        let (mut is_recovery_point, mut quarter_turns) = (false, 0);
         let payload = match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
                 let unit = video.prepare_access_unit(
@@ -192,6 +203,9 @@ impl IngestPipeline {
                     &mut self.warning,
                 );
                 keyframe = unit.as_ref().is_some_and(AccessUnit::is_keyframe);
+                is_recovery_point =
+                    !keyframe && unit.as_ref().is_some_and(AccessUnit::is_recovery_point);
+                quarter_turns = video.quarter_turns;
                 if video.format.is_none_or(|format| format.reorder_depth > 0) {
                     order = if keyframe { FrameOrder::Keyframe } else { FrameOrder::Reordered };
                 }
@@ -207,7 +221,14 @@ impl IngestPipeline {
         self.warning =
             self.warning.take().or_else(|| self.check_timing(now, frame.stream_index, timestamp));
         let added_delay = self.clock.compute_added_delay(&frame, timestamp);
-        Ok(payload.map(|payload| TrackFrame { timestamp, added_delay, keyframe, payload }))
+        Ok(payload.map(|payload| TrackFrame {
+            timestamp,
+            added_delay,
+            keyframe,
+            is_recovery_point,
+            quarter_turns,
+            payload,
+        }))
     }
 
     fn check_timing(

@@ -302,12 +302,10 @@ impl Timeline {
             return offset_us - (self.origin.offset_us() - MAX_BURST_US);
         }
         let transit_us = self.find_capture_transit_us();
-        let steady_us = Some(transit_us - self.punctual_transit_us);
-        let steady_us = steady_us.filter(|it| *it > MAX_STREAM_SKEW_US).unwrap_or(0);
+        let steady_us = (transit_us - self.punctual_transit_us).max(0);
         let lateness_us = (steady_us + pause_us).min(MAX_LATENESS_US);
         let delay_us = offset_us - transit_us + lateness_us;
-        let is_jitter =
-            !self.has_backlog_offset && lateness_us == 0 && delay_us <= MAX_STREAM_SKEW_US;
+        let is_jitter = !self.has_backlog_offset && pause_us == 0 && delay_us <= MAX_STREAM_SKEW_US;
         if is_jitter { 0 } else { delay_us }
     }
 

@@ -185,8 +185,8 @@ fn corrupt_input_never_panics_and_the_demuxer_recovers() {
         let mut pipeline = IngestPipeline::default();
         for event in events {
             match event {
-                SourceEvent::AssumedPause { .. } => {
-                    panic!("the demuxer changed the time of a stream")
+                SourceEvent::AssumedPause { .. } | SourceEvent::Rotation { .. } => {
+                    panic!("the demuxer emitted an event of WHIP")
                 }
                 SourceEvent::Streams(streams) => pipeline.set_streams(&streams, now),
                 SourceEvent::Frame(frame) => drop(pipeline.handle_frame(now, frame)),

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use str0m::format::CodecConfig;
 use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid};
 use str0m::net::{Protocol, Receive, Transmit};
-use str0m::rtp::{Extension, ExtensionMap};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::to_microseconds;
@@ -348,6 +347,11 @@ impl WhipReceiver {
         if let Some(duration_us) = self.synchronizer.take_assumed_pause_us(stream_index) {
             self.events.push_back(SourceEvent::AssumedPause { stream_index, duration_us });
         }
+        if let Some(orientation) = data.ext_vals.video_orientation {
+            // The values are those on the wire (3GPP TS 26.114, section 7.4.5).
+            let quarter_turns = orientation as u8;
+            self.events.push_back(SourceEvent::Rotation { stream_index, quarter_turns });
+        }
         let assembler = &mut self.streams[stream_index].assembler;
         if frame_time.is_audio {
             assembler.frames.push(Ok((time_us, data.data.to_vec())));
@@ -364,15 +368,8 @@ fn build_rtc(now: Instant, codecs: CodecConfig, (username, password): (u64, u128
         .set_crypto_provider(Arc::new(create_crypto_provider()))
         .set_ice_lite(true)
         .set_local_ice_credentials(credentials)
-        .clear_extension_map()
         .set_reordering_timeout_audio(Some(AUDIO_REORDERING_TIMEOUT));
     *config.codec_config() = codecs;
-    // Frames carry no rotation, so the encoder must rotate the pixels.
-    for (id, extension) in ExtensionMap::standard().iter() {
-        if *extension != Extension::VideoOrientation {
-            config.extension_map().set(id, extension.clone());
-        }
-    }
     config.build(now)
 }
 

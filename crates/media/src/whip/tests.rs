@@ -267,10 +267,10 @@ fn each_media_line_is_answered_with_its_own_payload_type() {
 }
 
 #[test]
-fn the_answer_leaves_the_rotation_of_pictures_to_the_encoder() {
+fn the_answer_accepts_rotated_pictures() {
     let offer = create_offer(Rtc::builder());
     assert!(offer.contains("video-orientation"));
-    assert!(!create_answer(&offer).1.contains("video-orientation"));
+    assert!(create_answer(&offer).1.contains("video-orientation"));
 }
 
 #[test]

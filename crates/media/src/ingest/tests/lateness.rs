@@ -1,5 +1,7 @@
 //! Input that gets a timestamp later than its capture must not pass the `clear` of its edit.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::codec::Codec;
@@ -142,5 +144,27 @@ fn a_stream_that_falls_far_behind_the_others_states_its_lateness_and_returns() {
             "index={index} time_us={time_us} shift_us={shift_us}"
         );
         assert!(time_us < 19_000_000 || shift_us == 0, "time_us={time_us} shift_us={shift_us}");
+    }
+}
+
+#[test]
+fn random_stalls_move_no_picture_past_a_clear() {
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut arrival_us, mut interval_us) = (0, 0);
+        let arrivals_us = Vec::from_iter((0..1_500).map(|index| {
+            let capture_us = index * 40_000;
+            if index > 25 && random.random_ratio(1, 60) {
+                arrival_us += random.random_range(0..3 * SECOND_US);
+                interval_us =
+                    [0, 10_000, 25_000, 35_000, 40_000, 50_000][random.random_range(0..6)];
+            }
+            arrival_us = (arrival_us + interval_us).clamp(capture_us, capture_us + 9 * SECOND_US);
+            arrival_us
+        }));
+        let pictures = map_pictures(60 * SECOND_US, |it| [arrivals_us[it as usize / 40_000]; 2]);
+        // A shift of up to 80 ms counts as jitter.
+        let exposed = pictures.iter().find(|it| it.1 > it.0 + it.2 + 80_000);
+        assert_eq!(exposed, None, "seed={seed}");
     }
 }
