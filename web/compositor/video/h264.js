@@ -119,7 +119,7 @@ export function buildReferenceFrames(accessUnit) {
     sequenceSet,
     slices.subarray(0, SLICE_HEADER_PREFIX_BYTES),
   );
-  pictures[0].unshift(sequenceUnit);
+  pictures[0].unshift(Uint8Array.from(sequenceUnit));
   return pictures.map((units) =>
     Uint8Array.from(units.flatMap((unit) => [...START_CODE, ...unit])),
   );
