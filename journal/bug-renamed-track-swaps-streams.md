@@ -17,5 +17,8 @@ its warning names `video=`: a track that existed beside the removed one may belo
 
 That tester also swapped two streams by renaming both tracks at once, so only a single removal and addition now count as a rename.
 
-**Test:** "a renamed or removed track moves no other stream, also after a restart" in
+A third one added a track for slides, removed the camera later, and got the camera on the slides when its encoder reconnected: a track was new until the next
+connection. The host now follows each manifest, and a track that has existed beside the assigned ones, or has a source, is not new.
+
+**Test:** "a removed camera takes no other source's track", and "a renamed or removed track moves no other stream, also after a restart" in
 `web/tests/encoders/mpegts-recovery.test.js`.

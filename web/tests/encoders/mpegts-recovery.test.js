@@ -42,6 +42,29 @@ test("a renamed or removed track moves no other stream, also after a restart", a
   assert.equal(streams.map(({ track }) => track).join(), "camera,speech,screen,music");
 });
 
+for (const isAddedFirst of [true, false]) {
+  test(`a removed camera takes no other source's track, with isAddedFirst=${isAddedFirst}`, async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const url = buildApiUrl(session.publisher, "/v1/ingest");
+    await startEncoder(session, url);
+    await session.waitForFrames(["camera"], 1);
+    const changes = [
+      { op: "remove_track", track: "host-00/camera" },
+      { op: "add_track", track: "host-00/slides", kind: "video", bitrate_bps: 500_000 },
+    ];
+    for (const change of isAddedFirst ? changes.toReversed() : changes) {
+      await session.cluster.submitChange([change]);
+    }
+    if (!isAddedFirst) session.addCleanup((await startPublisher(session.publisher, "slides")).stop);
+    await session.waitForFrames(["voice"], 25);
+    await startEncoder(session, url);
+    const { streams } = await waitUntil("the second encoder is mapped", async () =>
+      (await session.listConnections()).filter((connection) => connection.streams.length > 0).at(1),
+    );
+    assert.equal(streams.map(({ track }) => track).join(), "camera,voice");
+  });
+}
+
 for (const query of ["", "audio="]) {
   test(`a replaced encoder resumes once its tracks are vacant, with query="${query}"`, async (context) => {
     const session = await EncoderSession.startForTest(context);

@@ -11,6 +11,6 @@ mod whip_sockets;
 
 pub use listener::{IngestAddress, IngestListener};
 pub(crate) use mpegts::receive_byte_stream;
-pub(crate) use track_order_store::TrackOrderStore;
+pub(crate) use track_order_store::{TrackOrderStore, follow_manifests};
 pub(crate) use whip::start_whip_connection;
 pub use whip_recovery::close_orphaned_whip_connections;

@@ -12,6 +12,7 @@ use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use crate::driver::HostState;
 use crate::handle::{HostError, HostHandle};
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 use crate::publisher::{Publisher, RESERVATION_TIMEOUT};
@@ -165,8 +166,19 @@ impl IngestSession {
         let (host_id, manifest) = self.host.get_membership().await?;
         let tracks: Vec<_> =
             manifest.tracks.values().filter(|track| track.publisher == host_id).collect();
+        let names = Vec::from_iter(tracks.iter().map(|track| track.local_name().to_owned()));
+        let list_used = move |state: &mut HostState, now| {
+            let is_used = |track: &String| {
+                !state
+                    .publishers
+                    .is_vacant(now, TrackTarget { track: track.clone(), rendition: None })
+            };
+            Vec::from_iter(names.into_iter().filter(is_used))
+        };
+        let used_names = self.host.call(list_used).await?;
         let mut store = self.host.track_order.lock().await;
         let mut order = store.get_order();
+        order.record_tracks(&tracks, |track| used_names.iter().any(|it| it == track.local_name()));
         let targets = self
             .mapping
             .assign_tracks(streams, &tracks, &mut order)

@@ -1,12 +1,16 @@
 //! Keeps the default mapping of streams across encoder connections and restarts of the host.
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::Context;
+use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use trackmesh_media::ingest::TrackOrder;
 use trackmesh_protocol::keys::{Secret, SecretHash};
 use trackmesh_support::{read_text_file, write_secret_file};
+
+use crate::handle::HostHandle;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct StoredOrder {
@@ -52,5 +56,24 @@ impl TrackOrderStore {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(write_file).await {
             tracing::warn!("streams may map to other tracks after a restart: {error:#}");
         }
+    }
+}
+
+/// Records which of the host's tracks exist together, until the host stops.
+pub async fn follow_manifests(host: HostHandle) {
+    let Ok(manifests) = host.watch_manifests().await else { return };
+    let (mut manifests, mut name) = (pin!(manifests), None);
+    while let Some(manifest) = manifests.next().await {
+        if name.is_none() {
+            name = host.get_status().await.ok().and_then(|status| status.name);
+        }
+        let Some(host_id) = name.as_ref().and_then(|name| manifest.find_host(name)) else {
+            continue;
+        };
+        let tracks = Vec::from_iter(manifest.tracks.values().filter(|it| it.publisher == host_id));
+        let mut store = host.track_order.lock().await;
+        let mut order = store.get_order();
+        order.record_tracks(&tracks, |_| false);
+        store.store_order(order).await;
     }
 }

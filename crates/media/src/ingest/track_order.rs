@@ -2,6 +2,7 @@
 //! from its track.
 
 use serde::{Deserialize, Serialize};
+use trackmesh_protocol::manifest::{Track, TrackKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrackOrder {
@@ -9,12 +10,33 @@ pub struct TrackOrder {
     pub(super) audio: StreamTracks,
 }
 
+impl TrackOrder {
+    /// Takes the host's `tracks` of each manifest. One that has existed beside all assigned tracks,
+    /// or that `has_source`, succeeds none of them.
+    pub fn record_tracks(&mut self, tracks: &[&Track], has_source: impl Fn(&Track) -> bool) {
+        for (kind, order) in
+            [(TrackKind::Video, &mut self.video), (TrackKind::Audio, &mut self.audio)]
+        {
+            let tracks = tracks.iter().filter(|track| track.kind == kind);
+            let exists = |name: &String| tracks.clone().any(|track| track.local_name() == name);
+            let is_complete = order.assigned.iter().all(exists);
+            order.declared.retain(exists);
+            for track in tracks.clone().filter(|track| is_complete || has_source(track)) {
+                let name = track.local_name().to_owned();
+                if !order.assigned.is_empty() && !order.declared.contains(&name) {
+                    order.declared.push(name);
+                }
+            }
+        }
+    }
+}
+
 /// The order of the tracks of one kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct StreamTracks {
     /// The track of each stream that has had one, even if it has been removed since.
     assigned: Vec<String>,
-    /// The host's tracks at the latest assignment.
+    /// The host's tracks that are not new.
     declared: Vec<String>,
 }
 
