@@ -171,3 +171,25 @@ fn recurring_pauses_of_the_video_over_udp_are_no_losses() {
         assert_eq!(withheld_count, expected_count, "options={options:?}");
     }
 }
+
+#[test]
+fn a_muxer_that_drops_15_or_16_pictures_ends_their_group() {
+    require_program!("ffmpeg");
+    let frames = select_frames(demux_frames(&encode_clip("-g 50 -bf 0 -pes_payload_size 0")));
+    let start_us = frames.iter().find(|frame| frame.stream_index == 0).unwrap().decode_time_us;
+    for (lost_count, has_audio) in [(15, false), (15, true), (16, true)] {
+        let mut pipeline = IngestPipeline::default();
+        let streams = [crate::codec::Codec::H264.into(), crate::codec::Codec::Aac.into()];
+        pipeline.set_streams(&streams, SessionTimestamp(0));
+        for frame in frames.iter().filter(|frame| has_audio || frame.stream_index == 0) {
+            let index = (frame.decode_time_us - start_us) / 40_000;
+            if !(10..10 + lost_count).contains(&index) {
+                let now =
+                    SessionTimestamp((SESSION_START_US + frame.decode_time_us).cast_unsigned());
+                let is_withheld = pipeline.handle_frame(now, frame.clone()).unwrap().is_none();
+                let expected = frame.stream_index == 0 && (10..50).contains(&index);
+                assert_eq!(is_withheld, expected, "index={index} lost_count={lost_count}");
+            }
+        }
+    }
+}

@@ -48,6 +48,8 @@ struct VideoStream {
     interval_us: i64,
     /// The time up to which other streams have continued since the latest picture.
     contiguous_until_us: i64,
+    /// The time of the latest frame of another stream that did not lead this one.
+    other_time_us: Option<i64>,
     /// From the latest [`super::SourceEvent::Continuity`]. Counters wrap too, so it counts only
     /// once pauses recur.
     continuity_time_us: Option<i64>,
@@ -147,10 +149,14 @@ impl IngestPipeline {
         for (index, stream) in self.streams.iter_mut().enumerate() {
             if let Stream::H264(video) = stream
                 && index != frame.stream_index
-                && (0..=MAX_CONTIGUOUS_INTERVAL_US)
-                    .contains(&(frame.decode_time_us - video.contiguous_until_us))
             {
-                video.contiguous_until_us = frame.decode_time_us;
+                let advance_us = frame.decode_time_us - video.contiguous_until_us;
+                if (0..=MAX_CONTIGUOUS_INTERVAL_US).contains(&advance_us) {
+                    video.contiguous_until_us = frame.decode_time_us;
+                }
+                if advance_us <= MAX_CONTIGUOUS_INTERVAL_US && !self.clock.has_independent_streams {
+                    video.other_time_us = Some(frame.decode_time_us);
+                }
             }
         }
     }
@@ -268,7 +274,12 @@ impl VideoStream {
             return false;
         }
         let interval_us = decode_time_us - replace(&mut self.decode_time_us, decode_time_us);
-        let unproven_us = decode_time_us - replace(&mut self.contiguous_until_us, decode_time_us);
+        let contiguous_until_us = replace(&mut self.contiguous_until_us, decode_time_us);
+        let unproven_us = decode_time_us - contiguous_until_us;
+        // A muxer that drops frames, such as `fifo`, also interrupts the streams that it interleaves.
+        let is_interleaved = (self.other_time_us).is_some_and(|time_us| {
+            (contiguous_until_us - time_us).abs() <= MAX_CONTIGUOUS_INTERVAL_US
+        });
         let previous_interval_us = replace(&mut self.interval_us, interval_us);
         let order = self.parameter_sets.parse_picture_order(access_unit);
         let previous =
@@ -291,11 +302,14 @@ impl VideoStream {
         }
         // Without B-frames, each interval advances `frame_num` by 1.
         let modulus = i64::from(order.frame_number_modulus);
+        if interval_count >= modulus && advance == 0 && previous.is_reference {
+            return true;
+        }
         let may_have_wrapped = (unproven_us + previous_interval_us / 2) / previous_interval_us
             >= modulus - 1
             && interval_count >= modulus
             && (format.reorder_depth > 0 || interval_count % modulus == advance as i64);
-        is_transport_lossy
+        (is_transport_lossy || is_interleaved)
             && may_have_wrapped
             && !(replace(&mut self.has_assumed_loss, true)
                 && self.continuity_time_us == Some(decode_time_us))
