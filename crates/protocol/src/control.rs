@@ -25,7 +25,7 @@ use crate::route::Route;
 use crate::time::{MonotonicTime, SessionTimestamp};
 
 /// The path contains the version of this protocol.
-pub const CONTROL_PATH: &str = "/v3/control";
+pub const CONTROL_PATH: &str = "/v4/control";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HostMessage {
