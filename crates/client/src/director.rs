@@ -221,7 +221,7 @@ impl DirectorClient {
         let attempt = |base_url| {
             let request = (self.http.request(method.clone(), join_path(base_url, &path)))
                 .bearer_auth(&self.token.0)
-                .header(IDEMPOTENCY_KEY_HEADER, &idempotency_key);
+                .header(IDEMPOTENCY_KEY_HEADER, idempotency_key.as_bytes());
             let response = configure(request).send();
             async move { decode(check_status(response.await?).await?).await }
         };

@@ -71,6 +71,10 @@ impl ConnectionArguments {
             token.context("no token is specified; pass --token-file or set TRACKMESH_TOKEN")?;
         let mut client = DirectorClient::new(urls, token)?.with_timeout(self.timeout.0);
         if let Some(key) = self.idempotency_key {
+            ensure!(
+                !key.contains(|symbol: char| symbol.is_ascii_control() && symbol != '\t'),
+                "idempotency_key={key:?} must not contain control characters"
+            );
             client = client.with_idempotency_key(key);
         }
         Ok(Connection { client, output: self.output, session })

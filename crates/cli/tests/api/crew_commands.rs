@@ -221,3 +221,13 @@ async fn an_invitation_key_of_an_ended_session_is_refused_by_its_successor() {
         cluster.assert_command_fails(arguments, "which has ended; use a new key");
     }
 }
+
+#[tokio::test]
+async fn an_idempotency_key_may_be_in_any_script() {
+    let cluster = Cluster::start().await;
+    let create_session = |key| ["session", "create", "friday", "--idempotency-key", key];
+    for key in ["さくら", "さくら "] {
+        cluster.run_text(&create_session(key));
+    }
+    cluster.assert_command_fails(&create_session("key\r"), r#"idempotency_key="key\r""#);
+}

@@ -158,10 +158,13 @@ impl<S: ReplicatedState> Consensus<S> {
             let is_stalled = time.is_some() && time == previous_time;
             (previous_time, interval_count) =
                 (time, if is_stalled { interval_count + 1 } else { 0 });
-            interval_count %= SENDING_INTERVALS + SUSPENDED_INTERVALS;
+            // A suspension restarts the transfer of a large entry, which may be delaying the replies.
+            let sending_intervals =
+                SENDING_INTERVALS * if self.has_large_transfer() { 3 } else { 1 };
+            interval_count %= sending_intervals + SUSPENDED_INTERVALS;
             self.inner
                 .is_replication_suspended
-                .store(interval_count >= SENDING_INTERVALS, Ordering::Relaxed);
+                .store(interval_count >= sending_intervals, Ordering::Relaxed);
         }
     }
 

@@ -114,6 +114,7 @@ fn heartbeats_that_a_large_entry_displaces_cause_no_election() {
     check_scenario(3, async |cluster| {
         let [leader, ..] = list_from_leader::<3>(cluster);
         cluster.network.state.lock().bytes_per_second = Some(125_000.0);
+        sleep(Duration::from_secs(1)).await;
         let replica = cluster.find_replica(leader).unwrap();
         let term = replica.get_leadership().term;
         let command = EncodedCommand(vec![0; 1_000_000].into());

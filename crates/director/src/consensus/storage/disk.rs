@@ -103,13 +103,17 @@ impl Disk {
         std::fs::File::options().write(true).open(data_directory.join(LOG_FILE_NAME)).is_ok()
     }
 
-    /// Durably moves the closed databases to another directory of the same file system.
+    /// Durably moves the closed databases to another directory of the same file system. After an
+    /// error, that directory holds none of them.
     pub fn move_files(source_directory: &Path, data_directory: &Path) -> anyhow::Result<()> {
-        for name in [LOG_FILE_NAME, SNAPSHOT_FILE_NAME] {
+        let mut moved_paths = Vec::new();
+        let result = [LOG_FILE_NAME, SNAPSHOT_FILE_NAME].into_iter().try_for_each(|name| {
             std::fs::rename(source_directory.join(name), data_directory.join(name))
-                .with_context(|| format!("cannot move {name} to {data_directory:?}"))?;
-        }
-        sync_directory(data_directory)
+                .map(|()| moved_paths.push(data_directory.join(name)))
+                .with_context(|| format!("cannot move {name} to {data_directory:?}"))
+        });
+        (result.and_then(|()| sync_directory(data_directory)))
+            .inspect_err(|_| moved_paths.iter().for_each(|path| drop(std::fs::remove_file(path))))
     }
 
     /// Reverts a [`Self::move_files`] that was interrupted. Returns false if it was completed, or if

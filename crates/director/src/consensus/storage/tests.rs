@@ -244,3 +244,11 @@ fn an_interrupted_first_start_can_be_repeated() {
     assert!(Disk::open_on_platform(directory.path(), &FullDisk).is_err());
     Disk::open_directory(directory.path()).unwrap();
 }
+
+#[test]
+fn a_move_whose_last_rename_fails_leaves_no_file_that_blocks_its_repetition() {
+    let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    std::fs::write(source.path().join("log.redb"), "log").unwrap();
+    super::Disk::move_files(source.path(), target.path()).unwrap_err();
+    assert!(!super::Disk::exists_in(target.path()));
+}
