@@ -43,7 +43,6 @@ pub struct HostHandle {
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
     pub(crate) media: Arc<MediaRegistry>,
     pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
-    pub(crate) has_synthetic_video: bool,
     pub(crate) track_order: Arc<Mutex<TrackOrderStore>>,
 }
 
@@ -60,7 +59,6 @@ impl HostHandle {
             reader_dropped_frames: Arc::default(),
             media: Arc::default(),
             whip_state_directory: None,
-            has_synthetic_video: false,
             track_order: Arc::default(),
         }
     }

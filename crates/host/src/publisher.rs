@@ -20,6 +20,8 @@ use crate::handle::{HostError, HostHandle};
 
 /// Exceeds the frame interval of a screen capture that shows a still picture.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Exceeds the keyframe interval of an encoder. A source without a keyframe in this time flags none.
+const FIRST_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct StreamName {
@@ -173,6 +175,7 @@ pub struct Publisher {
     keyframe_requests: watch::Receiver<()>,
     /// Those of the next frame.
     annotations: Mutex<FrameAnnotations>,
+    opened_at: MonotonicTime,
     backlog: Option<SocketBacklog>,
     /// That of the encoder, such as `whip`. Empty for other sources.
     protocol: String,
@@ -209,9 +212,10 @@ impl Publisher {
             keyframe_requests,
             annotations: Mutex::new(FrameAnnotations {
                 starts_connection: true,
-                is_synthetic: host.has_synthetic_video && protocol.is_empty(),
+                awaits_first_keyframe: true,
                 ..Default::default()
             }),
+            opened_at: host.clock.now(),
             backlog: None,
             protocol,
         })
@@ -250,6 +254,8 @@ impl Publisher {
             next.format = format;
         }
         next.record_payload(payload);
+        next.awaits_first_keyframe &=
+            !keyframe && self.host.clock.now() - self.opened_at < FIRST_KEYFRAME_TIMEOUT;
         let follows_loss = std::mem::take(&mut next.follows_loss);
         FrameAnnotations { follows_loss, ..next.clone() }
     }

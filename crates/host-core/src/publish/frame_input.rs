@@ -42,7 +42,7 @@ impl PublishedTrack {
             .timestamp_us
             .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
         let now = context.links.now;
-        let (sequence, kind) = self.record_input(now, input, submitted, timestamp);
+        let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
             .and_then(|()| estimate_capture_time(now, submitted, timestamp))
             .inspect_err(|error| {
@@ -103,11 +103,12 @@ impl PublishedTrack {
     /// Numbers and classifies a frame, also one that is then refused, so that readers see the gap.
     fn record_input(
         &mut self,
-        now: MonotonicTime,
+        context: &SendContext,
         input: usize,
         SubmittedFrame { metadata, payload, annotations, .. }: &SubmittedFrame,
         timestamp: SessionTimestamp,
     ) -> (u64, PayloadKind) {
+        let (now, is_restarted) = (context.links.now, context.incarnation.0 > 1);
         let previous_sequence = self.streams[input].last_sequence;
         let sequence = self.assign_sequence(input, timestamp);
         let is_derived = self.is_derived(now, input);
@@ -121,7 +122,7 @@ impl PublishedTrack {
         }
         let kind = match self.descriptor.kind {
             TrackKind::Video => {
-                stream.gate.classify_payload(payload, metadata.keyframe, annotations)
+                stream.gate.classify_payload(payload, metadata.keyframe, annotations, is_restarted)
             }
             TrackKind::Audio => PayloadKind::Opaque,
         };
@@ -244,7 +245,7 @@ impl PublishedTrack {
             _ if removes_payload => return Ok(Content::Format),
             _ if reveals_muted_audio => return Ok(Content::Lost),
             PayloadKind::Undecodable { .. } if !is_unedited => {
-                if frame.edits.is_empty() {
+                if frame.edits.is_empty() || submitted.annotations.awaits_first_keyframe {
                     context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
                 }
                 return Err(PublishError::StageUnavailable(StageError::UnsupportedCodec));

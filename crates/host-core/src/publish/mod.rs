@@ -81,8 +81,8 @@ pub struct FrameAnnotations {
     pub quarter_turns: u8,
     /// What the source's frames have proven, also before the host joined or the track was added.
     pub codec: Option<VideoCodec>,
-    /// The source has declared that its video payloads in no known format have no picture.
-    pub is_synthetic: bool,
+    /// The source has connected recently and has flagged no keyframe, so its format may be unknown.
+    pub awaits_first_keyframe: bool,
 }
 
 impl FrameAnnotations {

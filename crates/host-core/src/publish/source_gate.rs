@@ -10,7 +10,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use super::FrameAnnotations;
 use super::edit_ledger::EditLedger;
-use super::synthetic_payload::has_raw_pixels;
+use super::synthetic_payload::{ends_with_padding, has_raw_pixels};
 use super::video_signature::{has_long_start_code, has_video_signature};
 
 const MAX_REFUSED_IDR_COUNT: u32 = 2;
@@ -111,11 +111,13 @@ impl SourceGate {
         self.close();
     }
 
+    /// `is_restarted` tells whether an earlier incarnation may have had the stream.
     pub fn classify_payload(
         &mut self,
         payload: &[u8],
         keyframe: bool,
         annotations: &FrameAnnotations,
+        is_restarted: bool,
     ) -> PayloadKind {
         let detected_codec = VideoCodec::detect(payload);
         self.codec = detected_codec.or(annotations.codec).or(self.codec);
@@ -140,7 +142,12 @@ impl SourceGate {
                     keyframe: keyframe || detected_codec.is_some() && !self.flags_keyframes,
                 }
             } else {
-                self.classify_unknown_payload(payload, keyframe)
+                // Most codecs have a signature only in their keyframes.
+                let may_be_encoded = is_restarted
+                    && annotations.awaits_first_keyframe
+                    && !self.has_flagged_keyframe
+                    && !ends_with_padding(payload);
+                self.classify_unknown_payload(payload, keyframe, may_be_encoded)
             };
         }
         if std::mem::replace(&mut self.format, StreamFormat::H264) != StreamFormat::H264 {
@@ -150,13 +157,18 @@ impl SourceGate {
         if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
     }
 
-    fn classify_unknown_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
+    fn classify_unknown_payload(
+        &mut self,
+        payload: &[u8],
+        keyframe: bool,
+        may_be_encoded: bool,
+    ) -> PayloadKind {
         self.has_sent_pixels = self.has_sent_pixels || has_raw_pixels(payload);
-        if !self.has_sent_pixels {
+        if !self.has_sent_pixels && !may_be_encoded {
             return PayloadKind::Opaque;
         }
         // Only an edit makes such a stream wait for a keyframe, and only if its source flags them.
-        let awaits_keyframe = self.is_group_edited && self.has_flagged_keyframe;
+        let awaits_keyframe = self.is_group_edited && (self.has_flagged_keyframe || may_be_encoded);
         PayloadKind::Undecodable {
             keyframe: keyframe || self.unedited_since.is_none() && !awaits_keyframe,
         }

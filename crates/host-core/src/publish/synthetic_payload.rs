@@ -18,9 +18,22 @@ pub(super) fn has_raw_pixels(payload: &[u8]) -> bool {
     let body = payload.get(MAX_HEADER_BYTES..end).unwrap_or_default();
     body.len() >= 2 * MAX_PATTERN_BYTES
         && PIXEL_BYTES.into_iter().any(|pixel_bytes| is_smooth(body, pixel_bytes))
-        && !(1..=MAX_PATTERN_BYTES).any(|period| body[period..] == body[..body.len() - period])
+        && !has_period(body)
         && !body.iter().all(|byte| byte.is_ascii_alphanumeric() || b" ,;:+/=".contains(byte))
         && !is_counter(body)
+}
+
+/// Returns whether `payload` is empty or ends in a repeated pattern, as no compressed frame does.
+pub(super) fn ends_with_padding(payload: &[u8]) -> bool {
+    let end = payload.len().saturating_sub(MAX_TRAILER_BYTES);
+    let tail = &payload[end.saturating_sub(2 * MAX_TRAILER_BYTES)..end];
+    payload.is_empty() || tail.len() >= MAX_TRAILER_BYTES && has_period(tail)
+}
+
+/// Requires two repetitions.
+fn has_period(bytes: &[u8]) -> bool {
+    let mut periods = 1..=MAX_PATTERN_BYTES.min(bytes.len() / 2);
+    periods.any(|period| bytes[period..] == bytes[..bytes.len() - period])
 }
 
 fn is_smooth(bytes: &[u8], pixel_bytes: usize) -> bool {

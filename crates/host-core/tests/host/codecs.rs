@@ -2,7 +2,7 @@
 
 use trackmesh_host_core::{FrameAnnotations, HostEvent};
 use trackmesh_protocol::control::SessionUpdate;
-use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::layout::Region;
@@ -245,5 +245,42 @@ fn synthetic_frames_with_any_usual_filler_pass_a_mask() {
             let payload = [header, &filler, &random[..4]].concat();
             assert_eq!(publish_across_mask(&payload, &[0]), Vec::from_iter(0..12), "name={name}");
         }
+    }
+}
+
+#[test]
+fn a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_format() {
+    let (_, vp8_keyframe, vp8_frame) = VIDEO_FORMATS[5];
+    let random = build_random_bytes(2000);
+    let padded = [&random[..20], &[0; 500]].concat();
+    // Whether the frames before the keyframe pass, and those from it on.
+    for (keyframe, dependent, expected) in [
+        (vp8_keyframe, vp8_frame, [false, false]),
+        (&random, &random, [false, true]),
+        (&padded, &padded, [true, true]),
+    ] {
+        let mut network = Network::new(1);
+        let mut mask = build_edit(&network, 1, Some(0), EditOperation::Mask(REGION));
+        mask.verdict = Verdict::Accepted { target: mask.target.unwrap() };
+        network.hosts[0] = network.start_host(0, 2, vec![mask]);
+        for index in 0..6 {
+            network.advance_time(40);
+            let annotations = FrameAnnotations {
+                starts_connection: index == 0,
+                awaits_first_keyframe: index < 3,
+                ..Default::default()
+            };
+            let metadata = PublishMetadata { keyframe: index == 3, timestamp_us: None };
+            let payload = if metadata.keyframe { keyframe } else { dependent };
+            let (now, core) = (network.now, &mut network.hosts[0].core);
+            let result =
+                core.publish_annotated_frame(now, "camera", None, metadata, payload, &annotations);
+            assert_eq!(result.is_ok(), expected[index / 3], "index={index} result={result:?}");
+        }
+        let mut events = network.hosts[0].events.iter();
+        assert_eq!(
+            events.any(|it| matches!(it, HostEvent::KeyframeRequested { .. })),
+            !expected[0]
+        );
     }
 }

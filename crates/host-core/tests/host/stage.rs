@@ -574,11 +574,8 @@ fn a_fade_withholds_no_delayed_frame() {
     edit.target = Some(show.get_timestamp(10));
     show.network.send_update(0, SessionUpdate::EditChanged(edit));
     show.network.advance_time(12 * INTERVAL_MS);
-    let annotations = FrameAnnotations {
-        added_delay: Duration::from_secs(1),
-        is_synthetic: true,
-        ..Default::default()
-    };
+    let annotations =
+        FrameAnnotations { added_delay: Duration::from_secs(1), ..Default::default() };
     let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
     let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
     assert_eq!(
