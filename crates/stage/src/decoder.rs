@@ -24,6 +24,12 @@ pub struct DisplayFormat {
     pub sample_aspect_ratio: Option<(u16, u16)>,
 }
 
+impl DisplayFormat {
+    pub fn get_black_luma(&self) -> u8 {
+        if self.signal_type.as_ref().is_some_and(|it| it.video_full_range_flag) { 0 } else { 16 }
+    }
+}
+
 pub struct Decoder {
     codec: openh264::decoder::Decoder,
     /// `max_num_reorder_frames`, or 0 if the stream does not declare it.

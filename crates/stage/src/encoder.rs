@@ -18,6 +18,8 @@ use trackmesh_protocol::stage::PictureSize;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::decoder::DisplayFormat;
+use crate::mask_refresh::Refresh;
+use crate::mask_verifier::MaskVerifier;
 use crate::picture::{Picture, SUBSAMPLING};
 
 /// The rate control overshoots, so it aims at this percentage of the declared bitrate.
@@ -35,6 +37,8 @@ pub struct Encoder {
     library: OpenH264API,
     codec: *mut ISVCEncoder,
     pub settings: EncoderSettings,
+    /// Has decoded every picture since a keyframe.
+    verifier: Option<MaskVerifier>,
 }
 
 /// Calls a method of `encoder.codec`, and returns an error unless its status is 0.
@@ -53,7 +57,7 @@ impl Encoder {
         // SAFETY: The function only writes to `codec`.
         let status = unsafe { library.WelsCreateSVCEncoder(&raw mut codec) };
         ensure!(status == 0 && !codec.is_null(), "cannot create an encoder: status={status}");
-        let encoder = Self { library, codec, settings };
+        let encoder = Self { library, codec, settings, verifier: None };
         let (mut parameters, mut log_level) = (SEncParamExt::default(), WELS_LOG_QUIET);
         // SAFETY: `codec` is valid until `drop`, and each pointer has the type that its method
         // expects and outlives the call.
@@ -68,6 +72,33 @@ impl Encoder {
 
     /// Returns an access unit, and whether it is an IDR picture. The first one always is.
     pub fn encode_picture(
+        &mut self,
+        picture: &Picture,
+        timestamp: SessionTimestamp,
+        frame_rate: f32,
+        force_keyframe: bool,
+        refresh: Refresh,
+    ) -> anyhow::Result<(Vec<u8>, bool)> {
+        self.verifier.take_if(|_| refresh == Refresh::Idle);
+        let force_keyframe = force_keyframe
+            || refresh == Refresh::Keyframe
+            || refresh == Refresh::Verify && self.verifier.is_none();
+        let (payload, keyframe) =
+            self.call_encoder(picture, timestamp, frame_rate, force_keyframe)?;
+        if keyframe && refresh != Refresh::Idle {
+            self.verifier = Some(MaskVerifier::new()?);
+        }
+        let black_luma = self.settings.display_format.get_black_luma();
+        if let Some(verifier) = &mut self.verifier
+            && verifier.record_picture(picture, &payload, black_luma)?
+            && refresh == Refresh::Verify
+        {
+            return self.encode_picture(picture, timestamp, frame_rate, true, Refresh::Keyframe);
+        }
+        Ok((payload, keyframe))
+    }
+
+    fn call_encoder(
         &mut self,
         picture: &Picture,
         timestamp: SessionTimestamp,

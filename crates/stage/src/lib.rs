@@ -7,6 +7,7 @@ mod decoder;
 mod encoder;
 mod hidden_area;
 mod mask_refresh;
+mod mask_verifier;
 mod picture;
 mod transcoder;
 

@@ -1,6 +1,6 @@
 //! Schedules the keyframes that erase newly hidden pixels. At a coarse quantizer, a predicted picture
 //! keeps dark content that it should replace, but a keyframe for each move of a mask would take
-//! several times the declared bitrate.
+//! several times the declared bitrate. Beyond a rate, only a picture that fails a check becomes one.
 
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -13,6 +13,18 @@ const MAX_DEBT_US: u64 = 4 * KEYFRAME_INTERVAL_US;
 /// In chroma samples. A region this close to the previous picture's hidden area has moved.
 const MOVE_MARGIN: usize = 16;
 
+/// What a picture's hidden area requires of its encoders.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Refresh {
+    /// Nothing, and the next picture that hides more will be a keyframe.
+    Idle,
+    /// Nothing, but a later picture may need `Verify`.
+    Track,
+    /// It hides more, and must be a keyframe unless its output is known to show none of that.
+    Verify,
+    Keyframe,
+}
+
 #[derive(Default)]
 pub struct MaskRefresh {
     /// Of the latest picture, like `timestamp`.
@@ -24,8 +36,11 @@ pub struct MaskRefresh {
 }
 
 impl MaskRefresh {
-    /// Returns whether the picture at `timestamp` must be a keyframe.
-    pub fn record_picture(&mut self, timestamp: SessionTimestamp, hidden_area: HiddenArea) -> bool {
+    pub fn record_picture(
+        &mut self,
+        timestamp: SessionTimestamp,
+        hidden_area: HiddenArea,
+    ) -> Refresh {
         self.debt_us = self.debt_us.saturating_sub(timestamp.0.saturating_sub(self.timestamp.0));
         let hides_more = !self.hidden_area.contains(&hidden_area, 0);
         let has_new_region = hides_more && !self.hidden_area.contains(&hidden_area, MOVE_MARGIN);
@@ -37,6 +52,11 @@ impl MaskRefresh {
             self.is_pending = false;
             self.debt_us += KEYFRAME_INTERVAL_US;
         }
-        is_due
+        match (is_due, hides_more) {
+            (true, _) => Refresh::Keyframe,
+            (false, true) => Refresh::Verify,
+            (false, false) if self.debt_us > KEYFRAME_INTERVAL_US => Refresh::Track,
+            (false, false) => Refresh::Idle,
+        }
     }
 }

@@ -94,10 +94,8 @@ impl Transcoder {
             .then(|| Picture::copy_from(&decoded).rotate(job.quarter_turns));
         let pending = pending.map(|mut picture| {
             let display_format = decoder.display_format.clone();
-            let signal_type = display_format.signal_type.as_ref();
-            let is_full_range = signal_type.is_some_and(|it| it.video_full_range_flag);
             let hidden_area = HiddenArea::new(picture.size, &job.masks, &job.crops);
-            picture.fill_black(&hidden_area, if is_full_range { 0 } else { 16 });
+            picture.fill_black(&hidden_area, display_format.get_black_luma());
             PendingPicture { picture, hidden_area, display_format, outputs: job.outputs }
         });
         let newest = self.reorder_buffer.keys().next_back().or(self.recent_timestamps.back());
@@ -146,7 +144,7 @@ impl Transcoder {
         pictures: &mut Vec<StagePicture>,
     ) -> anyhow::Result<()> {
         let frame_rate = self.estimate_frame_rate();
-        let needs_refresh = self.mask_refresh.record_picture(timestamp, hidden_area);
+        let refresh = self.mask_refresh.record_picture(timestamp, hidden_area);
         let mut scaled: Option<Picture> = None;
         for output @ StageOutput { rendition, bitrate_bps, .. } in outputs {
             let size = picture.compute_output_size(&output);
@@ -166,9 +164,9 @@ impl Transcoder {
                 .keyframe_requests
                 .extract_if(rendition..=rendition, |_, first| *first <= timestamp);
             let input = scaled.as_ref().unwrap_or(&picture);
-            let force_keyframe = request.next().is_some() || needs_refresh;
+            let force_keyframe = request.next().is_some();
             let (payload, keyframe) =
-                encoder.encode_picture(input, timestamp, frame_rate, force_keyframe)?;
+                encoder.encode_picture(input, timestamp, frame_rate, force_keyframe, refresh)?;
             self.encoders.insert(rendition, encoder);
             pictures.push(StagePicture { rendition, timestamp, keyframe, payload });
         }

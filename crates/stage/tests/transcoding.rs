@@ -240,8 +240,7 @@ fn a_moving_mask_gets_one_keyframe_a_second_and_delays_none_for_a_new_mask() {
 }
 
 #[test]
-#[should_panic(expected = "the mask shows the earlier picture")]
-fn known_issue_a_moving_mask_keeps_dark_content_until_its_next_keyframe() {
+fn a_moving_mask_keeps_no_dark_content() {
     let options =
         "-tune zerolatency -vf drawbox=0:0:160:96:black:fill,drawbox=68:36:6:24:0x202020:fill";
     for bitrate_bps in [40_000, 80_000, 160_000] {
