@@ -1,0 +1,94 @@
+# Limits and defects that the documents had recorded
+
+A model read the manual and this journal at commit a66702a, and listed each limit or open defect that they describe. Many were bugs with a caveat.
+This page gives the outcome of each. *Open* means a row in the [README's known issues](../README.md#known-issues), and *forced* a limit with its reason.
+Entries of both sources that describe the same thing share a row.
+
+## Lost changes and wrong answers
+
+| Recorded as | Outcome |
+|---|---|
+| After a rollback of all disks, one version names two manifests | [Fixed](bug-rollback-reuses-versions.md), except with clocks that are behind and no running host, which that file shows to be forced |
+| A restore, a rollback of all disks or `trust-disk` loses later changes | Forced: no replica has a copy, or the operator waived the wait for it |
+| A restore ends a later `blank` | [Fixed](bug-restore-airs-hidden-media.md) |
+| A restore undoes revocations | [Fixed](bug-restore-undoes-revocations.md) where the later state is found or given; otherwise open |
+| `apply` ends the edits of a track that it omits | [Fixed](bug-apply-ends-edits.md) |
+| Connected hosts deliver a replaced process's frames without an edit; two replaced processes | [Fixed](bug-edit-accepted-beside-ended-process.md) |
+| Edits stay `indeterminate` until the host is removed | Fixed in the same file, by `edit confirm-stopped` |
+| A late edit is `accepted` after a restart | [Fixed](bug-late-edit-accepted-after-restart.md) |
+| An `indeterminate` `clear` applies before its target | [Fixed](bug-indeterminate-edit-applied-early.md) |
+| A scheduled `clear` cannot be brought forward | [Fixed](bug-scheduled-clear-cannot-move.md) |
+| A host that is partitioned with a publisher gets no edit or removal | Forced: media continues without directors |
+| A `mask` on other video than H.264 is only metadata | [Fixed](bug-mask-on-undecodable-video.md); forced for encrypted or unknown compressed formats |
+| An unsubscribed host receives or delivers the track | Fixed: [delivery](bug-unsubscribed-host-delivers.md), [repair](bug-unsubscribed-host-requests-repair.md) |
+| A private host keeps an uninvited publisher's picture | [Fixed](bug-private-host-holds-picture.md) |
+| One replica's clock moves the session clock | [Fixed](bug-one-replica-moves-session-clock.md) |
+| A host's clock jump lasts; `offset_us` is wrong after a step | Fixed: [jump](bug-host-clock-jump.md), [step](bug-offset-edit-late-after-clock-step.md) |
+| Ingest gives late frames new timestamps | Fixed: [backlog](bug-ingest-backlog-airs-after-clear.md), [lateness](bug-late-input-passes-clear.md). Constant delay inside an encoder is forced |
+| Frames over 400 ms old behind a queue | [Fixed](bug-standing-queue-moves-clock-offset.md). A path's constant asymmetry, and what a stalled reader's socket holds, are forced: the host observes neither |
+| A host stops applying versions after a replacement | [Fixed](bug-older-process-wins.md) |
+| Any `gain` silences the output | [Fixed](bug-gain-silences-output.md) |
+| The output ignores a track that joins after a reader's probe | [Fixed](bug-recording-ignores-late-track.md) for named tracks |
+| The output turns a still picture black | Open |
+| A split input loses its last picture | Forced: nothing shows that it is complete |
+| The page loses B-frames that start late | [Fixed](bug-page-late-b-frames.md) |
+| WHIP's lip sync was unverified with GStreamer | [Fixed](bug-whip-synchronization.md) |
+| With one peer, a slow downlink reads as a slow uplink | Open |
+| The manual says that a host neither decodes nor encodes | Corrected |
+
+## Access
+
+| Recorded as | Outcome |
+|---|---|
+| Any local process can replace an encoder | [Fixed](bug-ingest-without-token-replaces-encoder.md) |
+| IPv6 bypasses a VPN; ICE checks reach the host's LAN | Fixed: [VPN](bug-ipv6-bypasses-vpn.md), [LAN](bug-checks-reach-own-lan.md) |
+| Each unknown credential costs a heartbeat round | [Fixed](bug-requests-without-limits.md) |
+| The TLS key cannot be rotated; a modified host can alter what it relays; WHIP has no ICE restart; 40,000 hosts do not connect | Features, or beyond the brief |
+
+## Freezes and availability
+
+| Recorded as | Outcome |
+|---|---|
+| A publisher with a pending edit withholds its tracks | [Fixed](bug-pending-edit-withholds-track.md) |
+| A subscription that is saved while its host is down waits for the directors | [Fixed](bug-subscription-saved-while-down.md); open for a track that is added meanwhile |
+| The peer that proxies a control connection has lost its own | [Fixed](bug-proxy-without-director.md) |
+| Freezes at the directors' return | [Fixed](bug-proxy-displaces-media.md) |
+| Other campaign seeds, and `unprotected` subscriptions on full uplinks | Open where a stored schedule still fails |
+| The default uplink limit subtracts a broadcast twice | [Fixed](bug-default-limit-sheds-load-that-fits.md). A broadcast below its declared rate, and Wi-Fi, are open |
+| Video that fits is shed by declared bitrates; Wi-Fi pauses, jitter and loss | Partly [fixed](bug-jitter-and-loss-lower-uplink-estimate.md); the rest is open |
+| A link that drops large datagrams | [Fixed](bug-black-hole-opens-no-tunnel.md) |
+| Hosts never learn new replica addresses | [Fixed](bug-host-keeps-old-replicas.md) |
+| `pipe:` stays off after an error | [Fixed](bug-pipe-refused-after-slow-join.md) |
+| The real show and `gallery` shed most video | Forced: they need more than the uplinks have |
+| A failed link stops a track that only a third host could carry | Forced: a host may read only what it subscribes to |
+| A picture waits for the encoder's keyframe, also after one lost frame | Forced: unedited video passes unchanged |
+| A restarted replica waits while another is dead | Forced: it cannot tell that its disk was rolled back |
+| No edit, join or new protection without directors | Forced: each needs a majority's agreement |
+| A slow downlink misses frames until it is measured | Forced while its queue drains |
+| OBS gives up after 30 s; the compositor is loaded before its daemon | Outside the product: OBS's timeout, and no server for the page |
+| The stage withholds video that it cannot decode | No bug: hiding fails closed |
+
+## Checks
+
+| Recorded as | Outcome |
+|---|---|
+| Two partition steps were left out | Fixed: the default run has every step |
+| The P4 check excused hosts that `exposed_hosts` did not name | [Fixed](bug-edit-check-excuses-unnamed-hosts.md) |
+| Restore schedules had no edits | [Fixed](bug-checker-excuses-restores.md) |
+| Exceeded time limits passed as inconclusive | [Fixed](bug-partition-check-passes-late-frames.md) |
+| `paced_cross_traffic_meets_no_full_queue` ran one passing seed | The other seeds are an expected failure |
+
+## Not examined yet
+
+- A host with repeated stalls froze a subscription for 8.8 s on separate machines; stalls of all uplinks, and starved CPUs. The run on 1,000 machines was not repeated.
+- A retry after its idempotency key has expired is saved again.
+- A restarted follower that stays behind under continuous writes may never become ready.
+- A restarted publisher whose clock is behind its predecessor's is skipped for that lead.
+- A route alternated between two trees in 2 of 15,000 planner histories.
+- A weak publisher's child that forwards nothing; preemption at a demand of 0.67; a queued subscription that starts after its 1 s limit.
+- A returning host stays `inactive` during a director outage. A relay node's downlink and CPU time are not planned.
+- A buffering encoder's first audio frames lack lip sync. The media stage's delay was never measured against 400 ms.
+- Three failures of which no record was kept.
+- The checker allows 500 ms for P2, trusts the plan's `shed` and `inactive` and the hosts' classification of duplicates, and counts frames instead of pictures.
+  The campaign has 6 to 8 hosts, and no freeze limit in a quarter of its schedules. Some sweeps are `#[ignore]`d.
+- OBS over WHIP, Windows, macOS, hardware codecs and consumer routers were never run.
