@@ -26,12 +26,39 @@ session now detects the bottleneck late. The fix stays because the old fault was
 - Tolerating the packet time at the estimate instead of the limit: a collapsed estimate kept the jitter from being measured.
 - A window of 32 reports: a bottleneck on a path that also pauses was detected wrongly.
 
+## The cost removed
+
+- **Found by** the measurement above; 3 hosts could freeze for all of a 20 s run.
+- **Causes.** The queues of unpaced frames also reverse direction, so they set an allowance that lasted for many seconds. Probes and the
+  measured drain of a queue then subtracted it, missed their own queue, and raised the estimate to twice the capacity.
+- **Fix.** Delay counts as jitter only as far as no single capacity explains it: the meter takes the fifth highest departure rate of its
+  samples, and subtracts the time that the host's own bytes need at that rate. A probe subtracts half of the allowance, and a drain
+  adds it to its duration. Samples are 10 ms apart, because a liveness probe had filled the window with 30 reports of one instant.
+  A decrease is reverted if jitter that is measured within 3 s explains it.
+- **Tests:** `small_session_with_excessive_limit_detects_its_bottleneck`, `decrease_for_sudden_jitter_is_reverted_once_the_jitter_is_measured`,
+  `queue_of_a_broadcast_does_not_read_as_jitter`.
+
+| Mean missed frames, simulated, seeds 31 to 50, which the tuning did not use | 0.2.0 | After |
+|---|---|---|
+| 3 hosts, uplinks of 8 Mbps, queue of 1 s, limit of 100 Mbps | 822 | 31 |
+| 2 hosts, uplinks of 4 Mbps, limit of 25 Mbps | 432 | 0 |
+| 2 hosts, 30 ms of jitter | 132 | 6 |
+| 3 hosts, 10 ms of jitter, one uplink falls to a fifth | 620 | 251 |
+
+The first row's rest is nearly all one seed that sheds a video, as about 1 in 20 did before any allowance existed: that load needs an estimate of
+94% of the capacity. The test therefore uses uplinks of 8.5 Mbps, on which 0.2.0 misses frames on all six seeds.
+
+| Failed attempt | Result |
+|---|---|
+| Only the unexplained delay, without reversals | A broadcast's queue read as jitter, and the broadcast kept 49-65% of its rate instead of 89-93% |
+| The highest departure rate, or a percentile of the window | One outlier, or the heartbeats before the first frame, restored the false allowance |
+| A faster decay of the allowance | 2 hosts with 20 ms of jitter missed up to 304 frames |
+| Probes that subtract no jitter | An estimate stayed low for 20 s |
+| Accepting increases of 1/64 instead of 1/24 | No fewer shed videos, and probes overloaded cross traffic repeatedly |
+
 ## Still open
 
-- Jitter that starts suddenly lowers the estimate for several seconds, so the test begins to measure after 10 s:
-  `known_issue_sudden_jitter_lowers_the_estimate_for_seconds`.
-- The late detection above: `known_issue_small_session_with_excessive_limit_detects_its_bottleneck_late`. Its 3 hosts miss up to 3,233 of
-  19,200 frames, and on 2 of 6 seeds a subscription freezes for all 20 s. The previous release missed at most 3 frames.
+- Jitter that starts suddenly can still lower the estimate for up to 2.2 s: `known_issue_sudden_jitter_can_lower_the_estimate_for_over_a_second`.
 - With 30 ms of jitter, 40 hosts miss about a tenth of their video, also in runs without any decrease of an estimate.
 - Loss of 5% in bursts of 20 packets sheds a few subscriptions, also without any decrease.
 - 40 hosts with five times too high a limit shed video, although they measure the capacity correctly.

@@ -9,3 +9,5 @@
 - **Tests:** `lan_peer_does_not_hide_a_capacity_drop`, `only_the_public_address_of_the_nat_identifies_a_shared_router`.
 - **With `--advertise`,** found by a review of that fix, a host recognized no LAN peer, because only address discovery made the comparison. It now
   compares its advertised addresses. Test: `host_with_advertised_address_detects_a_bottleneck_beside_a_lan_peer`.
+- **Without a NAT,** found by an independent tester (a model), no IPv4 peer was recognized. A link to this machine now counts, and so does a link
+  within a local subnet while some peer is reached through a router. Test: `host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_subnet_or_machine`.

@@ -359,11 +359,14 @@ impl Connection {
             let queue_delay =
                 self.clock.record_outbound(now, interval.last_packet.sent_at, transit);
             let limit_bps = context.estimator.estimate.limit_bps;
-            let jitter_delay = self.outbound_jitter.record_sample(queue_delay, limit_bps);
+            let jitter_delay =
+                self.outbound_jitter.record_sample(queue_delay, &interval, limit_bps);
             let jitter_delay =
                 if context.estimator.has_peer_quorum() { Duration::ZERO } else { jitter_delay };
+            // A probe takes the least delay of several reports, and must not miss its own queue.
+            let delay_increase = (self.outbound_standing_delay)
+                .record_sample(now, queue_delay.saturating_sub(jitter_delay / 2));
             let queue_delay = queue_delay.saturating_sub(jitter_delay);
-            let delay_increase = self.outbound_standing_delay.record_sample(now, queue_delay);
             let report = DelayReport {
                 peer: self.peer,
                 queue_delay,

@@ -23,7 +23,7 @@ use crate::connection::Connection;
 use crate::downlink::DownlinkEstimator;
 use crate::estimator::{Evaluation, PROBE_PEER_COUNT, UplinkEstimator};
 use crate::link::Link;
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, compute_send_time};
 use crate::packet::{Header, LinkId, compute_ip_bytes};
 use crate::padding::PaddingSchedule;
 use crate::scheduler::Scheduler;
@@ -449,8 +449,4 @@ impl Endpoint {
     fn reschedule_link(&mut self, index: usize) {
         self.scheduler.update_link(self.now, index, self.links[index].as_ref());
     }
-}
-
-fn compute_send_time(byte_count: usize, rate_bps: u64) -> Duration {
-    Duration::from_micros(byte_count as u64 * 8_000_000 / rate_bps.max(1))
 }

@@ -51,6 +51,8 @@ const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
 const DRAIN_DIVISOR: u32 = 5;
 /// That ends after this time, unless the queue that caused the decrease needs longer.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(700);
+/// Jitter that starts suddenly is measured within this time.
+const JITTER_MEASUREMENT_TIME: Duration = Duration::from_secs(3);
 /// The nearest peers, which receive padding and feedback requests.
 pub const PROBE_PEER_COUNT: usize = PEER_QUORUM + 1;
 
@@ -59,7 +61,8 @@ pub struct DelayReport {
     pub peer: HostId,
     /// The queueing delay of `interval.last_packet`.
     pub queue_delay: Duration,
-    /// The part of `queue_delay` that the link did not have throughout the last seconds.
+    /// The part of `queue_delay` that the link did not have throughout the last seconds. Only
+    /// half of `jitter_delay` is subtracted from it.
     pub delay_increase: Duration,
     /// The part of a delay that jitter on the link can explain.
     pub jitter_delay: Duration,
@@ -95,6 +98,15 @@ enum QueueHistory {
     Decreased,
 }
 
+/// Recent decreases for delay, which jitter may have caused before it was measured.
+#[derive(Clone, Copy)]
+struct RecentDecrease {
+    previous_bps: u64,
+    /// The jitter that explains the delay of each.
+    required_jitter_delay: Duration,
+    expires_at: MonotonicTime,
+}
+
 pub struct UplinkEstimator {
     pub estimate: Estimate,
     /// Whether the estimate also limits links that give it no reports.
@@ -110,6 +122,7 @@ pub struct UplinkEstimator {
     drain_until: MonotonicTime,
     /// Measures the queue that the last decrease or probe met, until it is empty.
     drain_meter: Option<DrainMeter>,
+    recent_decrease: Option<RecentDecrease>,
     /// The reachable peers at the last timeout.
     peer_count: usize,
     prober: Prober,
@@ -128,6 +141,7 @@ impl UplinkEstimator {
             base_delay: Duration::ZERO,
             drain_until: MonotonicTime::MIN,
             drain_meter: None,
+            recent_decrease: None,
             peer_count: PEER_QUORUM,
             prober: Prober::new(),
             loss_monitor: LossMonitor::new(),
@@ -188,6 +202,7 @@ impl UplinkEstimator {
             self.drain_meter.get_or_insert(meter);
         }
         self.evaluate_drain(now, &report);
+        self.evaluate_jitter(now, &report);
         if sent_at <= self.episode_start {
             return;
         }
@@ -266,6 +281,20 @@ impl UplinkEstimator {
         }
     }
 
+    /// Reverts the recent decreases if the jitter that is now known explains their delay.
+    fn evaluate_jitter(&mut self, now: MonotonicTime, report: &DelayReport) {
+        self.recent_decrease.take_if(|decrease| now >= decrease.expires_at);
+        if let Some(decrease) = (self.recent_decrease)
+            .take_if(|decrease| report.jitter_delay >= decrease.required_jitter_delay)
+        {
+            self.estimate.revert_decrease(decrease.previous_bps.max(self.estimate.current_bps));
+            (self.prober, self.drain_meter) = (Prober::after_pause(now), None);
+            self.drain_until = MonotonicTime::MIN;
+            self.queue_history = QueueHistory::Abrupt;
+            self.restart_episode(now);
+        }
+    }
+
     fn evaluate_episode(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
         let reports = select_measurable_reports(&self.episode);
         let duration = get_duration(reports);
@@ -340,6 +369,14 @@ impl UplinkEstimator {
         measurement: &EpisodeMeasurement,
     ) -> Evaluation {
         self.loss_monitor.ignore_packets_until(now);
+        let jitter_delay = self.episode.iter().map(|report| report.jitter_delay).max();
+        let decrease = self.recent_decrease.get_or_insert(RecentDecrease {
+            previous_bps: self.estimate.current_bps,
+            required_jitter_delay: Duration::ZERO,
+            expires_at: now + JITTER_MEASUREMENT_TIME,
+        });
+        decrease.required_jitter_delay = (decrease.required_jitter_delay)
+            .max(jitter_delay.unwrap_or_default() + measurement.queue_delay);
         self.drain_meter =
             self.episode.last().map(|report| DrainMeter::new(report, measurement.queue_delay));
         let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;

@@ -101,3 +101,7 @@ impl Pacer {
         MonotonicTime(self.updated_at.0 + delay as i64 + 1).max(self.window.get_next_send_time())
     }
 }
+
+pub fn compute_send_time(byte_count: usize, rate_bps: u64) -> Duration {
+    Duration::from_micros(byte_count as u64 * 8_000_000 / rate_bps.max(1))
+}

@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use anyhow::ensure;
 use futures_util::future::join_all;
+use if_addrs::{IfAddr, Ifv4Addr};
 use itertools::Itertools;
 use trackmesh_support::bind_udp_socket;
 use url::{Position, Url};
@@ -113,6 +114,31 @@ fn sort_source_ips_first(
     let source_ips = destinations.filter_map(|ip| find_source_ip((ip, 1).into())).collect_vec();
     ips.sort_by_key(|ip| !source_ips.contains(ip));
     ips
+}
+
+/// The IPv4 subnets of this machine's interfaces, other than loopback and tunnels.
+pub struct LocalSubnets(pub Vec<Ifv4Addr>);
+
+impl LocalSubnets {
+    pub fn read() -> Self {
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+        let subnets = interfaces
+            .filter(|interface| !interface.is_loopback() && !interface.is_p2p())
+            .filter_map(|interface| match interface.addr {
+                IfAddr::V4(subnet) => Some(subnet),
+                IfAddr::V6(_) => None,
+            });
+        Self(subnets.collect())
+    }
+
+    pub fn is_own_address(&self, address: SocketAddr) -> bool {
+        self.0.iter().any(|subnet| address.ip() == subnet.ip)
+    }
+
+    pub fn contains_address(&self, address: SocketAddr) -> bool {
+        let IpAddr::V4(ip) = address.ip() else { return false };
+        self.0.iter().any(|subnet| subnet.ip & subnet.netmask == ip & subnet.netmask)
+    }
 }
 
 /// Returns whether `address` works only within one site.

@@ -13,6 +13,7 @@ use trackmesh_host_core::{
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::addresses::LocalSubnets;
 use super::discovery::Discovery;
 use super::ice::{IceSession, SESSION_LIFETIME, parse_sender, strip_padding};
 use super::peer_keys::PeerKeys;
@@ -92,6 +93,7 @@ pub struct Traversal {
     /// `None` if the addresses are configured. The host then only answers checks and tunnels.
     discovery: Option<Discovery>,
     addresses: Vec<SocketAddr>,
+    subnets: LocalSubnets,
     /// Valid while `peers` is not empty.
     host: HostId,
     is_relay: bool,
@@ -114,6 +116,7 @@ impl Traversal {
             clock,
             discovery,
             addresses: config.addresses.clone(),
+            subnets: LocalSubnets::read(),
             host: HostId(0),
             is_relay: false,
             peers: BTreeMap::new(),
@@ -193,7 +196,8 @@ impl Traversal {
             peer.update_check_size(now, address.is_some(), has_black_hole);
         }
         self.run_discovery(now, core, director);
-        core.set_lan_peers(&self.list_lan_peers());
+        let lan_peers = self.list_lan_peers(core);
+        core.set_lan_peers(&lan_peers);
         for id in Vec::from_iter(self.peers.keys().copied()) {
             let nominated_address = self.run_checks(now, id);
             core.set_peer_path(now, id, self.select_path(now, id, nominated_address));
@@ -248,11 +252,11 @@ impl Traversal {
             director.disconnect();
         }
         core.set_addresses(now, addresses.clone());
-        self.addresses = addresses;
+        (self.addresses, self.subnets) = (addresses, LocalSubnets::read());
         self.peers.values_mut().for_each(|peer| peer.restart_checks(now));
     }
 
-    fn list_lan_peers(&self) -> Vec<HostId> {
+    fn list_lan_peers(&self, core: &HostCore) -> Vec<HostId> {
         let is_behind_same_router = |address: &SocketAddr| match &self.discovery {
             Some(discovery) => discovery.is_behind_same_router(*address),
             None => {
@@ -260,10 +264,24 @@ impl Traversal {
                     && self.addresses.iter().any(|local| has_same_prefix(*local, *address))
             }
         };
-        (self.peers.iter())
-            .filter(|(_, state)| state.neighbor.peer.addresses.iter().any(is_behind_same_router))
-            .map(|(id, _)| *id)
-            .collect()
+        let (mut lan_peers, mut subnet_peers, mut has_routed_peer) = (vec![], vec![], false);
+        for (&id, state) in &self.peers {
+            let address = core.get_reachable_address(id);
+            if state.neighbor.peer.addresses.iter().any(is_behind_same_router)
+                || address.is_some_and(|address| self.subnets.is_own_address(address))
+            {
+                lan_peers.push(id);
+            } else if address.is_some_and(|address| self.subnets.contains_address(address)) {
+                subnet_peers.push(id);
+            } else {
+                has_routed_peer |= address.is_some();
+            }
+        }
+        // Otherwise the uplink is this machine's own interface, which the subnet is behind.
+        if has_routed_peer {
+            lan_peers.extend(subnet_peers);
+        }
+        lan_peers
     }
 
     fn create_session(&self, id: HostId) -> Option<IceSession> {

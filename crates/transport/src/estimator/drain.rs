@@ -41,7 +41,8 @@ impl DrainMeter {
         let uplink_bytes = report.interval.last_packet.uplink_bytes;
         let sent_bytes = uplink_bytes.checked_sub(self.initial_uplink_bytes)? as f64;
         // The added time covers the jitter of both delays.
-        let duration = report.get_departure_time() - self.started_at + QUEUE_THRESHOLD;
+        let duration =
+            report.get_departure_time() - self.started_at + QUEUE_THRESHOLD + report.jitter_delay;
         ((self.lost_bytes as f64) < sent_bytes * OVERFLOW_LOSS_RATIO)
             .then(|| sent_bytes * 8.0 / duration.as_secs_f64())
     }

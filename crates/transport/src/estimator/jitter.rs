@@ -1,55 +1,117 @@
 //! Measures the part of a link's delay that is jitter, and so is no evidence of a queue.
 //!
-//! A queue grows or drains over several reports, whereas jitter reverses direction in most.
+//! Jitter has two marks. It reverses direction in most reports, unlike a queue of cross traffic.
+//! And no single capacity explains it, unlike the queues of the host's own unpaced frames.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::pacer::compute_send_time;
 use crate::packet::MAX_IP_PACKET_BYTES;
+use crate::send_history::{DeliveryInterval, SentPacket};
 
 const MAX_SAMPLE_COUNT: usize = 64;
 const MIN_SAMPLE_COUNT: usize = 16;
-/// Probes, keyframes and stalls cause reversals only in the reports above this percentile.
-const REVERSAL_PERCENTILE: usize = 70;
-/// The estimator's own thresholds cover reversals of this size.
-const TOLERATED_REVERSAL: Duration = Duration::from_millis(3);
+/// A liveness probe causes a report for each packet, and those would displace all other samples.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Probes, keyframes and stalls affect only the samples above this percentile.
+const JITTER_PERCENTILE: usize = 75;
+/// The rate of a possible bottleneck is the highest among the samples, after this many outliers.
+const OUTLIER_COUNT: usize = 4;
+/// The estimator's own thresholds cover delays of these sizes.
+const TOLERATED_DELAY: Duration = Duration::from_millis(3);
+const TOLERATED_REVERSAL: Duration = Duration::from_micros(1500);
 /// Packets keep their order, so each one in a burst waits for the slowest before it.
-const ALLOWANCE_FACTOR: u32 = 16;
+const DELAY_FACTOR: u32 = 6;
+const REVERSAL_FACTOR: u32 = 32;
 /// A longer delay endangers the delivery deadline, whatever its cause.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(120);
-/// Each report lowers the allowance by one part in this many, unless jitter renews it.
+/// Each sample lowers the allowance by one part in this many, unless jitter renews it.
 const ALLOWANCE_DECAY_DIVISOR: u32 = 512;
+
+/// What happened between two reported packets.
+struct Sample {
+    /// How far the earlier delay was above or below both of its neighbors.
+    reversal: Duration,
+    /// The bytes that the uplink passed on all links.
+    uplink_bytes: usize,
+    departure_interval: Duration,
+    /// How long the later packet waited after the earlier one had left.
+    added_delay: Duration,
+}
 
 #[derive(Default)]
 pub struct JitterMeter {
-    /// The delays of the last two reports, older first.
+    /// The delays of the last two samples, older first.
     previous_delays: [Duration; 2],
-    /// How far each delay was above or below both of its neighbors, oldest first.
-    reversals: VecDeque<Duration>,
+    previous_packet: Option<SentPacket>,
+    /// Oldest first.
+    samples: VecDeque<Sample>,
     allowance: Duration,
 }
 
 impl JitterMeter {
     /// Records the `queue_delay` of a report, and returns the delay that jitter can explain.
-    pub fn record_sample(&mut self, queue_delay: Duration, limit_bps: u64) -> Duration {
+    pub fn record_sample(
+        &mut self,
+        queue_delay: Duration,
+        interval: &DeliveryInterval,
+        limit_bps: u64,
+    ) -> Duration {
+        let packet = interval.last_packet;
+        let previous = *self.previous_packet.get_or_insert(packet);
+        let send_interval = packet.sent_at - previous.sent_at;
+        if send_interval < MIN_SAMPLE_INTERVAL {
+            return self.allowance;
+        }
         let [first, middle] = self.previous_delays;
-        self.previous_delays = [middle, queue_delay];
-        if self.reversals.len() == MAX_SAMPLE_COUNT {
-            self.reversals.pop_front();
+        (self.previous_delays, self.previous_packet) = ([middle, queue_delay], Some(packet));
+        if self.samples.len() == MAX_SAMPLE_COUNT {
+            self.samples.pop_front();
         }
         let median = middle.clamp(first.min(queue_delay), first.max(queue_delay));
-        self.reversals.push_back(middle.abs_diff(median));
-        let mut buffer = [Duration::ZERO; MAX_SAMPLE_COUNT];
-        buffer.iter_mut().zip(&self.reversals).for_each(|(slot, reversal)| *slot = *reversal);
-        let count = self.reversals.len().max(MIN_SAMPLE_COUNT);
-        let (_, reversal, _) =
-            buffer[..count].select_nth_unstable(count * REVERSAL_PERCENTILE / 100);
-        // On a slow uplink, the delay also varies with the size of the packets.
-        let packet_time =
-            Duration::from_micros(MAX_IP_PACKET_BYTES as u64 * 8_000_000 / limit_bps.max(1));
-        let jitter = reversal.saturating_sub(TOLERATED_REVERSAL + 2 * packet_time);
+        let departure_interval = (send_interval + queue_delay).saturating_sub(middle);
+        let sent_bytes = packet.uplink_bytes - previous.uplink_bytes;
+        self.samples.push_back(Sample {
+            reversal: middle.abs_diff(median),
+            uplink_bytes: sent_bytes.saturating_add_signed(-interval.lost_bytes) as usize,
+            departure_interval,
+            added_delay: departure_interval.min(queue_delay),
+        });
         self.allowance -= self.allowance / ALLOWANCE_DECAY_DIVISOR;
-        self.allowance = (jitter * ALLOWANCE_FACTOR).clamp(self.allowance, MAX_ALLOWANCE);
+        self.allowance = self.compute_allowance(limit_bps).clamp(self.allowance, MAX_ALLOWANCE);
         self.allowance
+    }
+
+    fn compute_allowance(&self, limit_bps: u64) -> Duration {
+        // On a slow uplink, the delay also varies with the size of the packets.
+        let packet_time = compute_send_time(MAX_IP_PACKET_BYTES, limit_bps);
+        let count = self.samples.len().max(MIN_SAMPLE_COUNT);
+        let index = count * JITTER_PERCENTILE / 100;
+        let reversal = (self.select_value(index, |sample| sample.reversal))
+            .saturating_sub(TOLERATED_REVERSAL + 2 * packet_time);
+        if reversal.is_zero() {
+            return Duration::ZERO;
+        }
+        let capacity_bps = self.select_value(count - 1 - OUTLIER_COUNT, |sample| {
+            let duration = sample.departure_interval + TOLERATED_DELAY;
+            sample.uplink_bytes as u64 * 8_000_000 / duration.as_micros() as u64
+        });
+        let unexplained_delay = self.select_value(index, |sample| {
+            sample.added_delay.saturating_sub(compute_send_time(sample.uplink_bytes, capacity_bps))
+        });
+        (unexplained_delay.saturating_sub(TOLERATED_DELAY + 2 * packet_time) * DELAY_FACTOR)
+            .min(reversal * REVERSAL_FACTOR)
+    }
+
+    /// Returns the value at `index` in ascending order. Zeros fill up to `MIN_SAMPLE_COUNT`.
+    fn select_value<T: Copy + Default + Ord>(
+        &self,
+        index: usize,
+        get_value: impl Fn(&Sample) -> T,
+    ) -> T {
+        let mut buffer = [T::default(); MAX_SAMPLE_COUNT];
+        buffer.iter_mut().zip(&self.samples).for_each(|(slot, sample)| *slot = get_value(sample));
+        *buffer[..self.samples.len().max(MIN_SAMPLE_COUNT)].select_nth_unstable(index).1
     }
 }

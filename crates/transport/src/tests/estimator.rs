@@ -373,16 +373,26 @@ fn known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds() {
     );
 }
 
+/// Returns for how long the estimate is below half of the limit after heavy jitter has started.
+fn measure_sudden_jitter_ms(seed: u64) -> usize {
+    let mut network = create_loaded_network(2, seed);
+    assert_eq!(get_estimate(&network), LIMIT_BPS);
+    (network.jitter_us, network.keeps_order) = (20_000.0, true);
+    let estimates = sample_estimates(&mut network, 10_000);
+    estimates.partition_point(|&estimate_bps| estimate_bps < LIMIT_BPS / 2)
+}
+
+#[test]
+fn decrease_for_sudden_jitter_is_reverted_once_the_jitter_is_measured() {
+    let reduced_ms = Vec::from_iter((0..12).map(measure_sudden_jitter_ms));
+    let mean_ms = reduced_ms.iter().sum::<usize>() / reduced_ms.len();
+    assert!(mean_ms <= 1000 && reduced_ms.iter().max() <= Some(&3000), "reduced_ms={reduced_ms:?}");
+}
+
 #[test]
 #[should_panic(expected = "jitter halved the estimate")]
-fn known_issue_sudden_jitter_lowers_the_estimate_for_seconds() {
-    let reduced_ms = [0, 1, 2, 3].map(|seed| {
-        let mut network = create_loaded_network(2, seed);
-        assert_eq!(get_estimate(&network), LIMIT_BPS);
-        (network.jitter_us, network.keeps_order) = (20_000.0, true);
-        let estimates = sample_estimates(&mut network, 10_000);
-        estimates.partition_point(|&estimate_bps| estimate_bps < LIMIT_BPS / 2)
-    });
+fn known_issue_sudden_jitter_can_lower_the_estimate_for_over_a_second() {
+    let reduced_ms = Vec::from_iter((0..12).map(measure_sudden_jitter_ms));
     assert!(
         reduced_ms.iter().all(|&duration_ms| duration_ms <= 1000),
         "jitter halved the estimate: reduced_ms={reduced_ms:?}"

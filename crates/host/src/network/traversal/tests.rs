@@ -1,5 +1,6 @@
 use std::ops::Range;
 
+use if_addrs::Ifv4Addr;
 use serde_json::json;
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, InstanceId, Peer};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -15,23 +16,21 @@ use super::*;
 use crate::KnownReplicas;
 
 /// The first two hosts share a LAN. Their datagrams exist only in memory.
-const HOSTS: [(&str, &str); 3] = [
-    ("alice", "[2001:db8:1::1]:5000"),
-    ("bob", "[2001:db8:1::2]:5000"),
-    ("carol", "[2001:db8:2::1]:5000"),
-];
+const HOSTS: [&str; 3] = ["alice", "bob", "carol"];
+const IPV6_ADDRESSES: [&str; 3] =
+    ["[2001:db8:1::1]:5000", "[2001:db8:1::2]:5000", "[2001:db8:2::1]:5000"];
 const REDUCED_CAPACITY_BPS: u64 = 2_000_000;
 /// The estimate also covers the LAN traffic, which is half of the total.
 const EXPECTED_ESTIMATE_BPS: Range<u64> =
     REDUCED_CAPACITY_BPS * 3 / 4..REDUCED_CAPACITY_BPS * 5 / 2;
 
-fn create_config(index: usize) -> HostConfig {
+fn create_config(index: usize, addresses: &[SocketAddr; 3]) -> HostConfig {
     HostConfig {
         session: "show".into(),
-        invitation: Secret(HOSTS[index].0.into()),
+        invitation: Secret(HOSTS[index].into()),
         private_key: PrivateKey([index as u8 + 1; 32]),
         instance: InstanceId(1),
-        addresses: vec![HOSTS[index].1.parse().unwrap()],
+        addresses: vec![addresses[index]],
         uplink_limit_bps: 25_000_000,
         seed: [index as u8; 32],
         trace: false,
@@ -39,9 +38,9 @@ fn create_config(index: usize) -> HostConfig {
 }
 
 /// Returns the joined hosts of a session in which `alice` sends one video to both others.
-fn create_cores(now: MonotonicTime) -> [HostCore; 3] {
+fn create_cores(now: MonotonicTime, addresses: &[SocketAddr; 3]) -> [HostCore; 3] {
     let (track_name, bitrate_bps) = ("alice/camera", 4_000_000);
-    let mut operations = Vec::from(HOSTS.map(|(name, _)| json!({"op": "add_host", "host": name})));
+    let mut operations = Vec::from(HOSTS.map(|name| json!({"op": "add_host", "host": name})));
     operations.extend([
         json!({"op": "add_track", "track": track_name, "kind": "video", "bitrate_bps": bitrate_bps}),
         json!({"op": "subscribe", "host": "bob", "track": track_name}),
@@ -49,7 +48,7 @@ fn create_cores(now: MonotonicTime) -> [HostCore; 3] {
     ]);
     let operations: Vec<Operation> = serde_json::from_value(operations.into()).unwrap();
     let manifest = Arc::new(Manifest::default().apply_operations(&operations).unwrap());
-    let ids = HOSTS.map(|(name, _)| manifest.find_host(name).unwrap());
+    let ids = HOSTS.map(|name| manifest.find_host(name).unwrap());
     let nodes = ids.map(|host| {
         let subscriber = host != ids[0];
         RouteNode { host, parent: subscriber.then_some(0), backup: None, subscriber }
@@ -66,12 +65,12 @@ fn create_cores(now: MonotonicTime) -> [HostCore; 3] {
     })];
     let (incarnation, timestamp) = (Incarnation(1), SessionTimestamp(1_000_000_000));
     let peers = BTreeMap::from([0, 1, 2].map(|index| {
-        let HostConfig { private_key, addresses, .. } = create_config(index);
+        let HostConfig { private_key, addresses, .. } = create_config(index, addresses);
         (ids[index], Peer { incarnation, public_key: private_key.derive_public_key(), addresses })
     }));
     let snapshot = HostSnapshot { revision: 1, manifest, peers, routes, ..HostSnapshot::default() };
     std::array::from_fn(|index| {
-        let mut core = HostCore::new(create_config(index), now);
+        let mut core = HostCore::new(create_config(index, addresses), now);
         core.handle_director_connected(now, Duration::ZERO);
         let welcome = DirectorMessage::Welcome { host: ids[index], incarnation, timestamp };
         core.handle_director_message(now, welcome);
@@ -83,7 +82,7 @@ fn create_cores(now: MonotonicTime) -> [HostCore; 3] {
 }
 
 /// Returns the uplink estimate of `alice` 4 s after her router slows to `REDUCED_CAPACITY_BPS`.
-async fn measure_uplink_estimate(has_advertised_address: bool) -> u64 {
+async fn measure_uplink_estimate(addresses: [&str; 3], has_advertised_address: bool) -> u64 {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let invitation = Invitation {
         director_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
@@ -94,14 +93,17 @@ async fn measure_uplink_estimate(has_advertised_address: bool) -> u64 {
     let replicas = KnownReplicas::open(&invitation, None).unwrap();
     let urls = replicas.list_control_urls();
     let socket = MediaSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let addresses = HOSTS.map(|(_, address)| address.parse::<SocketAddr>().unwrap());
+    let addresses = addresses.map(|address| address.parse::<SocketAddr>().unwrap());
     let discovery = Discovery::start(addresses[0], move || urls.urls.clone()).await;
     let discovery = (!has_advertised_address).then_some(discovery);
     let mut director = DirectorLink::start(replicas);
     let clock = Clock::start(None);
     let start = clock.now();
-    let mut traversal = Traversal::new(clock, &create_config(0), socket.local_address, discovery);
-    let mut cores = create_cores(start);
+    let mut traversal =
+        Traversal::new(clock, &create_config(0, &addresses), socket.local_address, discovery);
+    let (ip, netmask) = ([198, 51, 100, 1].into(), [255, 255, 255, 0].into());
+    traversal.subnets.0 = vec![Ifv4Addr { ip, netmask, prefixlen: 24, broadcast: None }];
+    let mut cores = create_cores(start, &addresses);
     let mut in_flight: Vec<(MonotonicTime, usize, usize, Vec<u8>)> = Vec::new();
     let mut uplink_idle_at = start;
     for elapsed_ms in 0..6000 {
@@ -141,12 +143,23 @@ async fn measure_uplink_estimate(has_advertised_address: bool) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn host_with_discovered_addresses_detects_a_bottleneck_beside_a_lan_peer() {
-    let estimate_bps = measure_uplink_estimate(false).await;
+    let estimate_bps = measure_uplink_estimate(IPV6_ADDRESSES, false).await;
     assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn host_with_advertised_address_detects_a_bottleneck_beside_a_lan_peer() {
-    let estimate_bps = measure_uplink_estimate(true).await;
+    let estimate_bps = measure_uplink_estimate(IPV6_ADDRESSES, true).await;
     assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_subnet_or_machine() {
+    for addresses in [
+        ["198.51.100.1:5000", "198.51.100.2:5000", "203.0.113.1:5000"],
+        ["198.51.100.1:5000", "198.51.100.1:5001", "198.51.100.3:5000"],
+    ] {
+        let estimate_bps = measure_uplink_estimate(addresses, false).await;
+        assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
+    }
 }

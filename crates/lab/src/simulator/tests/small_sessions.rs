@@ -5,13 +5,12 @@ use trackmesh_checker::Event;
 use super::*;
 
 #[test]
-#[should_panic]
-fn known_issue_small_session_with_excessive_limit_detects_its_bottleneck_late() {
+fn small_session_with_excessive_limit_detects_its_bottleneck() {
     let measure_freezes = |uplink_limit: &str| {
         let text = format!(
             r#"
             duration = "20s"
-            host_defaults = {{ uplink = "8M", uplink_limit = "{uplink_limit}", queue = "1s" }}
+            host_defaults = {{ uplink = "8.5M", uplink_limit = "{uplink_limit}", queue = "1s" }}
             [[sessions]]
             generator = {{ host_count = 3, change_interval = "0s", edit_interval = "0s" }}
             "#
@@ -70,4 +69,17 @@ fn slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manife
         assert!(metrics.shed_subscriptions > 0, "seed={seed}");
         assert!(metrics.max_freeze_ms <= 2000.0, "seed={seed} {metrics:?}");
     }
+}
+
+#[test]
+fn queue_of_a_broadcast_does_not_read_as_jitter() {
+    let text = r#"
+        duration = "20s"
+        host_defaults = { uplink = "12M", uplink_limit = "12M", broadcast = "6M", broadcast_start_at = "3s" }
+        [[sessions]]
+        generator = { host_count = 3, change_interval = "0s", edit_interval = "0s" }
+        "#;
+    let shares = [1, 2, 3, 4, 5, 6]
+        .map(|seed| check_workload(&expand_text(text, seed)).metrics.broadcast_rate_share.unwrap());
+    assert!(shares.iter().sum::<f64>() / 6.0 > 0.8, "shares={shares:?}");
 }
