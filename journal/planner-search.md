@@ -163,7 +163,7 @@ reason. In one random history seven of nine hosts withheld capacity indefinitely
 and withholds capacity only while one is retiring.
 
 Two such preparations can still undo each other's first step. In 2 of about 15,000 random histories, both with several collapsed uplinks,
-one route kept changing between two valid trees.
+one route kept changing between two valid trees; see `bug-route-alternates.md`.
 
 ## Results in the simulator
 

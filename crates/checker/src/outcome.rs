@@ -93,7 +93,7 @@ fn compute_frame_outcome(
     index: usize,
     deliveries: &[Option<(usize, &Delivery)>],
 ) -> FrameOutcome {
-    let (capture, (delivery_index, delivery)) = (track.captures[index], deliveries[index].unzip());
+    let (capture, (delivery_index, delivery)) = (&track.captures[index], deliveries[index].unzip());
     let scheduled_next_us = capture.time_us + i64::from(track.declaration.frame_interval_us);
     let next_us = track.captures.get(index + 1).map_or(INFINITY_US, |next| next.time_us);
     FrameOutcome {

@@ -39,17 +39,16 @@ pub struct Track<'a> {
     pub captures: Vec<Capture>,
 }
 
-#[derive(Clone, Copy)]
 pub struct Capture {
     pub time_us: i64,
     pub frame: PublishedFrame,
-    /// The timestamp that an old process of the publisher got for this frame.
-    pub superseded_timestamp_us: Option<u64>,
+    /// The timestamps that old processes of the publisher got for this frame.
+    pub superseded_timestamps_us: Vec<u64>,
 }
 
 impl Capture {
-    pub fn list_timestamps(&self) -> impl Iterator<Item = u64> + use<> {
-        self.frame.timestamp_us.into_iter().chain(self.superseded_timestamp_us)
+    pub fn list_timestamps(&self) -> impl Iterator<Item = u64> {
+        self.frame.timestamp_us.iter().chain(&self.superseded_timestamps_us).copied()
     }
 }
 
@@ -216,7 +215,7 @@ impl<'a> Run<'a> {
                 track.captures.push(Capture {
                     time_us,
                     frame: *frame,
-                    superseded_timestamp_us: None,
+                    superseded_timestamps_us: Vec::new(),
                 });
             }
             Event::FrameDelivered(frame) | Event::SupersededFrameDelivered(frame) => {
@@ -282,8 +281,7 @@ impl<'a> Run<'a> {
                 && let Some(track) = self.tracks.get_mut(&frame.track)
                 && let Some(index) = track.find_frame_index(frame.frame)
             {
-                let timestamp_us = &mut track.captures[index].superseded_timestamp_us;
-                *timestamp_us = timestamp_us.or(frame.timestamp_us);
+                track.captures[index].superseded_timestamps_us.extend(frame.timestamp_us);
             }
         }
     }

@@ -111,7 +111,7 @@ fn has_full_quality(
         return false;
     };
     let track = &run.tracks[&frame.track];
-    let capture = track.captures[capture_index];
+    let capture = &track.captures[capture_index];
     let is_source = frame.rendition == 0 && frame.payload_bytes == capture.frame.payload_bytes;
     // P4 requires a `blank` edit for each empty payload.
     if is_source || frame.payload == Payload::Empty {

@@ -61,7 +61,7 @@ fn find_order_defect(track: &Track, previous: &Delivery, delivery: &Delivery) ->
     // Two processes that both got a capture each made a frame of it. P7 orders their timestamps.
     let is_other_process = frame.incarnation > incarnation
         && (delivery.capture_index)
-            .is_some_and(|index| track.captures[index].superseded_timestamp_us.is_some());
+            .is_some_and(|index| !track.captures[index].superseded_timestamps_us.is_empty());
     if (frame.incarnation, frame.sequence) <= (incarnation, sequence)
         || (delivery.capture_index <= previous.capture_index && !is_other_process)
     {

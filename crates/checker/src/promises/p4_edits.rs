@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use super::edit_timeline::Timeline;
 use crate::Analysis;
 use crate::edits::EditResult;
-use crate::event::EditVerdict;
+use crate::event::{EditVerdict, Event};
 use crate::findings::Findings;
 use crate::report::Rule;
+use crate::restore::Restore;
 use crate::run::{Delivery, Run};
 
 /// Returns the number of delivered frames with the wrong edit state.
@@ -101,7 +102,8 @@ fn check_replies(run: &Run, result: &EditResult, findings: &mut Findings) {
 }
 
 /// Returns whether the verdict is `indeterminate` and names the delivering host, and its process was
-/// superseded or removed by then, or had failed and cannot have learned of the verdict at `delivery`.
+/// superseded or removed by then, or it had failed or had yet to join a restored group, and cannot
+/// have learned of the verdict at `delivery`.
 fn is_exposed(
     analysis: &Analysis,
     delivery: &Delivery,
@@ -112,8 +114,18 @@ fn is_exposed(
     let mut replies = result.replies.iter();
     let reply = replies.find(|reply| matches!(reply.verdict, EditVerdict::Indeterminate { .. }));
     let is_named = result.exposed_hosts.is_some_and(|hosts| hosts.contains(&host));
+    // The first version that the host applies after a restore shows that it has joined.
+    let has_not_joined = |restore: &Restore| {
+        restore.completed_us <= delivery.time_us
+            && delivery.time_us < propagation.compute_deadline_us(host, restore.completed_us)
+            && !analysis.run.events().any(|(time_us, event)| {
+                matches!(*event, Event::ManifestApplied { host: other, .. } if other == host)
+                    && (restore.completed_us..delivery.time_us).contains(&time_us)
+            })
+    };
     reply.filter(|_| is_named).is_some_and(|reply| {
         is_superseded
+            || analysis.run.find_restores(analysis.run.hosts[&host].session).any(has_not_joined)
             || analysis.run.removal_times.get(&host).is_some_and(|time_us| *time_us < reply.time_us)
             || propagation.find_absences(host).any(|absence| {
                 absence.start_us < reply.time_us

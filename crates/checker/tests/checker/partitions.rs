@@ -78,6 +78,23 @@ fn an_indeterminate_edit_binds_a_host_that_has_returned_or_hears_a_neighbor() {
 }
 
 #[test]
+fn an_indeterminate_edit_binds_a_named_host_once_it_has_joined_a_restored_group() {
+    for (verdict, joined_ms, is_violated) in [
+        (build_indeterminate(), 6600, false),
+        (build_indeterminate(), 6200, true),
+        (build_accepted(), 6600, true),
+    ] {
+        let mut run = build_leaking_run(verdict, 6500);
+        run.add_fault(FaultScope::Director, 4000..5000);
+        let (backup_version, backup_age_us) = (1, 1_000_000);
+        run.add_event(4000, Event::SessionRestored { session: 0, backup_version, backup_age_us });
+        run.add_event(joined_ms, Event::ManifestApplied { host: LEAF, version: 9 });
+        let violations = run.build_report().violations;
+        assert_eq!(violations.iter().any(|violation| violation.rule == Rule::P4), is_violated);
+    }
+}
+
+#[test]
 fn an_accepted_edit_binds_a_superseded_process() {
     let [mut indeterminate, accepted] = [build_indeterminate(), build_accepted()].map(|verdict| {
         let mut run = build_leaking_run(verdict, 6000);

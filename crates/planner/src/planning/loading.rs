@@ -94,7 +94,7 @@ impl<'a> Draft<'a> {
 }
 
 /// Returns the planned nodes of `route` after local repair around the hosts that are down.
-fn convert_route(network: &Network, route: &Route) -> Vec<Node> {
+pub fn convert_route(network: &Network, route: &Route) -> Vec<Node> {
     let planned_nodes = route.get_planned_nodes();
     let hosts: Vec<_> = planned_nodes.iter().map(|node| network.find_host(node.host)).collect();
     if hosts[0].is_none() {

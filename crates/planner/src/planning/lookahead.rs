@@ -1,6 +1,7 @@
 //! Prepares for a subscription or a backup that fits only after moves and their retirements.
 
 use super::draft::{Draft, Stream, StreamIndex};
+use super::loading::convert_route;
 use super::network::HostIndex;
 use super::optimization::InsertionOrder;
 use super::placement::Constraints;
@@ -65,15 +66,22 @@ impl Draft<'_> {
         if trees.is_empty() {
             return false;
         }
-        while let Some(index) =
-            trees.iter().position(|(stream, nodes)| self.adopt_tree(*stream, nodes))
-        {
-            trees.swap_remove(index);
-        }
-        if trees.is_empty() || complete(self) {
+        let mut is_complete = false;
+        let is_adopted = self.run_transaction(|draft| {
+            let mut is_reverting = false;
+            while let Some(index) =
+                trees.iter().position(|(stream, nodes)| draft.adopt_tree(*stream, nodes))
+            {
+                is_reverting |= draft.restores_previous_route(trees.swap_remove(index).0);
+            }
+            is_complete = trees.is_empty() || complete(draft);
+            // Two preparations, or one and an optimization, could undo each other's step forever.
+            is_complete || !is_reverting
+        });
+        if is_complete {
             return true;
         }
-        if !self.has_transition() {
+        if !is_adopted || !self.has_transition() {
             return false;
         }
         for (host, peak_bps) in peak_loads_bps.into_iter().enumerate() {
@@ -154,6 +162,17 @@ impl Draft<'_> {
             min_count > 0 && self.insert_by_moving_edges(stream, node, Release::STAGED);
         self.min_relayed_subscriber_count = min_count;
         is_inserted
+    }
+
+    /// Returns whether the tree of `stream` is that of the route that the committed one replaced.
+    fn restores_previous_route(&self, stream: StreamIndex) -> bool {
+        let Stream { routes, tree, .. } = &self.streams[stream];
+        routes.and_then(|routes| routes.previous.last()).is_some_and(|route| {
+            let nodes = convert_route(&self.network, route);
+            nodes.len() == tree.nodes().len()
+                && nodes.iter().all(|node| tree.find_node(node.host) == Some(*node))
+                && self.needs_new_route(&self.streams[stream])
+        })
     }
 
     /// Replaces the tree with `nodes`, unless that takes a supplier above its budget.

@@ -31,9 +31,10 @@ impl Draft<'_> {
             let Some((stream, host)) = self.find_resumable_node(entry) else { return true };
             // A subscription that this run has stopped waits for its edge to retire. Putting it
             // back at once would give the reserve to the subscription that preempted it.
-            let is_running = self.streams[self.find_renditions(entry.track)]
-                .iter()
-                .any(|stream| stream.find_committed_node(host).is_some());
+            // Its rendition may no longer be usable.
+            let is_running = self.streams.iter().any(|stream| {
+                stream.id.track == entry.track && stream.find_committed_node(host).is_some()
+            });
             if is_running || is_postponed {
                 entry.cause = RouteTransition;
                 return true;

@@ -13,7 +13,7 @@ use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
 use trackmesh_protocol::plan::DegradationState;
 
 use crate::capacity_rule::assert_capacity_rule;
-use crate::model::{Parameters, Session};
+use crate::model::{Parameters, REFERENCE, Session};
 
 fn generate_parameters() -> impl Strategy<Value = Parameters> {
     let hosts = (4..14u32, 0..3u32, 0..2u32);
@@ -107,27 +107,71 @@ fn assert_settled(session: &Session) {
     }
 }
 
+fn run_history(parameters: Parameters, seed: u64, event_count: usize) -> Session {
+    let mut session = Session::new(parameters, seed);
+    let initial = session.measurements.clone();
+    for _ in 0..event_count {
+        apply_random_event(&mut session, &initial);
+        let previous_ids = session.plan.iter_previous_routes().map(|route| route.id);
+        let adopted = previous_ids.filter(|_| session.random.random_bool(0.4));
+        session.retirable.extend(adopted);
+        let expected = plan_session(&session.get_input());
+        assert_eq!(session.run_planner(), expected, "the planner must be deterministic");
+        assert!(
+            session.count_degradations(DegradationState::Staged) == 0
+                || session.plan.iter_previous_routes().next().is_some(),
+            "a staged subscription must have a retirement to wait for"
+        );
+    }
+    session
+}
+
+#[test]
+fn a_rendition_that_ends_while_a_subscriber_is_down_overloads_no_backup() {
+    let parameters = Parameters {
+        performer_count: 12,
+        private_count: 1,
+        video_bps: 3_253_187,
+        rendition_bps: Some(500_000),
+        video_count: 5,
+        audio_count: 5,
+        max_one_way_delay_ms: 51.0,
+        unreachable_share: 0.41,
+        ..REFERENCE
+    };
+    run_history(parameters, 19046, 40);
+}
+
+/// As in the director, only a retirement starts another run.
+#[test]
+fn preparations_that_undo_each_other_stop_issuing_routes() {
+    let parameters = Parameters {
+        performer_count: 21,
+        video_bps: 2_762_790,
+        rendition_bps: Some(500_000),
+        video_count: 12,
+        audio_count: 12,
+        max_one_way_delay_ms: 81.0,
+        unreachable_share: 0.42,
+        ..REFERENCE
+    };
+    let mut session = run_history(parameters, 1140, 8);
+    let has_stopped = (0..60).any(|_| {
+        session.adopt_routes();
+        session.run_planner();
+        session.plan.iter_previous_routes().next().is_none()
+    });
+    assert!(has_stopped);
+    assert_settled(&session);
+}
+
 proptest! {
     // `PROPTEST_RNG_SEED` and `PROPTEST_CASES` select other histories.
     #![proptest_config(Config { rng_seed: RngSeed::Fixed(0), ..Config::default() })]
 
     #[test]
     fn every_delta_is_valid_and_the_plan_settles(parameters in generate_parameters(), seed in any::<u64>()) {
-        let mut session = Session::new(parameters, seed);
-        let initial = session.measurements.clone();
-        for _ in 0..40 {
-            apply_random_event(&mut session, &initial);
-            let previous_ids = session.plan.iter_previous_routes().map(|route| route.id);
-            let adopted = previous_ids.filter(|_| session.random.random_bool(0.4));
-            session.retirable.extend(adopted);
-            let expected = plan_session(&session.get_input());
-            assert_eq!(session.run_planner(), expected, "the planner must be deterministic");
-            assert!(
-                session.count_degradations(DegradationState::Staged) == 0
-                    || session.plan.iter_previous_routes().next().is_some(),
-                "a staged subscription must have a retirement to wait for"
-            );
-        }
+        let mut session = run_history(parameters, seed, 40);
         session.settle_plan();
         assert_settled(&session);
     }
