@@ -5,7 +5,9 @@
 **Cause:** Only a keyframe has a signature, and the new process had seen none, so the frames counted as synthetic.
 
 **Fix:** A publisher that has joined again treats the frames before a connection's first keyframe as video that it cannot decode, and asks
-for a keyframe. Frames that end in padding are exempt, and so is a connection that has flagged no keyframe in 15 s.
+for a keyframe. Frames that are a header with padding are exempt, and so is a connection that has flagged no keyframe in 15 s.
+
+**Failed attempt:** Exempting each frame that ends in a repeated pattern let one real VP8 frame of 208 pass.
 
 **Other options:** A VP8 inter frame has too few fixed bits: one in 32 frames with a little-endian counter would match. Applying the rule
 to a host's first incarnation would stop test sources that flag no keyframe, and no edit can precede that incarnation.

@@ -10,7 +10,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use super::FrameAnnotations;
 use super::edit_ledger::EditLedger;
-use super::synthetic_payload::{ends_with_padding, has_raw_pixels};
+use super::synthetic_payload::{has_raw_pixels, is_padding};
 use super::video_signature::{has_long_start_code, has_video_signature};
 
 const MAX_REFUSED_IDR_COUNT: u32 = 2;
@@ -88,6 +88,8 @@ pub(super) struct SourceGate {
     flags_keyframes: bool,
     /// Whether the connection has sent raw pixels. None of its later frames is `Opaque`.
     has_sent_pixels: bool,
+    /// Whether the latest frame may continue encoded video whose keyframe preceded this incarnation.
+    may_be_encoded: bool,
     /// Whether any connection has flagged a keyframe.
     has_flagged_keyframe: bool,
     /// Whether an edit has touched the frames since the latest keyframe.
@@ -143,11 +145,11 @@ impl SourceGate {
                 }
             } else {
                 // Most codecs have a signature only in their keyframes.
-                let may_be_encoded = is_restarted
+                self.may_be_encoded = is_restarted
                     && annotations.awaits_first_keyframe
                     && !self.has_flagged_keyframe
-                    && !ends_with_padding(payload);
-                self.classify_unknown_payload(payload, keyframe, may_be_encoded)
+                    && (self.may_be_encoded || !is_padding(payload));
+                self.classify_unknown_payload(payload, keyframe)
             };
         }
         if std::mem::replace(&mut self.format, StreamFormat::H264) != StreamFormat::H264 {
@@ -157,18 +159,14 @@ impl SourceGate {
         if slice_type == Some(IDR_SLICE_TYPE) { PayloadKind::Idr } else { PayloadKind::Dependent }
     }
 
-    fn classify_unknown_payload(
-        &mut self,
-        payload: &[u8],
-        keyframe: bool,
-        may_be_encoded: bool,
-    ) -> PayloadKind {
+    fn classify_unknown_payload(&mut self, payload: &[u8], keyframe: bool) -> PayloadKind {
         self.has_sent_pixels = self.has_sent_pixels || has_raw_pixels(payload);
-        if !self.has_sent_pixels && !may_be_encoded {
+        if !self.has_sent_pixels && !self.may_be_encoded {
             return PayloadKind::Opaque;
         }
         // Only an edit makes such a stream wait for a keyframe, and only if its source flags them.
-        let awaits_keyframe = self.is_group_edited && (self.has_flagged_keyframe || may_be_encoded);
+        let awaits_keyframe =
+            self.is_group_edited && (self.has_flagged_keyframe || self.may_be_encoded);
         PayloadKind::Undecodable {
             keyframe: keyframe || self.unedited_since.is_none() && !awaits_keyframe,
         }

@@ -23,11 +23,11 @@ pub(super) fn has_raw_pixels(payload: &[u8]) -> bool {
         && !is_counter(body)
 }
 
-/// Returns whether `payload` is empty or ends in a repeated pattern, as no compressed frame does.
-pub(super) fn ends_with_padding(payload: &[u8]) -> bool {
+/// Returns whether `payload` is empty, or a repeated pattern between a short header and trailer.
+pub(super) fn is_padding(payload: &[u8]) -> bool {
     let end = payload.len().saturating_sub(MAX_TRAILER_BYTES);
-    let tail = &payload[end.saturating_sub(2 * MAX_TRAILER_BYTES)..end];
-    payload.is_empty() || tail.len() >= MAX_TRAILER_BYTES && has_period(tail)
+    let body = payload.get(MAX_TRAILER_BYTES..end).unwrap_or_default();
+    payload.is_empty() || body.len() >= MAX_PATTERN_BYTES && has_period(body)
 }
 
 /// Requires two repetitions.

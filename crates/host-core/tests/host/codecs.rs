@@ -253,6 +253,9 @@ fn a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_fo
     let (_, vp8_keyframe, vp8_frame) = VIDEO_FORMATS[5];
     let random = build_random_bytes(2000);
     let padded = [&random[..20], &[0; 500]].concat();
+    // A real VP8 frame can repeat a pattern for hundreds of bytes.
+    let vp8_frame =
+        &[vp8_frame, &random[..100], &random[..29].repeat(9), &random[..40]].concat()[..];
     // Whether the frames before the keyframe pass, and those from it on.
     for (keyframe, dependent, expected) in [
         (vp8_keyframe, vp8_frame, [false, false]),
