@@ -7,6 +7,9 @@
 **Fix:** A jump of H.264's `frame_num` is a loss too. This also covers pictures that a `fifo` muxer drops.
 
 **Rejected:** taking a loss on the audio PID as one of video too, which would freeze the picture for each lost audio datagram.
-**Not covered:** exactly 16 packets within one picture; only a decoder could tell.
+**Not covered:** a multiple of 16 packets within one picture whose PES packet declares no length. What arrives is then a valid transport stream, with valid
+NAL and slice headers, so only a decoder could tell, and unedited video must not wait for one. A declared length shows the loss, so the manual sets it for UDP.
+The first test of this had a declared length, and failed only on the name of the cause.
 
-**Test:** `pictures_that_are_missing_without_a_packet_loss_end_their_group`.
+**Test:** `pictures_that_are_missing_without_a_packet_loss_end_their_group`, `a_declared_length_shows_a_loss_of_16_packets_within_a_picture`,
+`known_issue_a_loss_of_16_packets_within_a_picture_is_undetected`.
