@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::{FrameMetadata, TrackEdits};
-use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::stage::StageJob;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::message::RepairCause;
 use crate::status::HostCounters;
@@ -31,6 +31,12 @@ pub enum HostEvent {
     StageJob {
         input: StreamId,
         job: Box<StageJob>,
+    },
+    /// `sender` says that the picture of its `track` at `timestamp` is still current.
+    StillPicture {
+        sender: HostId,
+        track: TrackId,
+        timestamp: SessionTimestamp,
     },
     /// The edits in force on a published or subscribed track have changed. `Joined` resets all to none.
     EditsChanged(TrackEdits),

@@ -176,6 +176,8 @@ pub enum Observation {
     ClockGap { sent_at: MonotonicTime },
     /// Answers `ClockGap` with the sender's session clock.
     SessionTime { sent_at: MonotonicTime, timestamp: SessionTimestamp },
+    /// The source of the sender's track is alive, and its picture at `timestamp` is still current.
+    StillPicture { track: TrackId, timestamp: SessionTimestamp },
 }
 
 /// Finds or uses a path to the directors through other hosts.

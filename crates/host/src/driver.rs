@@ -1,5 +1,6 @@
 //! The task that feeds the host core its inputs and carries out its outputs.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -13,7 +14,7 @@ use trackmesh_host_core::{
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::TrackEdits;
 use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_support::WarningThrottle;
 use trackmesh_support::stun::is_stun_datagram;
 
@@ -47,6 +48,8 @@ pub struct HostState {
     pub published_frames: Feed<Arc<DeliveredFrame>, 256>,
     pub publishers: PublisherRegistry,
     pub stalls: StallDetector,
+    /// By `HOST/TRACK`, the timestamp of a picture, and when its publisher last said that it is current.
+    pub still_pictures: HashMap<String, (SessionTimestamp, MonotonicTime)>,
 }
 
 /// A broadcast channel that is allocated for its first receiver. A receiver that falls
@@ -110,6 +113,7 @@ impl Driver {
             published_frames: Feed(None),
             publishers: PublisherRegistry::default(),
             stalls: StallDetector::new(clock.now()),
+            still_pictures: HashMap::new(),
         };
         let (sender, calls) = mpsc::channel(CALL_QUEUE_LENGTH);
         let (edits, edit_receiver) = watch::channel(EditsInForce::new());
@@ -245,12 +249,19 @@ impl Driver {
             }
             HostEvent::ManifestApplied(manifest) => {
                 self.stages.retain_tracks(&manifest);
+                state.still_pictures.retain(|name, _| manifest.find_track(name).is_some());
                 state.manifest = Some(manifest.clone());
                 state.manifests.send(manifest);
             }
             HostEvent::Frame(frame) => state.frames.send(Arc::new(frame)),
             HostEvent::FramePublished(frame) => state.published_frames.send(Arc::new(frame)),
             HostEvent::StageJob { input, job } => self.stages.submit_job(input, job),
+            HostEvent::StillPicture { sender, track, timestamp } => {
+                let track = state.manifest.as_ref().and_then(|it| it.tracks.get(&track));
+                if let Some(track) = track.filter(|track| track.publisher == sender) {
+                    state.still_pictures.insert(track.name.clone(), (timestamp, self.clock.now()));
+                }
+            }
             HostEvent::EditsChanged(TrackEdits { track, edits }) => {
                 self.edits.send_modify(|tracks| {
                     if edits.is_empty() {

@@ -139,6 +139,7 @@ impl Host {
         );
         handle.track_order = tokio::sync::Mutex::new(track_order).into();
         handle.whip_state_directory = options.whip_state_directory.map(Into::into);
+        tokio::spawn(publisher::announce_still_pictures(handle.clone()));
         tokio::spawn(ingest::follow_manifests(handle.clone()));
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
     }

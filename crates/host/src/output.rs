@@ -1,5 +1,7 @@
 //! The tracks of one source host as MPEG-TS.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tokio::time::timeout;
 use trackmesh_host_core::DeliveredFrame;
@@ -9,11 +11,13 @@ use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::name::find_spelling;
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::frame_reader::{FrameOrigin, FrameReader};
 use crate::handle::HostHandle;
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
+
+const STILL_PICTURE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct SourceOutput {
     host: HostHandle,
@@ -23,6 +27,7 @@ pub struct SourceOutput {
     track_names: Vec<String>,
     /// By stream index, the edits that the publisher applied to the latest picture in the output.
     picture_edits: Vec<EditSet>,
+    next_still_poll_at: MonotonicTime,
     output: MpegTsOutput,
     record: ConnectionRecord,
 }
@@ -67,7 +72,17 @@ impl SourceOutput {
             |track: &&Track| StreamStatus::new(track.kind, None, Some(track.name.clone()));
         record.set_streams(tracks.iter().map(describe).collect());
         let picture_edits = vec![EditSet::default(); kinds.len()];
-        Ok(Self { host: host.clone(), host_id, reader, track_names, picture_edits, output, record })
+        let next_still_poll_at = host.clock.now();
+        Ok(Self {
+            host: host.clone(),
+            host_id,
+            reader,
+            track_names,
+            picture_edits,
+            next_still_poll_at,
+            output,
+            record,
+        })
     }
 
     /// Returns the next packets, or `None` once the host has stopped.
@@ -85,11 +100,30 @@ impl SourceOutput {
             if let Some(frame) = &frame {
                 self.write_frame(now, frame);
             }
+            self.report_still_pictures(now).await;
             self.report_edits();
             self.report_removals().await;
             let packets = self.output.take_output(now);
             if !packets.is_empty() {
                 return Some(packets.into());
+            }
+        }
+    }
+
+    async fn report_still_pictures(&mut self, now: SessionTimestamp) {
+        if self.host.clock.now() < self.next_still_poll_at {
+            return;
+        }
+        self.next_still_poll_at = self.host.clock.now() + STILL_PICTURE_POLL_INTERVAL;
+        let names = self.track_names.clone();
+        let pictures = self.host.call(move |state, time| {
+            let pictures = names.iter().map(|name| state.still_pictures.get(name));
+            Vec::from_iter(pictures.map(|it| it.map(|(timestamp, at)| (*timestamp, time - *at))))
+        });
+        for (index, picture) in pictures.await.into_iter().flatten().enumerate() {
+            if let Some((timestamp, age)) = picture {
+                let current_at = SessionTimestamp(now.0.saturating_sub(age.as_micros() as u64));
+                self.output.handle_still_picture(index, timestamp, current_at);
             }
         }
     }

@@ -20,6 +20,7 @@ use crate::handle::{HostError, HostHandle};
 
 /// Exceeds the frame interval of a screen capture that shows a still picture.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const STILL_PICTURE_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds the keyframe interval of an encoder. A source without a keyframe in this time flags none.
 const FIRST_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -72,6 +73,19 @@ struct Registration {
     last_frame_at: MonotonicTime,
     /// Whether it is no encoder and has sent pictures. It then keeps its stream while they stand still.
     may_pause: bool,
+    /// The time until which a source that sends no frame is taken to be alive.
+    alive_until: MonotonicTime,
+}
+
+/// Keeps the still pictures of live sources on air, until the host stops.
+pub(crate) async fn announce_still_pictures(host: HostHandle) {
+    let announce = |state: &mut HostState, now| {
+        let has_live_source = |track: &str| state.publishers.has_live_source(now, track);
+        state.core.announce_still_pictures(now, has_live_source);
+    };
+    while host.call(announce).await.is_ok() {
+        tokio::time::sleep(STILL_PICTURE_INTERVAL).await;
+    }
 }
 
 /// Returns whether a source with `protocol` has the host's token or its standard input.
@@ -100,6 +114,7 @@ impl PublisherRegistry {
             replaced_protocol: None,
             last_frame_at: now,
             may_pause: false,
+            alive_until: now,
         };
         self.registrations.insert(stream, registration);
         receiver
@@ -119,8 +134,23 @@ impl PublisherRegistry {
 
     fn record_frame(&mut self, now: MonotonicTime, stream: &StreamName) {
         if let Some(registration) = self.registrations.get_mut(stream) {
-            registration.last_frame_at = now;
+            let interval = now - std::mem::replace(&mut registration.last_frame_at, now);
+            registration.alive_until = now + 2 * interval;
         }
+    }
+
+    fn record_activity(&mut self, now: MonotonicTime, stream: &StreamName) {
+        if let Some(registration) = self.registrations.get_mut(stream) {
+            registration.alive_until =
+                registration.alive_until.max(now + 2 * STILL_PICTURE_INTERVAL);
+        }
+    }
+
+    fn has_live_source(&self, now: MonotonicTime, track: &str) -> bool {
+        let stream = StreamName { track: fold_name(track), rendition: None };
+        self.registrations.get(&stream).is_some_and(|it| {
+            !it.keyframe_requests.is_closed() && (it.may_pause || now < it.alive_until)
+        })
     }
 
     fn allow_pauses(&mut self, stream: &StreamName) {
@@ -246,6 +276,15 @@ impl Publisher {
             return Ok(());
         }
         self.host.call(move |state, now| state.publishers.record_frame(now, &stream)).await
+    }
+
+    /// Records that the encoder sends another stream.
+    pub(crate) async fn record_activity(&self) -> Result<(), HostError> {
+        let stream = self.stream.clone();
+        if self.keyframe_requests.has_changed().is_err() {
+            return Ok(());
+        }
+        self.host.call(move |state, now| state.publishers.record_activity(now, &stream)).await
     }
 
     fn annotate_frame(&self, payload: &[u8], keyframe: bool) -> FrameAnnotations {

@@ -1,4 +1,7 @@
 import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import path from "node:path";
 import { test } from "node:test";
 
 import { retryAssertion } from "../support/wait.js";
@@ -101,4 +104,27 @@ test("the output turns black when its source stops, is blanked without frames, o
   await session.cluster.submitChange([{ op: "unsubscribe", host: session.subscriber.name, track }]);
   await waitForLuma(recording, 0);
   assert(measureHoldS(recording.stop()) < 3);
+});
+
+test("a still picture stays in the output until its source ends", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const localUrl = buildApiUrl(session.publisher, `/v1/output/${session.publisher.name}`);
+  const recordings = await Promise.all([session.buildOutputUrl(), localUrl].map(startRecording));
+  // The picture stands still from the end of its first second to that of its sixth.
+  const clipPath = path.join(await mkdtemp(path.join(tmpdir(), "trackmesh-clip-")), "clip.nut");
+  session.addCleanup(() => rm(path.dirname(clipPath), { recursive: true }));
+  runTool(`ffmpeg -f lavfi -i color=white:size=160x90:rate=25 -f lavfi -i sine=sample_rate=48000
+    -t 70 -vf select='not(between(n,25,149))' -fps_mode passthrough ${H264_OPTIONS} -bf 0
+    -c:a libopus ${clipPath}`);
+  const encoder = await session.startFfmpeg(`-re -i ${clipPath} -c copy -max_interleave_delta 50000
+    -pes_payload_size 0 -flush_packets 1 -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  await session.waitForFrames(["camera"], 50);
+  for (const recording of recordings) {
+    assert.deepEqual(new Set(decodeLuma(getBytes(recording))), new Set([255]));
+  }
+  process.kill(encoder.pid, "SIGSTOP");
+  for (const recording of recordings) {
+    await waitForLuma(recording, 0);
+    assert(measureHoldS(recording.stop()) < 5);
+  }
 });

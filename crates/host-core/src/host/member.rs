@@ -250,6 +250,10 @@ impl Member {
             Some(PeerMessage::Observation(Observation::SessionTime { sent_at, timestamp })) => {
                 self.clock.record_peer_exchange(now, sent_at, timestamp);
             }
+            Some(PeerMessage::Observation(Observation::StillPicture { track, timestamp })) => {
+                let sender = message.peer;
+                links.events.push_event(HostEvent::StillPicture { sender, track, timestamp });
+            }
             Some(PeerMessage::Proxy(decoded)) => {
                 self.handle_proxy_message(outputs, now, message.peer, decoded);
             }

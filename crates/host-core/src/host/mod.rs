@@ -346,6 +346,21 @@ impl HostCore {
         self.member.as_mut().is_some_and(|member| member.publisher.request_stage_keyframe(track))
     }
 
+    /// Tells the readers of this host's video tracks that their latest pictures are still current.
+    /// `has_live_source` gets the name of each idle track, without the host prefix.
+    pub fn announce_still_pictures(
+        &mut self,
+        now: MonotonicTime,
+        has_live_source: impl Fn(&str) -> bool,
+    ) {
+        if let Some(member) = &mut self.member
+            && let Some(session_time) = member.clock.get_verified_timestamp(now)
+        {
+            let (mut links, _, publisher) = member.split_media_path(&mut self.outputs, now);
+            publisher.announce_still_pictures(&mut links, session_time, has_live_source);
+        }
+    }
+
     /// Asks the publisher of the subscribed `track`, named `HOST/TRACK`, for a keyframe.
     pub fn request_keyframe(&mut self, _now: MonotonicTime, track: &str) {
         if let Some(member) = &mut self.member {

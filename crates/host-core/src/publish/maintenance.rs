@@ -4,15 +4,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::stage::StageJob;
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use super::Publisher;
 use super::frame_output::SendContext;
 use super::track::PublishedTrack;
+use crate::event::HostEvent;
+use crate::links::Links;
+use crate::message::Observation;
 use crate::relay::former_children::{EDIT_REPETITION_INTERVAL, PICTURE_HOLD_TIME};
 
 /// After this long without a frame, a keyframe request does not wait for the next one.
 const KEYFRAME_IDLE_TIME: Duration = Duration::from_millis(500);
+/// After this long without a frame, a picture is still.
+const STILL_PICTURE_TIME: Duration = Duration::from_millis(500);
 
 /// What the subscribers without a route have been sent of the edit log.
 #[derive(Default)]
@@ -97,5 +104,36 @@ impl PublishedTrack {
         let routes = self.streams.iter().filter_map(|stream| stream.route.as_ref());
         let hosts = routes.flat_map(|route| &route.nodes).map(|node| (node.host, now));
         self.edit_announcements.last_routed_at.extend(hosts);
+    }
+}
+
+impl Publisher {
+    pub fn announce_still_pictures(
+        &self,
+        links: &mut Links,
+        session_time: SessionTimestamp,
+        has_live_source: impl Fn(&str) -> bool,
+    ) {
+        for (&track, PublishedTrack { descriptor, streams, edits, .. }) in &self.tracks {
+            let is_still = descriptor.kind == TrackKind::Video
+                && streams[0].last_input_at.is_some_and(|it| links.now - it >= STILL_PICTURE_TIME)
+                && has_live_source(descriptor.local_name());
+            let Some(timestamp) = edits.newest_timestamp.filter(|_| is_still) else { continue };
+            // A subscriber that has missed an edit must not keep its picture.
+            let is_later = |target| timestamp < target && target <= session_time;
+            let mut uncleared = edits.list_uncleared_edits(track, session_time);
+            if edits.has_clear_between(timestamp, session_time)
+                || uncleared.any(|edit| edit.target.is_some_and(is_later))
+            {
+                continue;
+            }
+            let sender = self.host;
+            links.events.push_event(HostEvent::StillPicture { sender, track, timestamp });
+            for &host in descriptor.subscriptions.keys() {
+                if host != sender && links.is_reachable(host) {
+                    links.send_observation(host, Observation::StillPicture { track, timestamp });
+                }
+            }
+        }
     }
 }

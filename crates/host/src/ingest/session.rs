@@ -10,12 +10,12 @@ use trackmesh_media::ingest::{
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::driver::HostState;
 use crate::handle::{HostError, HostHandle};
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
-use crate::publisher::{Publisher, RESERVATION_TIMEOUT};
+use crate::publisher::{Publisher, RESERVATION_TIMEOUT, STILL_PICTURE_INTERVAL};
 
 /// Headers, other tracks, relays and retransmissions may need the rest of the delivery deadline.
 const LARGE_FRAME_TRANSFER_TIME: Duration = Duration::from_millis(200);
@@ -44,6 +44,7 @@ pub struct IngestSession {
     /// By stream index.
     targets: Vec<Option<TrackTarget>>,
     has_event: bool,
+    next_activity_at: MonotonicTime,
     /// Set while the first frames may have waited for the host.
     backlog: Option<BacklogDetector>,
     pub record: ConnectionRecord,
@@ -71,6 +72,7 @@ impl IngestSession {
             publishers: Vec::new(),
             targets: Vec::new(),
             has_event: false,
+            next_activity_at: host.clock.now(),
             backlog: None,
             record,
         })
@@ -111,6 +113,19 @@ impl IngestSession {
                     self.handle_publish_error(stream_index, error)?;
                 }
                 self.report_warning(stream_index);
+                self.record_activity().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Any frame shows that the encoder is alive, also if its other streams stand still.
+    async fn record_activity(&mut self) -> Result<(), HostError> {
+        let now = self.host.clock.now();
+        if self.publishers.len() > 1 && now >= self.next_activity_at {
+            self.next_activity_at = now + STILL_PICTURE_INTERVAL;
+            for publisher in self.publishers.iter().flatten() {
+                publisher.record_activity().await?;
             }
         }
         Ok(())

@@ -296,7 +296,9 @@ impl SimulatedHost {
         match event {
             HostEvent::Joined { .. } | HostEvent::EditsChanged(_) => {}
             // The simulated host has no local readers, and its frames are not H.264.
-            HostEvent::FramePublished(_) | HostEvent::StageJob { .. } => {}
+            HostEvent::FramePublished(_)
+            | HostEvent::StageJob { .. }
+            | HostEvent::StillPicture { .. } => {}
             HostEvent::ManifestApplied(manifest) => {
                 self.record_event(
                     world,

@@ -94,6 +94,17 @@ impl MpegTsOutput {
         }
     }
 
+    /// Reports that the track's picture at `timestamp` was still current at `current_at`.
+    pub fn handle_still_picture(
+        &mut self,
+        stream_index: usize,
+        timestamp: SessionTimestamp,
+        current_at: SessionTimestamp,
+    ) {
+        self.streams[stream_index]
+            .extend_hold(timestamp.0.cast_signed(), current_at.0.cast_signed());
+    }
+
     /// Reports that the host no longer receives the track. Call it like `handle_edit`.
     pub fn handle_removal(&mut self, stream_index: usize) {
         let stream = &mut self.streams[stream_index];

@@ -49,6 +49,8 @@ pub(super) struct OutputStream {
     /// The time of the next black or silent frame, unless a frame of the track precedes it.
     fill_at_us: Option<i64>,
     is_filling: bool,
+    /// Whether the latest picture may stay for longer than `fill_at_us`.
+    may_hold: bool,
     /// The greatest time of a frame in the output.
     newest_us: i64,
     /// How far the publisher's session clock is behind this host's.
@@ -71,6 +73,7 @@ impl OutputStream {
             filler: None,
             fill_at_us: None,
             is_filling: false,
+            may_hold: false,
             newest_us: 0,
             clock_lag_us: 0,
             recovered_at_us: None,
@@ -209,12 +212,22 @@ impl OutputStream {
         let payload = access_unit.to_annex_b().into();
         self.write_frame(timestamp_us, Codec::H264, format.is_some(), payload);
         (self.fill_at_us, self.is_filling) = (Some(self.newest_us + MAX_HOLD_US), false);
+        self.may_hold = true;
         Ok(Codec::H264)
+    }
+
+    /// Counts the hold of the latest picture from `current_at_us`, if it is the one at `timestamp_us`.
+    pub fn extend_hold(&mut self, timestamp_us: i64, current_at_us: i64) {
+        if self.may_hold && !self.is_filling && timestamp_us == self.newest_us {
+            let end_us = current_at_us - self.clock_lag_us + MAX_HOLD_US;
+            self.fill_at_us = self.fill_at_us.max(Some(end_us));
+        }
     }
 
     /// Ends the hold of the latest picture at `since_us`, or starts the stream there. Video of an
     /// unknown size first waits for a keyframe, as there is no picture to hide yet.
     pub fn hide_content(&mut self, since_us: i64) {
+        self.may_hold = false;
         let wait_us = match self.kind {
             TrackKind::Video if self.filler.is_none() => MAX_HOLD_US,
             _ => 0,

@@ -132,6 +132,24 @@ fn a_held_picture_turns_black_at_an_edit_at_its_removal_or_after_a_timeout() {
 }
 
 #[test]
+fn a_still_picture_stays_while_it_is_current_and_unedited() {
+    let [picture, other_picture, edit_target] =
+        [1_000_000, 1_040_000, 1_200_000].map(SessionTimestamp);
+    let last_report = SessionTimestamp(1_200_000);
+    for (reported, is_edited, expected_ms) in
+        [(picture, false, 3_200), (other_picture, false, 3_000), (picture, true, 200)]
+    {
+        let (_, hold_ms) = measure_hold_ms(|output, now| {
+            if is_edited && now == edit_target {
+                output.handle_edit(0, edit_target);
+            }
+            output.handle_still_picture(0, reported, now.min(last_report));
+        });
+        assert_eq!(hold_ms, expected_ms);
+    }
+}
+
+#[test]
 fn edited_tracks_without_frames_get_black_and_silence_once_another_track_has_one() {
     let kinds = [TrackKind::Video, TrackKind::Audio, TrackKind::Audio];
     let (mut output, mut bytes) = (MpegTsOutput::new(&kinds).unwrap(), Vec::new());
@@ -261,21 +279,6 @@ fn an_audio_codec_that_cannot_be_converted_has_its_own_pid() {
         Packet::new(output.take_output(now).last_chunk::<{ Packet::SIZE }>().unwrap()).pid()
     });
     assert!(pids[0] != pids[1] && pids[0] == pids[2], "pids={pids:?}");
-}
-
-#[test]
-#[should_panic(expected = "black replaces the still picture")]
-fn known_issue_a_still_picture_turns_black_after_3_s() {
-    let (mut output, mut bytes) = (MpegTsOutput::new(&[TrackKind::Video]).unwrap(), Vec::new());
-    let payload = build_payload(Codec::H264, 10);
-    output.handle_frame(SessionTimestamp(0), 0, &build_frame_metadata(0), &payload).unwrap();
-    for now in (0..5_000_000).step_by(50_000).map(SessionTimestamp) {
-        bytes.extend(output.take_output(now));
-    }
-    let frames = select_frames(Demuxer::new(Framing::ByteStream).handle_input(&bytes).unwrap());
-    let source_count = list_indices(&frames).len();
-    assert!(source_count > 0);
-    assert_eq!(frames.len(), source_count, "black replaces the still picture");
 }
 
 #[test]
