@@ -17,3 +17,7 @@ which lead by up to 3 s.
 
 **Test:** `a_timestamp_far_ahead_exposes_no_frame_after_a_next_frame_blank`,
 `a_next_frame_blank_withholds_no_b_frame_of_an_encoder_that_leads`.
+
+**Regression.** An independent tester (a model) found that a moving mask then withheld half the pictures of 5 frames/s with B-frames,
+which are reordered by 800 ms. An H.264 B-frame is now exempt for 2 s, until any frame has been withheld for that target.
+Test: `a_next_frame_blank_withholds_slow_b_frames_only_after_a_p_frame_before_its_target`.

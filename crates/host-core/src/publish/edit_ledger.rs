@@ -21,6 +21,16 @@ const REMOVAL_DIVISOR: usize = 64;
 const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
 /// How far B-frames or the encoder of another rendition usually put a frame behind an earlier one.
 const MAX_REORDER_US: u64 = 400_000;
+/// The same for a frame that is known to be a B-frame, at any frame rate.
+const MAX_B_FRAME_REORDER_US: u64 = 2_000_000;
+
+/// The start of next-frame edits that hide content, and that got a target in the future.
+struct DelayedStart {
+    /// When the first of them was decided.
+    decided_at: SessionTimestamp,
+    /// Whether a frame has shown that reordering does not explain the target.
+    has_withheld_frame: bool,
+}
 
 pub(super) struct EditLedger {
     incarnation: Incarnation,
@@ -48,8 +58,8 @@ pub(super) struct EditLedger {
     decisions: BTreeMap<EditId, Verdict>,
     /// Pending commands that an earlier incarnation may have accepted.
     inherited: BTreeMap<EditId, Edit>,
-    /// By target, when the first next-frame edit that hides content got that target in the future.
-    delayed_targets: BTreeMap<SessionTimestamp, SessionTimestamp>,
+    /// By target.
+    delayed_targets: BTreeMap<SessionTimestamp, DelayedStart>,
 }
 
 impl EditLedger {
@@ -134,7 +144,8 @@ impl EditLedger {
             && applied.target_timestamp_us > session_time
             && !matches!(operation, EditOperation::Gain { .. })
         {
-            self.delayed_targets.entry(applied.target_timestamp_us).or_insert(session_time);
+            let start = DelayedStart { decided_at: session_time, has_withheld_frame: false };
+            self.delayed_targets.entry(applied.target_timestamp_us).or_insert(start);
         }
     }
 
@@ -240,14 +251,22 @@ impl EditLedger {
         &self,
         timestamp: SessionTimestamp,
         session_time: SessionTimestamp,
+        is_b_frame: bool,
     ) -> Option<SessionTimestamp> {
+        let max_reorder_us = if is_b_frame { MAX_B_FRAME_REORDER_US } else { MAX_REORDER_US };
         let mut later = self.delayed_targets.range((Excluded(timestamp), Unbounded));
-        let found = later.find(|(target, decided_at)| {
-            let is_reordered = target.0 - timestamp.0 <= MAX_REORDER_US
-                && session_time.0.saturating_sub(decided_at.0) <= MAX_REORDER_US;
-            timestamp > **decided_at && !is_reordered
+        let found = later.find(|(target, start)| {
+            let is_reordered = !start.has_withheld_frame
+                && target.0 - timestamp.0 <= max_reorder_us
+                && session_time.0.saturating_sub(start.decided_at.0) <= max_reorder_us;
+            timestamp > start.decided_at && !is_reordered
         });
         found.map(|(target, _)| *target)
+    }
+
+    /// Records that a frame was withheld for a result of `find_delayed_target`.
+    pub fn record_withheld_frame(&mut self, target: SessionTimestamp) {
+        self.delayed_targets.entry(target).and_modify(|start| start.has_withheld_frame = true);
     }
 
     /// Records a frame, and returns the changes that the log needs before it.

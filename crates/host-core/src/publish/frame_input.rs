@@ -12,7 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use super::edit_ledger::{EditLedger, compute_min_timestamp};
 use super::frame_output::SendContext;
 use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
-use super::source_gate::{PayloadKind, StreamFormat};
+use super::source_gate::{PayloadKind, StreamFormat, starts_with_b_slice};
 use super::stage_output::SourcePosition;
 use super::track::PublishedTrack;
 use super::{PublishError, PublishReceipt, StageError, SubmittedFrame, compute_oldest_timestamp};
@@ -46,7 +46,8 @@ impl PublishedTrack {
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
             .and_then(|()| estimate_capture_time(now, submitted, timestamp))
             .inspect_err(|error| {
-                if matches!(error, PublishError::PrecedesNextFrameEdit { .. }) {
+                if let PublishError::PrecedesNextFrameEdit { target } = error {
+                    self.edits.record_withheld_frame(*target);
                     self.streams[input].gate.record_hidden_frame();
                 }
                 self.refuse_frame(context, input, submitted, kind, timestamp)
@@ -449,7 +450,8 @@ fn validate_frame(
     if let Some(edit) = edits.find_unsettled_edit(timestamp) {
         return Err(PublishError::EditUnsettled { edit });
     }
-    if let Some(target) = edits.find_delayed_target(timestamp, frame.session_time) {
+    let is_b_frame = kind == PayloadKind::Dependent && starts_with_b_slice(frame.payload);
+    if let Some(target) = edits.find_delayed_target(timestamp, frame.session_time, is_b_frame) {
         return Err(PublishError::PrecedesNextFrameEdit { target });
     }
     Ok(())

@@ -236,6 +236,14 @@ impl SourceGate {
     }
 }
 
+/// Returns whether the first slice of an H.264 access unit has the type B.
+pub(super) fn starts_with_b_slice(payload: &[u8]) -> bool {
+    let mut units = payload.windows(5).filter(|bytes| bytes.starts_with(&START_CODE));
+    let slice = units.find(|bytes| bytes[3] & UNIT_TYPE_MASK == FIRST_SLICE_TYPE);
+    // The Exp-Golomb codes of `first_mb_in_slice` = 0, and of `slice_type` = 1 or 6.
+    slice.is_some_and(|bytes| bytes[4] >> 4 == 0b1010 || bytes[4] >> 2 == 0b10_0111)
+}
+
 fn starts_as_h264(payload: &[u8]) -> bool {
     let first_header = payload.iter().skip_while(|byte| **byte == 0).skip(1).take(2);
     is_annex_b(payload) && first_header.ne(&H265_DELIMITER_HEADER)

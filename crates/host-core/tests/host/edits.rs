@@ -391,3 +391,21 @@ fn an_offset_edit_is_on_time_after_the_directors_clock_steps_forward() {
     let delay_ms = measure_blank_delay_ms(6_000_000);
     assert!(delay_ms < 200, "the blank is late: delay_ms={delay_ms}");
 }
+
+#[test]
+fn a_next_frame_blank_withholds_slow_b_frames_only_after_a_p_frame_before_its_target() {
+    let [idr, p_frame, b_frame] = [[0x65, 0x88], [0x41, 0x9a], [0x01, 0x9e]]
+        .map(|header| [&[0, 0, 0, 1][..], &header, b"slice"].concat());
+    for (first, expected) in [(&b_frame, true), (&p_frame, false)] {
+        let mut network = Network::new(1);
+        assert!(publish_with_lead(&mut network, 400_000, &idr));
+        network.advance_time(200);
+        assert!(publish_with_lead(&mut network, 1_000_000, &p_frame));
+        let blank = build_edit(&network, 1, None, EditOperation::Blank);
+        network.send_update(0, SessionUpdate::EditChanged(blank));
+        for payload in [first, &b_frame, &b_frame] {
+            network.advance_time(200);
+            assert_eq!(publish_with_lead(&mut network, 200_000, payload), expected);
+        }
+    }
+}
