@@ -12,3 +12,4 @@ no key, but still allow that one, and miss a rollback of running machines.
 
 **Tests.** `a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_host`,
 `only_the_timestamp_of_a_pong_proves_a_later_session_time`.
+Both fail when the signatures are not checked.

@@ -9,6 +9,9 @@ the same tokens and invitations. A host that moved between the groups started an
 under the TLS key that both share. A replica exits when a later group answers at the address of one of its voters. It also refuses a host that has
 joined a later group at mostly other addresses.
 
+**Regression.** An independent tester (a model) ran a drill on a retired machine, which stopped a replica that had missed that retirement. The membership
+now comes from a linearizable read (`a_drill_on_a_retired_machine_does_not_stop_a_replica_that_missed_its_retirement`).
+
 **Not chosen.** The new group could stop the old one at any address, but so would a restore drill. For the same reason a host's word stops no other group.
 
 **Cost and limits.** The exit is not recorded on disk, so a mistaken restore can be undone. Until the partition ends, the old group cannot know of the

@@ -15,3 +15,4 @@ budget. Unknown tokens and invitations share one read every 20 ms.
 
 **Tests:** `invitations_have_their_own_rate_limit`, `invalid_tokens_share_the_limit_of_one_token`,
 `callers_share_reads_that_start_after_their_calls`.
+Each fails when its guard is removed.

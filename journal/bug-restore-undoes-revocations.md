@@ -11,6 +11,10 @@ invitations and session time. Revoking everything by default was rejected: each 
 **Second fix.** The default was still unsafe. Without the option, `restore` now looks two levels below the directories of its new files, where
 `mv data data.old` leaves the old ones, and uses the latest state of the same TLS key. It reads copies, so it locks and changes nothing there.
 
+**Regression.** An independent tester (a model) restored the wrong backup, moved it away, and restored a newer one, which took the wrong one's credentials
+because that group had run last. A state now records the clock floor at each restore, and only one whose credentials descend from the backup counts
+(`a_restore_takes_no_credentials_from_the_restore_of_an_older_backup`).
+
 **Failed attempt.** Refusing to restore without either the option or a flag that waives it was safe everywhere. It was dropped because the documented
 command, and each script that has it, would have failed at the moment of a disaster.
 

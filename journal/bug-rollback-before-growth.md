@@ -23,13 +23,15 @@ their group again, the two later ones only logged that they were not voters. And
 that reached it started an epoch there and took its older manifest. Now:
 
 - Replicas also announce their last committed membership, and hosts carry a [signed copy](bug-host-keeps-old-replicas.md) of it.
-- If at least half of its voters are at other addresses, a replica that lacks it refuses that host, waits for those voters at its start, and
-  stops if it still lacks it after a linearizable read. Unlike a comparison of terms, this cannot mistake a former leader for an image.
+- If at least half of its voters are at other addresses, a replica that lacks it refuses that host. Once one of those voters
+  has answered, it stops if it still lacks it after a linearizable read. Unlike a comparison of terms, this cannot mistake a former leader for an image.
+- At first a host's word alone stopped it. An independent tester (a model) then rolled back all machines to before a move, and the hosts ended the only
+  group for good (`a_host_does_not_stop_a_rolled_back_group_whose_later_voters_are_gone`). Those hosts are still refused until a restore.
 - Otherwise the later members cannot run alone. They stop, and name the command that saves their changes. Stopping the earlier ones instead would
   let one forgotten machine end a group whose operator had rolled it back on purpose.
 
 **Still open, and why.** Compare run A, in which a group loses power and returns, with run B, in which it grows, saves a change, and its old
-members return as they were at that moment of A while the later members and the hosts are silent. Disks, group files and messages are equal, and in both the
+members return as they were at that moment of A while the later members are unreachable and no host connects. Disks, group files and messages are equal, and in both the
 machine has its old ID and a new boot ID. A group that serves in A therefore serves in B. That leaves only refusals:
 
 | Attempt | Result |

@@ -215,10 +215,13 @@ impl NewGroup {
         let disk = Disk::open_directory(staging_directory)?;
         disk.store_initial_state(&group.group_id, ReplicaId::generate_random(), initial_state)?;
         // Of two concurrent commands, only one continues.
-        create_secret_file(group_file, &text)
-            .with_context(|| format!("cannot write group_file={group_file:?}"))?;
-        Disk::move_files(staging_directory, &self.data_directory)
-            .inspect_err(|_| drop(std::fs::remove_file(group_file)))
+        let result = create_secret_file(group_file, &text)
+            .with_context(|| format!("cannot write group_file={group_file:?}"))
+            .and_then(|()| Disk::move_files(staging_directory, &self.data_directory));
+        if result.is_err() && read_text_file(group_file).is_ok_and(|stored| stored == text) {
+            std::fs::remove_file(group_file).ok();
+        }
+        result
     }
 }
 

@@ -14,7 +14,7 @@ use crate::group::NewGroup;
 const SEARCH_DEPTH: usize = 2;
 
 /// Returns the latest state of the group of `backup` near the files of `new_group`, with its data
-/// directory, unless it precedes `backup`.
+/// directory. Only a state that descends from `backup` counts.
 pub fn find_later_state(
     backup: &Backup<DirectorState>,
     new_group: &NewGroup,
@@ -26,12 +26,18 @@ pub fn find_later_state(
             result.inspect_err(|error| tracing::warn!("cannot read {directory:?}: {error:#}"));
         Some((directory.clone(), state.ok()??))
     };
-    (list_nearby_directories([&new_group.data_directory, &new_group.group_file]).into_iter())
-        .filter(|directory| Disk::check_files_exist(directory).is_ok())
-        .filter_map(read_state)
-        .filter(|(_, state)| state.has_signer(signer))
-        .filter(|(_, state)| state.get_clock_floor() >= backup.state.get_clock_floor())
-        .max_by_key(|(_, state)| state.get_clock_floor())
+    let states = (list_nearby_directories([&new_group.data_directory, &new_group.group_file])
+        .into_iter())
+    .filter(|directory| Disk::check_files_exist(directory).is_ok())
+    .filter_map(read_state)
+    .filter(|(_, state)| state.has_signer(signer) && state.descends_from(&backup.state));
+    let mut states = Vec::from_iter(states);
+    // A restore replaces the group before it only if it took all of that group's credentials.
+    // Otherwise it may be a drill.
+    states.sort_by_key(|(_, state)| (state.count_restores(), state.get_clock_floor()));
+    states
+        .into_iter()
+        .reduce(|latest, next| if next.1.descends_from(&latest.1) { next } else { latest })
 }
 
 fn list_nearby_directories(paths: [&Path; 2]) -> BTreeSet<PathBuf> {

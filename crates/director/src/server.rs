@@ -141,7 +141,12 @@ async fn wait_for_successor<S: ReplicatedState>(
         let is_successor = |member: &Member| {
             member.is_voter && transport.get_restore_time(&member.address) > Some(restored_at_us)
         };
-        if let Some(member) = consensus.get_status().members.into_iter().find(is_successor) {
+        let find_successor = || consensus.get_status().members.into_iter().find(is_successor);
+        // A replica that lags may list a retired machine. Without a majority it serves nothing.
+        if find_successor().is_some()
+            && consensus.read_linearizable(|_| ()).await.is_ok()
+            && let Some(member) = find_successor()
+        {
             return anyhow::anyhow!(
                 "a restore has replaced this group: replica={} belongs to the new one. Start this \
                  replica with the new group file and an empty data directory",

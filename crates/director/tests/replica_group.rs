@@ -121,6 +121,23 @@ impl Group {
         }
     }
 
+    /// Starts the first replica of a restored group at the addresses with `indexes`.
+    fn start_restored_group(&self, name: &str, indexes: &[usize]) -> Replica {
+        let files = NewGroup {
+            group_file: self.directory.path().join(format!("{name}.toml")),
+            data_directory: self.directory.path().join(name),
+            replicas: indexes.iter().map(|index| self.get_address(*index).to_string()).collect(),
+            ..self.describe_files()
+        };
+        let backup = Backup::new(&self.create_config(0).group, ValueList(vec![1]));
+        files.restore_backup(backup).unwrap();
+        Group::start_with_config::<ValueList>(&ServerConfig {
+            group: GroupFile::read_file(&files.group_file).unwrap(),
+            data_directory: files.data_directory,
+            ..self.create_config(indexes[0])
+        })
+    }
+
     async fn start_replicas(&self) -> Vec<Replica> {
         let replicas: Vec<_> = (0..3).map(|index| self.start_replica(index)).collect();
         for replica in &replicas {
@@ -160,9 +177,14 @@ impl Replica {
         values
     }
 
-    async fn wait_for_exit(mut self) -> anyhow::Result<()> {
-        let (_shutdown, thread) = self.thread.0.take().unwrap();
-        retry_until_ok(async || thread.is_finished().then_some(()).ok_or("still running")).await;
+    fn has_exited(&self) -> bool {
+        self.thread.0.as_ref().unwrap().1.is_finished()
+    }
+
+    /// Stops the replica unless it has exited.
+    fn take_result(mut self) -> anyhow::Result<()> {
+        let (shutdown, thread) = self.thread.0.take().unwrap();
+        drop(shutdown);
         thread.join().unwrap()
     }
 
@@ -573,31 +595,46 @@ async fn a_group_stops_once_its_restore_has_formed_at_the_address_of_a_voter() {
     let group = Group::create_files(&ValueList(vec![1]));
     let mut replicas = group.start_replicas().await;
     drop(replicas.remove(0));
-    let restore_group = |name: &str, indexes: &[usize]| {
-        let files = NewGroup {
-            group_file: group.directory.path().join(format!("{name}.toml")),
-            data_directory: group.directory.path().join(name),
-            replicas: indexes.iter().map(|index| group.get_address(*index).to_string()).collect(),
-            ..group.describe_files()
-        };
-        let backup = Backup::new(&group.create_config(0).group, ValueList(vec![1]));
-        files.restore_backup(backup).unwrap();
-        Group::start_with_config::<ValueList>(&ServerConfig {
-            group: GroupFile::read_file(&files.group_file).unwrap(),
-            data_directory: files.data_directory,
-            ..group.create_config(indexes[0])
-        })
-    };
     // Neither a drill at another address nor a group that cannot form stops the old one.
-    let harmless = [restore_group("drill", &[3]), restore_group("unformed", &[0, 1, 2])];
+    let harmless = [
+        group.start_restored_group("drill", &[3]),
+        group.start_restored_group("unformed", &[0, 1, 2]),
+    ];
     harmless[0].read_values().await;
     replicas[0].write_value(2).await;
     drop(harmless);
 
-    let _successor = restore_group("successor", &[0]);
-    for replica in replicas {
-        assert_error_contains(replica.wait_for_exit().await, "a restore has replaced this group");
-    }
+    let _successor = group.start_restored_group("successor", &[0]);
+    // The last replica has no majority.
+    let index =
+        retry_until_ok(async || replicas.iter().position(Replica::has_exited).ok_or("all run"))
+            .await;
+    assert_error_contains(
+        replicas.remove(index).take_result(),
+        "a restore has replaced this group",
+    );
+    replicas.into_iter().for_each(|replica| drop(replica.take_result()));
+}
+
+#[tokio::test]
+async fn a_drill_on_a_retired_machine_does_not_stop_a_replica_that_missed_its_retirement() {
+    let group = Group::create_files(&ValueList(vec![1]));
+    let mut replicas = group.start_replicas().await;
+    let _replacement = group.start_replica(3);
+    drop(replicas.remove(1));
+    let (client, get_address) =
+        (group.create_client(), |index| group.get_address(index).to_string());
+    retry_until_ok(async || client.add_replica(get_address(3), Some(get_address(2))).await).await;
+    drop(replicas.pop());
+    let drill = group.start_restored_group("drill", &[2]);
+    drill.read_values().await;
+    // Without a majority, the replica keeps its old membership for a while.
+    replicas.clear();
+    let lagging = group.start_replica(1);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!lagging.has_exited());
+    let _first = group.start_replica(0);
+    assert_eq!(lagging.read_values().await, [1]);
 }
 
 /// It can fail only where BBR is the system's default.

@@ -3,6 +3,7 @@
 use std::process::Stdio;
 
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use trackmesh_client::{DirectorClient, HostClient};
 use trackmesh_director::group::GroupFile;
@@ -13,7 +14,7 @@ use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_support::load_or_create_secret;
 
-use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, assert_contains, wait_until};
+use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, wait_until};
 
 /// A group that began with the replica 0, whose invitation for the host `aoi` names only that one.
 struct Deployment {
@@ -157,20 +158,16 @@ async fn a_host_stops_an_image_from_before_the_move_and_keeps_its_manifest() {
     // Overwriting keeps the creation times, as a block-level image does.
     paths.iter().zip(image).for_each(|(path, contents)| std::fs::write(path, contents).unwrap());
     let mut image_replica = deployment.start_replica(0);
-    // It waits if the host reaches it before it leads, and otherwise stops.
-    let missing = format!("waits for {}", deployment.replica_ports[1].address);
-    wait_until(async || {
-        let mut members = deployment.build_command("director members --group-file=group.toml");
-        let output = members.output().await.unwrap();
-        String::from_utf8_lossy(&output.stdout).contains(&missing)
-            || image_replica.try_wait().unwrap().is_some()
-    })
-    .await;
+    let mut errors = BufReader::new(image_replica.stderr.take().unwrap()).lines();
+    let mut wait_for_error = async |expected: &str| {
+        let read_lines =
+            async { while !errors.next_line().await.unwrap().unwrap().contains(expected) {} };
+        tokio::time::timeout(WAIT_TIMEOUT, read_lines).await.expect(expected);
+    };
+    wait_for_error("a host has joined later voters").await;
+    let _replica = deployment.start_replica(1);
+    wait_for_error("has diverged").await;
     assert_eq!(host.get_manifest().await.unwrap().version, version);
-    if image_replica.try_wait().unwrap().is_some() {
-        let output = image_replica.wait_with_output().await.unwrap();
-        assert_contains(&String::from_utf8_lossy(&output.stderr), "has diverged");
-    }
 }
 
 #[tokio::test]

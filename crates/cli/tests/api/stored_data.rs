@@ -80,6 +80,33 @@ async fn known_issue_a_restore_undoes_revocations_that_only_another_machine_hold
     check_restored_revocations(|_| other_machine.path().into(), "").await;
 }
 
+#[tokio::test]
+async fn a_restore_takes_no_credentials_from_the_restore_of_an_older_backup() {
+    let archive = Archive::extract("director-0.2.0").await;
+    let director = archive.start_director("group.toml", "data").await;
+    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
+    assert_eq!(send_request(revocation).await.0, 204);
+    director.stop().await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
+        .await;
+    std::fs::remove_dir_all(archive.0.path().join("data")).unwrap();
+    // The second restore of `newer` descends from the first, which has revoked the last token.
+    for (name, backup, token_count) in [("a", "backup", 2), ("b", "newer", 1), ("c", "newer", 0)] {
+        archive
+            .run_command(&format!(
+                "restore --backup-file={backup} --group-file={name}.toml --token-file=admin.token \
+                 --data-directory={name} --replica=127.0.0.1:7400"
+            ))
+            .await;
+        let director = archive.start_director(&format!("{name}.toml"), name).await;
+        let (_, reply) = send_request(director.build_request(Method::GET, "/v1/tokens")).await;
+        assert_eq!(reply["tokens"].as_array().unwrap().len(), token_count, "name={name}");
+        send_request(director.build_request(Method::DELETE, "/v1/tokens/earlier-crew")).await;
+        director.stop().await;
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_data_directory_on_a_read_only_file_system_gives_a_backup() {

@@ -13,6 +13,32 @@ impl DirectorState {
         self.signer == signer
     }
 
+    pub fn count_restores(&self) -> usize {
+        self.restore_floors.len()
+    }
+
+    /// Returns whether the credentials of this state continue those of `earlier`. A later clock floor
+    /// does not show that, because a restore of an older backup has one too.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        let restore_count = earlier.count_restores();
+        if self.restore_floors.iter().take(restore_count).ne(&earlier.restore_floors) {
+            return false;
+        }
+        // Until release 0.2.0, a restore left only its epoch.
+        let has_same_epoch = |session: &Arc<Session>| {
+            earlier
+                .get_session(session.id)
+                .is_none_or(|other| other.epoch_revision == session.epoch_revision)
+        };
+        match self.restore_floors.get(restore_count) {
+            Some(floor) => *floor >= earlier.clock_floor,
+            None => {
+                self.clock_floor >= earlier.clock_floor
+                    && self.sessions.values().all(has_same_epoch)
+            }
+        }
+    }
+
     /// Replaces the tokens and invitations of this backup by those of `later`, a state of the same
     /// group. A session or host that only one of the two states has keeps none.
     pub fn replace_credentials(&mut self, later: &Self) -> Result<(), InvalidValue> {
@@ -21,6 +47,7 @@ impl DirectorState {
             return Err(InvalidValue::new("timestamp_us", later.clock_floor.0, reason));
         }
         (self.clock_floor, self.tokens) = (later.clock_floor, later.tokens.clone());
+        self.restore_floors = later.restore_floors.clone();
         let backup = self.clone();
         // A session that was created again under the same name is another one.
         let find_later_session = |session: &Session| {

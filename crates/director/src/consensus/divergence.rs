@@ -7,7 +7,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use openraft::ServerState;
+use parking_lot::Mutex;
+use trackmesh_support::WarningThrottle;
 
 use super::floor::{POLL_INTERVAL, POLL_TIMEOUT};
 use super::membership::{get_final_voters, list_voter_addresses};
@@ -45,17 +48,44 @@ impl<S: ReplicatedState> Consensus<S> {
         !may_follow(&own, committed) && can_run_without(committed, &own)
     }
 
-    /// Returns whether this replica must catch up before it serves the sender of `committed`.
-    pub(crate) fn observe_committed_membership(&self, committed: &StoredMembership) -> bool {
+    /// For the report of another replica, which shows that the later group still exists.
+    pub(super) fn observe_committed_membership(&self, committed: &StoredMembership) {
+        self.keep_latest(&self.inner.reported_commit, committed);
+    }
+
+    /// Returns whether this replica must catch up before it serves the host that knows `committed`.
+    pub(crate) fn observe_host_membership(&self, committed: &StoredMembership) -> bool {
+        self.keep_latest(&self.inner.host_commit, committed)
+    }
+
+    fn keep_latest(&self, latest: &Mutex<StoredMembership>, committed: &StoredMembership) -> bool {
         let is_displaced = self.is_displaced_by(committed);
-        if is_displaced {
-            self.observe_membership(committed);
-            let mut reported = self.inner.reported_commit.lock();
-            if committed.log_id() > reported.log_id() {
-                *reported = committed.clone();
-            }
+        let mut latest = latest.lock();
+        if is_displaced && committed.log_id() > latest.log_id() {
+            *latest = committed.clone();
         }
         is_displaced
+    }
+
+    /// Asks the voters that a host has named. If they are gone, all machines may have been rolled
+    /// back on purpose, and stopping would end the only group.
+    pub(super) async fn monitor_host_commit(&self) -> Infallible {
+        let mut throttle = WarningThrottle::default();
+        loop {
+            tokio::time::sleep(POLL_TIMEOUT / 2).await;
+            let committed = self.inner.host_commit.lock().clone();
+            if !self.is_displaced_by(&committed) {
+                continue;
+            }
+            let voters = list_voter_addresses(committed.membership());
+            let reports = join_all(voters.iter().map(|address| self.fetch_report(address))).await;
+            if reports.iter().flatten().any(|report| may_follow(&report.membership, &committed)) {
+                self.observe_membership(&committed);
+                self.observe_committed_membership(&committed);
+            } else if self.get_leadership().is_ready && throttle.admit_warning() {
+                tracing::error!(?voters, "a host has joined later voters, which do not answer");
+            }
+        }
     }
 
     /// Stops this replica if a current state still lacks a membership that was committed before.

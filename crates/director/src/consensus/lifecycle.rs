@@ -36,6 +36,7 @@ impl<S: ReplicatedState> Consensus<S> {
             biased;
             cause = self.inner.divergence.wait() => Err(self.record_divergence(cause).await),
             never = self.maintain_connections() => Ok(never),
+            never = self.monitor_host_commit() => Ok(never),
             never = self.monitor_distance() => Ok(never),
             result = self.run_raft() => result,
         }

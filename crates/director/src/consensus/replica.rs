@@ -70,8 +70,10 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub floor: Mutex<FloorState>,
     /// The latest membership, committed or not, that another replica has reported to this process.
     pub reported_membership: Mutex<StoredMembership>,
-    /// The latest committed membership that a replica or a host has reported to this process.
+    /// The latest committed membership that a replica has reported, if it displaces this one's.
     pub reported_commit: Mutex<StoredMembership>,
+    /// The same from a host.
+    pub host_commit: Mutex<StoredMembership>,
     /// Why this replica must stop.
     pub divergence: SetOnce<String>,
     /// A leader whose heartbeats arrive, but that this replica cannot reach or follow.
@@ -111,6 +113,7 @@ impl<S: ReplicatedState> Consensus<S> {
             floor: Mutex::default(),
             reported_membership: Mutex::default(),
             reported_commit: Mutex::default(),
+            host_commit: Mutex::default(),
             divergence: SetOnce::new(),
             unusable_leader: Mutex::default(),
             silent_intervals: Mutex::default(),

@@ -88,7 +88,7 @@ impl Driver {
             return Ok(());
         };
         let is_outdated = if group_id == lists.group_id {
-            consensus.observe_committed_membership(&membership)
+            consensus.observe_host_membership(&membership)
         } else {
             // The other group may be a drill, so it must not stop this one.
             restored_at_us > lists.restored_at_us
@@ -99,7 +99,7 @@ impl Driver {
             let voters = list_voter_addresses(membership.membership());
             return Err(Rejection::Unavailable(format!(
                 "the host has joined the later voters={voters:?}; if those are gone for good, \
-                 delete the `.replicas` file beside its key file and restart it"
+                 back up this group and restore it, or restart the host without its `.replicas` file"
             )));
         }
         Ok(())

@@ -170,9 +170,27 @@ fn a_removed_sole_voter_that_returns_from_an_image_stops_when_a_host_names_the_l
         cluster.start_replica(0);
         sleep(Duration::from_secs(10)).await;
         let committed = cluster.find_replica(1).unwrap().get_committed_membership();
-        assert!(cluster.find_replica(0).unwrap().observe_committed_membership(&committed));
+        assert!(cluster.find_replica(0).unwrap().observe_host_membership(&committed));
         sleep(Duration::from_secs(1)).await;
         assert_stopped_as_diverged(cluster, 0);
+    });
+}
+
+#[test]
+fn a_host_does_not_stop_a_rolled_back_group_whose_later_voters_are_gone() {
+    check_scenario(1, async |cluster| {
+        let image = capture_machine(cluster, 0);
+        cluster.grow_group(3).await;
+        let committed = cluster.find_replica(0).unwrap().get_committed_membership();
+        (0..3).for_each(|index| cluster.crash_replica(index));
+        cluster.machines[0].disk = SimulatedDisk::from_image(image);
+        sleep(Duration::from_secs(1)).await;
+        cluster.start_replica(0);
+        assert!(cluster.find_replica(0).unwrap().observe_host_membership(&committed));
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.find_replica(0).is_some_and(|replica| replica.get_leadership().is_leader));
+        // The rollback of the only remaining disk has lost writes.
+        cluster.history.lock().violations.clear();
     });
 }
 
