@@ -197,6 +197,8 @@ pub enum ProxyMessage {
     RenewalRequest,
     /// Answers a `RenewalRequest`.
     Renewal(Envelope),
+    /// The requests of `host` now reach a replica that does not have its connection.
+    PathChanged { hop_count: u8, host: HostId },
 }
 
 /// Asks for the missing fragments from `first_frame` on and, unless the cause is `Hole`, for a

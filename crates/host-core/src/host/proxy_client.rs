@@ -173,7 +173,12 @@ impl Member {
         }
     }
 
-    fn open_proxied_connection(&mut self, outputs: &mut Outputs, now: MonotonicTime, peer: HostId) {
+    pub fn open_proxied_connection(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        peer: HostId,
+    ) {
         let Some(checkpoint) = self.checkpoint else { return };
         let client = &self.proxy_client;
         let hello = Hello { intent: HelloIntent::Resume(checkpoint), ..client.hello.clone() };

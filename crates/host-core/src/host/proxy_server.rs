@@ -19,8 +19,9 @@ const PRIORITY_CHUNK_SHARE: f64 = 0.05;
 /// Chunks may use that share of this much time at once.
 const PRIORITY_CHUNK_WINDOW: Duration = Duration::from_millis(500);
 
-/// For each host of the manifest, the peer from which its latest request came.
-pub(super) type ReturnPaths = BTreeMap<HostId, HostId>;
+/// For each host of the manifest, the peer from which its latest request came, and the proxy to which
+/// it went unless that was the direct connection.
+pub(super) type ReturnPaths = BTreeMap<HostId, (HostId, Option<HostId>)>;
 
 impl Member {
     pub fn handle_proxy_message(
@@ -32,8 +33,8 @@ impl Member {
     ) {
         let paths = &mut outputs.director;
         let is_direct = paths.direct.is_responsive(now);
-        let next_proxy = paths.proxied.as_ref().map(|proxied| proxied.proxy);
-        let next_proxy = next_proxy.filter(|proxy| *proxy != peer);
+        let own_proxy = paths.proxied.as_ref().map(|proxied| proxied.proxy);
+        let next_proxy = own_proxy.filter(|proxy| *proxy != peer);
         let is_proxied = next_proxy.is_some() && paths.get_responsive_proxy(now).is_some();
         match message {
             ProxyMessage::Solicitation => {
@@ -52,14 +53,24 @@ impl Member {
                 if hop_count < MAX_HOP_COUNT
                     && self.manifest.hosts.contains_key(&envelope.host) =>
             {
-                self.return_paths.insert(envelope.host, peer);
-                match next_proxy.filter(|_| !is_direct) {
+                let (host, next_proxy) = (envelope.host, next_proxy.filter(|_| !is_direct));
+                let previous_path = self.return_paths.insert(host, (peer, next_proxy));
+                match next_proxy {
                     Some(proxy) => {
                         let request = ProxyMessage::Request { hop_count: hop_count + 1, envelope };
                         self.split_media_path(outputs, now).0.send_proxy_message(proxy, &request);
                     }
                     None => paths.direct.send_message(HostMessage::Proxied(envelope)),
                 }
+                // Updates would continue on the previous path, so the host would notice no failure.
+                if previous_path.is_some_and(|(_, previous)| previous != next_proxy) {
+                    self.route_path_change(outputs, now, 0, host);
+                }
+            }
+            ProxyMessage::PathChanged { hop_count, host }
+                if hop_count < MAX_HOP_COUNT && own_proxy == Some(peer) =>
+            {
+                self.route_path_change(outputs, now, hop_count, host)
             }
             ProxyMessage::Chunk { hop_count, envelope } if hop_count < MAX_HOP_COUNT => {
                 self.route_chunk(outputs, now, hop_count, envelope)
@@ -69,7 +80,27 @@ impl Member {
             }
             ProxyMessage::RenewalRequest => self.send_renewal(outputs, now, peer),
             ProxyMessage::Renewal(envelope) => self.apply_renewal(outputs, now, &envelope),
-            ProxyMessage::Request { .. } | ProxyMessage::Chunk { .. } => {}
+            ProxyMessage::Request { .. }
+            | ProxyMessage::Chunk { .. }
+            | ProxyMessage::PathChanged { .. } => {}
+        }
+    }
+
+    /// Opens the proxied connection again if `host` is this host, and otherwise tells that host to.
+    fn route_path_change(
+        &mut self,
+        outputs: &mut Outputs,
+        now: MonotonicTime,
+        hop_count: u8,
+        host: HostId,
+    ) {
+        if host == self.host {
+            if let Some(proxy) = outputs.director.proxied.as_ref().map(|proxied| proxied.proxy) {
+                self.open_proxied_connection(outputs, now, proxy);
+            }
+        } else if let Some(&(peer, _)) = self.return_paths.get(&host) {
+            let message = ProxyMessage::PathChanged { hop_count: hop_count + 1, host };
+            self.split_media_path(outputs, now).0.send_proxy_message(peer, &message);
         }
     }
 
@@ -83,7 +114,7 @@ impl Member {
     ) {
         if envelope.host == self.host {
             self.handle_own_envelope(outputs, now, &envelope);
-        } else if let Some(&peer) = self.return_paths.get(&envelope.host) {
+        } else if let Some(&(peer, _)) = self.return_paths.get(&envelope.host) {
             let is_bulk = envelope.ciphertext.len() > MAX_CHUNK_BYTES;
             let is_deferred = !is_bulk && !self.reserve_chunk_priority(now, &envelope);
             let chunk = ProxyMessage::Chunk { hop_count: hop_count + 1, envelope };

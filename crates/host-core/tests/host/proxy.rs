@@ -171,3 +171,24 @@ fn a_host_uses_a_later_offer_if_its_proxy_does_not_answer() {
     network.send_update(0, SessionUpdate::ManifestChanged { version: 3, operations });
     assert_eq!(measure_hello_ms(&mut network, 0, 1), Some(941));
 }
+
+#[test]
+fn a_host_reconnects_when_its_proxy_returns_to_a_direct_connection() {
+    let mut network = Network::new(3);
+    network.drop_rule = Box::new(|source, destination, _| source + destination == 2);
+    network.advance_time(1000);
+    network.hosts[1].answers_pings = false;
+    assert!(measure_hello_ms(&mut network, 0, 1).is_some());
+    send_welcome(&mut network, 0, 1, &[]);
+    network.advance_time(20);
+    network.hosts[2].core.handle_director_disconnected();
+    assert!(measure_hello_ms(&mut network, 0, 2).is_some());
+    let (now, timestamp) = (network.now, network.get_timestamp());
+    let pong = DirectorMessage::Pong { sent_at: now, timestamp, signature: 0 };
+    network.hosts[1].core.handle_director_message(now, pong);
+    network.hosts[1].answers_pings = true;
+    send_welcome(&mut network, 0, 2, &[]);
+    network.advance_time(200);
+    let mut requests = list_requests(&network, 1, 2).into_iter();
+    assert!(requests.any(|(_, request)| matches!(request.message, Some(HostMessage::Hello(_)))));
+}
