@@ -6,7 +6,7 @@
 
 **Fix:** A UDP or TCP encoder gets `track_in_use` while any source sends the track. The first fix protected only sources with the token.
 UDP has no disconnection, so a restarted encoder would wait for 3 s. The host therefore drops a local source whose port is no longer bound,
-and a remote one that is silent when its machine starts another.
+and retries a remote one as soon as its predecessor has been silent for 1.5 s. With 100 ms, two encoders of one machine evicted each other.
 
 **Cost:** a source must stop before a UDP or TCP encoder takes over.
 

@@ -3,15 +3,19 @@
 **Found by:** A review of the code, and an independent tester (a model) for the backlog of over 20 s and the WHIP reports.
 
 **Cause:** A frame states how far its timestamp is past its capture, and the publisher applies the edits of that period. The statement
-was too low in five cases:
+was too low in six cases:
 
 | Case | Fix |
 |---|---|
 | Lateness that was steady for 1.5 s, rose for 10 s, or swung as with repeated stalls, became the new normal | It counts from the least transit of the connection, corrected for drift and for the slewing of the session clock |
 | The first frame counted as current, although a burst followed | Until 500 ms have passed without a gain on real time, a frame may be 10 s old |
-| A pause of WHIP audio, or a step that a sender report caused, counted for 5 s or not at all | It counts until audio arrives early or a report confirms it. libdatachannel's reports show a backlog as a pause, so they confirm nothing, and one that has jumped moves no stream |
+| A pause of WHIP audio, or a step that a sender report caused, counted for 5 s or not at all | It counts until audio arrives early or a report confirms it. The reports of libdatachannel and aiortc show a backlog as a pause, so only those of libwebrtc confirm one or move a stream at once |
 | The publisher disregarded a delay of under 400 ms, such as that of ffmpeg's batches | It applies any stated delay. Ingest omits only jitter of up to 80 ms |
+| A UDP source expired after 3 s of silence, and lost its mapping | It stays for 60 s, unless its local port has closed |
 | The publisher forgot a `clear` after 20 s | A forgotten one counts as the end of a `blank` |
+
+**Failed attempts:** an offer of RTX counted as a sign of trustworthy reports, but aiortc has it too, as another tester (a model) showed. Each step counted as a delay, also that of punctual
+audio after a late first picture.
 
 **Forced:** a delay after capture and a clock that pauses or runs slow give the same bytes at the same times. A rule without a bound would delay
 each `clear` of a slow encoder without bound. Lateness therefore counts up to 10 s, and one greater step counts as a pause. Lateness

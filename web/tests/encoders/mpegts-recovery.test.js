@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { networkInterfaces } from "node:os";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -177,6 +178,29 @@ for (const [firstIndex, secondIndex] of [
     assert(connections.some(({ open, streams }) => open && streams[0]?.passed_frames >= 10));
   });
 }
+
+test("two UDP encoders of another machine do not evict each other", async (context) => {
+  const addresses = Object.values(networkInterfaces()).flat();
+  const address = addresses.find(({ family, internal }) => family === "IPv4" && !internal)?.address;
+  if (!address) return context.skip("the machine has no IPv4 address besides loopback");
+  const session = await EncoderSession.startForTest(context);
+  const command = [...session.publisher.argv, `--ingest=udp://${address}:0`];
+  const host = await session.restartPublisher("SIGTERM", command);
+  const url = `udp://${host.getLog().match(/can publish address=(\S+)/)[1]}`;
+  // ffmpeg batches this audio, and pauses between the batches.
+  const startAudio = () => session.startFfmpeg(`-re -f lavfi -i sine -c:a aac -f mpegts ${url}`);
+  const first = await startAudio();
+  await session.waitForFrames(["voice"], 10);
+  await startAudio();
+  await waitUntil("the second encoder is refused", async () =>
+    (await session.listConnections()).some(({ error }) => /two encoders/.test(error)),
+  );
+  await session.waitForFrames(["voice"], 50);
+  const connections = await session.listConnections();
+  assert.equal(connections.filter(({ streams }) => streams[0]?.passed_frames > 0).length, 1);
+  await first.stop("SIGKILL");
+  await session.waitForFrames(["voice"], 50);
+});
 
 test("a replaced encoder does not evict a slide show", async (context) => {
   const session = await EncoderSession.startForTest(context);

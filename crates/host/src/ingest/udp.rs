@@ -12,15 +12,14 @@ use trackmesh_media::mpegts::Framing;
 use super::mpegts::MpegTsIngest;
 use super::session::IngestSession;
 use crate::handle::HostHandle;
+use crate::publisher::RESERVATION_TIMEOUT;
 
 pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A source that is silent for this many intervals has disconnected, and a refused one is retried.
 /// A pause of this process counts as one interval, so the backlog keeps its clock mapping.
 const MAX_IDLE_INTERVALS: u32 = 3;
-/// Replaces `MAX_IDLE_INTERVALS` while the encoder's socket is open, so that a stall keeps its mapping.
+/// Replaces `MAX_IDLE_INTERVALS` unless the encoder's socket has closed, so that a stall keeps its mapping.
 const MAX_STALLED_INTERVALS: u32 = 60;
-/// A source on another machine that is this silent has ended, if that machine starts another.
-const RESTART_SILENCE: Duration = Duration::from_millis(100);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SOURCES: usize = 16;
 
@@ -57,9 +56,7 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                 if let Ok((length, address)) = result
                     && (sources.len() < MAX_SOURCES || sources.contains_key(&address))
                 {
-                    if !sources.contains_key(&address) {
-                        sources.retain(|old_address, old| !old.has_ended(*old_address, address));
-                    }
+                    remove_predecessors(&mut sources, address);
                     let open_source = || Source::open(&host, address, &mapping);
                     let source = sources.entry(address).or_insert_with(open_source);
                     source.handle_datagram(&buffer[..length]).await;
@@ -72,6 +69,19 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                 source.idle_intervals < MAX_IDLE_INTERVALS || source.is_stalled(*address)
             }),
         }
+    }
+}
+
+/// Removes the ended sources that the one at `address` may succeed, and then also its own refusal.
+fn remove_predecessors(sources: &mut HashMap<SocketAddr, Source>, address: SocketAddr) {
+    let is_waiting = sources.get(&address).is_none_or(|source| {
+        matches!(source.state, SourceState::Refused) && !address.ip().is_loopback()
+    });
+    let has_ended = |old_address: &SocketAddr, old: &mut Source| {
+        matches!(old.state, SourceState::Connected(_)) && old.has_ended(*old_address, address)
+    };
+    if is_waiting && sources.extract_if(has_ended).count() > 0 {
+        sources.remove(&address);
     }
 }
 
@@ -89,13 +99,13 @@ impl Source {
         if address.ip().is_loopback() {
             return !has_local_socket(address);
         }
-        address.ip() == new_address.ip() && self.last_datagram_at.elapsed() >= RESTART_SILENCE
+        address.ip() == new_address.ip() && self.last_datagram_at.elapsed() >= RESERVATION_TIMEOUT
     }
 
     fn is_stalled(&self, address: SocketAddr) -> bool {
         matches!(&self.state, SourceState::Connected(ingest) if ingest.session.has_streams())
             && self.idle_intervals < MAX_STALLED_INTERVALS
-            && has_local_socket(address)
+            && (!address.ip().is_loopback() || has_local_socket(address))
     }
 
     async fn handle_datagram(&mut self, datagram: &[u8]) {

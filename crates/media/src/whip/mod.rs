@@ -20,7 +20,7 @@ use trackmesh_protocol::time::to_microseconds;
 
 use self::dtls::{create_crypto_provider, is_close_notification};
 use self::offer::{
-    OfferedStream, has_rtx, list_offered_streams, parse_offer, restore_payload_types,
+    OfferedStream, list_offered_streams, parse_offer, reports_capture_time, restore_payload_types,
     select_formats,
 };
 use self::picture_assembler::PictureAssembler;
@@ -139,7 +139,7 @@ impl WhipReceiver {
         let receiver = Self {
             streams: offered_streams.into_iter().filter_map(build_stream).collect(),
             rtc,
-            synchronizer: Synchronizer::new(has_rtx(&offer)),
+            synchronizer: Synchronizer::new(reports_capture_time(offer_text)),
             events: VecDeque::new(),
             next_remb_at: now,
             first_frames_due_at: None,

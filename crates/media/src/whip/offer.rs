@@ -35,16 +35,17 @@ pub(super) struct OfferedStream {
     pub answers_nacks: bool,
 }
 
-/// Browsers and ffmpeg offer RTX. OBS and other users of libdatachannel do not.
-pub(super) fn has_rtx(offer: &SdpOffer) -> bool {
-    offer.media_lines.iter().flat_map(|line| line.rtp_params()).any(|it| it.resend().is_some())
+/// Returns whether the encoder's sender reports are known to have the capture time. That holds for
+/// libwebrtc, as in Chromium, which this header extension identifies.
+pub(super) fn reports_capture_time(offer_text: &str) -> bool {
+    offer_text.contains("http://www.webrtc.org/experiments/rtp-hdrext/video-timing")
 }
 
 pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
     let lines = offer.media_lines.iter().filter(|line| line.typ.is_media());
     // OBS, which has no RTX, also resends audio without offering that. ffmpeg has RTX, and ignores
     // the NACK for its video if the datagram also has one for its audio.
-    let has_rtx = has_rtx(offer);
+    let has_rtx = lines.clone().flat_map(|line| line.rtp_params()).any(|it| it.resend().is_some());
     lines
         .filter(|line| line.direction().is_sending())
         .map(|line| {

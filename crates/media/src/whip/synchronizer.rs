@@ -89,6 +89,9 @@ struct StreamClock {
     slewed_us: i64,
     /// Arrival time minus mapped time of the latest frame.
     age_us: i64,
+    /// How far arrival time minus RTP time is above its minimum.
+    lateness_us: i64,
+    min_transit_us: Option<i64>,
     /// The longest time without a frame of any stream, since the latest frame of this one.
     max_idle_us: i64,
     resumption: Option<Resumption>,
@@ -116,7 +119,11 @@ impl StreamClock {
     }
 
     fn detect_pause(&mut self, arrival_us: i64, stream_time_us: i64) {
-        let age_us = arrival_us - stream_time_us - self.offset_us;
+        let transit_us = arrival_us - stream_time_us;
+        let min_transit_us = self.min_transit_us.map_or(transit_us, |it| it.min(transit_us));
+        (self.min_transit_us, self.lateness_us) =
+            (Some(min_transit_us), transit_us - min_transit_us);
+        let age_us = transit_us - self.offset_us;
         let previous_age_us = std::mem::replace(&mut self.age_us, age_us);
         let max_idle_us = std::mem::take(&mut self.max_idle_us);
         if self.is_audio && age_us - previous_age_us > MIN_STEP_US.max(2 * max_idle_us) {
@@ -212,8 +219,8 @@ impl StreamClock {
 pub(super) struct Synchronizer {
     streams: BTreeMap<usize, StreamClock>,
     last_arrival_us: i64,
-    /// Whether a report relates RTP time to the wall clock at capture. libdatachannel takes the
-    /// wall clock when it sends, so that its reports show a backlog as a pause.
+    /// Whether a report relates RTP time to the wall clock at capture. libdatachannel and aiortc
+    /// take the wall clock when they send, so that their reports show a backlog as a pause.
     reports_capture_time: bool,
 }
 
@@ -263,9 +270,11 @@ impl Synchronizer {
         if let Some(step_us) = streams.clone().filter_map(|it| stream.find_step_us(it)).max() {
             let age_us = stream.age_us;
             stream.apply_correction(step_us);
-            if !self.reports_capture_time {
+            // A step of a punctual stream only follows the late first frame of another.
+            let delay_us = step_us.min(stream.lateness_us - stream.unconfirmed_pause_us);
+            if !self.reports_capture_time && delay_us > MIN_STEP_US / 2 {
                 let (arrival_us, previous_age_us) = (self.last_arrival_us, stream.age_us);
-                stream.record_pause(Resumption { arrival_us, age_us, previous_age_us }, step_us);
+                stream.record_pause(Resumption { arrival_us, age_us, previous_age_us }, delay_us);
             }
             return;
         }

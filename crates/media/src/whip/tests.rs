@@ -464,3 +464,37 @@ fn a_backlog_whose_reports_show_a_pause_states_its_delay_and_is_reverted() {
         }
     }
 }
+
+#[test]
+fn an_offer_with_rtx_does_not_make_its_reports_trusted() {
+    let offer = build_offer(&[("video", 96, "H264/90000")]).replace("SAVPF 96", "SAVPF 96 97")
+        + "a=rtpmap:97 rtx/90000\r\na=fmtp:97 apt=96\r\n";
+    assert!(!reports_capture_time(&offer));
+    let extension = "a=extmap:7 http://www.webrtc.org/experiments/rtp-hdrext/video-timing\r\n";
+    assert!(reports_capture_time(&(offer + extension)));
+}
+
+#[test]
+fn a_step_that_follows_a_late_first_picture_is_no_delay() {
+    let (mut synchronizer, mut reports) = (Synchronizer::new(false), [None; 2]);
+    let mut schedule = Vec::from_iter(
+        (0..6_000_i64)
+            .step_by(20)
+            .flat_map(|time_ms| [(time_ms, 0, time_ms), (time_ms.max(600), 1, time_ms)]),
+    );
+    schedule.sort_unstable();
+    let mut shifts_us = [0; 2];
+    for (arrival_ms, index, time_ms) in schedule {
+        let rtp_timestamp = time_ms as u32 * 48;
+        if time_ms % 1_000 == 900 {
+            let wall_clock_us = (1_000_000 + arrival_ms) * 1000;
+            reports[index] = Some(SenderReport { wall_clock_us, rtp_timestamp });
+        }
+        let (is_audio, arrival_us, report) = (index == 0, arrival_ms * 1000, reports[index]);
+        let frame =
+            RtpFrameTime { is_audio, arrival_us, rtp_timestamp, clock_rate: 48_000, report };
+        shifts_us[index] = synchronizer.map_frame(index, frame) - time_ms * 1000;
+        assert_eq!(synchronizer.take_assumed_pause_us(index), None, "time_ms={time_ms}");
+    }
+    assert!((shifts_us[0] - shifts_us[1]).abs() <= 5_000, "shifts_us={shifts_us:?}");
+}
