@@ -29,7 +29,9 @@ const MAX_UNACKNOWLEDGED_PACKETS: i64 = 1 << (COUNTER_BITS - 2);
 pub struct Link {
     host: HostId,
     addresses: Vec<SocketAddr>,
-    path: PeerPath,
+    pub path: PeerPath,
+    /// When the selected address of `path` last answered a handshake.
+    pub path_verified_at: Option<MonotonicTime>,
     pub keys: KeyStore,
     pub connection: Option<Connection>,
     fast_heartbeats: bool,
@@ -53,6 +55,7 @@ impl Link {
             host,
             addresses: peer.addresses.clone(),
             path: PeerPath::Listed,
+            path_verified_at: None,
             keys: KeyStore::new(host, link_index, peer, context),
             connection: None,
             fast_heartbeats: false,
@@ -89,6 +92,7 @@ impl Link {
         if path != self.path && matches!(path, PeerPath::Selected(_)) {
             self.schedule_handshake(now);
         }
+        self.path_verified_at.take_if(|_| path != self.path);
         self.path = path;
     }
 
@@ -108,6 +112,9 @@ impl Link {
         context: &mut Context,
     ) -> Result<(), DatagramError> {
         self.keys.accept_response(now, link_id, body)?;
+        if self.path == PeerPath::Selected(source) {
+            self.path_verified_at = Some(now);
+        }
         self.complete_handshake(now, source, link_id, context);
         self.update_address(now, source, context);
         Ok(())

@@ -174,6 +174,20 @@ fn a_tunnel_around_a_black_hole_ends_with_the_black_hole() {
 }
 
 #[test]
+fn a_host_whose_firewall_passes_only_stun_uses_a_tunnel() {
+    run_isolated(async || {
+        let mut show = create_show([Nat::PortPreserving; 2], "", &[RELAY]);
+        // The magic cookie of STUN is at byte 4 of the UDP payload.
+        show.homes["alice"].drop_packets("meta l4proto udp @th,96,32 != 0x2112a442");
+        let exchange = Exchange::start(&mut show).await;
+        show.wait_for_links("alice", &["relay"]).await;
+        show.homes["alice"].stop_dropping_packets();
+        show.wait_for_links("alice", &["bob", "relay"]).await;
+        exchange.wait_for_frames("UDP allowed", Instant::now()).await;
+    });
+}
+
+#[test]
 fn a_private_host_exchanges_packets_only_with_relay_nodes_and_directors() {
     run_isolated(async || {
         let others = [("carol", Nat::None, "subscriptions = ['alice/camera']"), RELAY];

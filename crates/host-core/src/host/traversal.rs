@@ -31,6 +31,15 @@ impl HostCore {
         self.member.as_ref()?.endpoint.get_reachable_address(peer)
     }
 
+    /// Returns when `address`, if it is the selected path to `peer`, last answered a handshake.
+    pub fn get_verification_time(
+        &self,
+        peer: HostId,
+        address: SocketAddr,
+    ) -> Option<MonotonicTime> {
+        self.member.as_ref()?.endpoint.get_verification_time(peer, address)
+    }
+
     /// Returns the address of `peer` while its path passes small datagrams and drops full ones.
     pub fn get_black_hole_address(&self, peer: HostId) -> Option<SocketAddr> {
         self.member.as_ref()?.endpoint.get_black_hole_address(peer)

@@ -28,6 +28,8 @@ const CHECK_DELAY: Duration = Duration::from_millis(200);
 const FORCED_CHECK_DURATION: Duration = Duration::from_millis(200);
 /// How long a link to a relay node lacks a UDP path before this host opens a tunnel.
 const TUNNEL_DELAY: Duration = Duration::from_millis(600);
+/// How often a tunneled link looks for the response to its handshake over UDP.
+const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct PeerState {
     neighbor: Neighbor,
@@ -200,7 +202,8 @@ impl Traversal {
         core.set_lan_peers(&lan_peers);
         for id in Vec::from_iter(self.peers.keys().copied()) {
             let nominated_address = self.run_checks(now, id);
-            core.set_peer_path(now, id, self.select_path(now, id, nominated_address));
+            let path = self.select_path(now, core, id, nominated_address);
+            core.set_peer_path(now, id, path);
         }
         for (destination, datagram) in self.outgoing.drain(..) {
             if !core.send_raw_datagram(destination, &datagram) {
@@ -340,13 +343,19 @@ impl Traversal {
     fn select_path(
         &mut self,
         now: MonotonicTime,
+        core: &HostCore,
         id: HostId,
         nominated_address: Option<SocketAddr>,
     ) -> PeerPath {
         let peer = &self.peers[&id];
         let may_connect = self.discovery.is_some() && peer.neighbor.is_relay && !self.is_relay;
-        if let Some(address) = nominated_address {
+        // A firewall may pass the checks and nothing else, so only a handshake ends a tunnel.
+        if let Some(address) = nominated_address
+            && let Some(verified_at) = core.get_verification_time(id, address)
+            && now < verified_at + TUNNEL_DELAY
+        {
             self.tunnels.close_tunnel(id);
+            self.timeout = self.timeout.min(verified_at + TUNNEL_DELAY);
             return PeerPath::Selected(address);
         }
         match peer.outage_started_at.map(|started_at| started_at + TUNNEL_DELAY) {
@@ -359,7 +368,15 @@ impl Traversal {
                 self.tunnels.maintain_tunnel(self.host, id, &addresses);
             }
         }
-        if peer.outage_started_at.is_some() && self.tunnels.is_open(id) {
+        let is_tunneled = peer.outage_started_at.is_some() && self.tunnels.is_open(id);
+        if let Some(address) = nominated_address
+            && (!is_tunneled || core.get_reachable_address(id).is_some())
+        {
+            if is_tunneled {
+                self.timeout = self.timeout.min(now + VERIFICATION_POLL_INTERVAL);
+            }
+            PeerPath::Selected(address)
+        } else if is_tunneled {
             PeerPath::Selected(encode_tunnel_address(id))
         } else if self.discovery.is_some() {
             PeerPath::Current

@@ -22,6 +22,16 @@ impl Endpoint {
         (!connection.liveness.is_suspected()).then_some(connection.address)
     }
 
+    /// Returns when `address`, if it is the selected path to `peer`, last answered a handshake.
+    pub fn get_verification_time(
+        &self,
+        peer: HostId,
+        address: SocketAddr,
+    ) -> Option<MonotonicTime> {
+        let link = self.links[*self.link_indexes.get(&peer)?].as_ref()?;
+        link.path_verified_at.filter(|_| link.path == PeerPath::Selected(address))
+    }
+
     /// Returns the address of `peer` while its path passes small datagrams and drops full ones.
     pub fn get_black_hole_address(&self, peer: HostId) -> Option<SocketAddr> {
         self.find_connection(*self.link_indexes.get(&peer)?)?.get_black_hole_address(self.now)
