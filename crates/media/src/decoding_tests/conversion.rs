@@ -1,5 +1,8 @@
 //! An encoder with another audio format takes over, as a recording decodes it.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 
 /// A tone that starts after 2 s of each clip, with its right channel 6 dB lower.
@@ -102,5 +105,22 @@ fn converted_audio_is_silent_under_a_mute() {
         };
         assert!(is_audible(6_300, 6_400) && is_audible(7_100, 7_200), "options={options:?}");
         assert!(!is_audible(6_550, 6_990), "options={options:?}");
+    }
+}
+
+#[test]
+fn damaged_audio_never_panics_in_a_conversion() {
+    require_program!("ffmpeg");
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for options in [["-ar 44100", "-c:a libopus"], ["-c:a libopus", "-ar 44100"]] {
+        let mut frames = publish_clips(options);
+        for Published { frame, .. } in frames.iter_mut().skip(1) {
+            let mut payload = frame.payload.to_vec();
+            for limit in [payload.len(), payload.len().min(12)] {
+                payload[random.random_range(0..limit)] = random.random();
+            }
+            frame.payload = payload.into();
+        }
+        assert!(!write_output(&frames, |_| None).is_empty());
     }
 }
