@@ -364,3 +364,24 @@ fn a_shed_subscriber_without_a_link_to_the_publisher_gets_each_edit() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "a timestamp decreased")]
+fn known_issue_a_change_to_a_slower_encoder_with_other_timestamps_steps_back() {
+    let mut network = Network::new(2);
+    for index in 0..30 {
+        if matches!(index, 0 | 10) {
+            let nodes: [&[_]; 2] =
+                if index == 0 { [&[], &[(1, 0, None)]] } else { [&[(1, 0, None)], &[]] };
+            let routes = vec![network.build_route(0, nodes[0]), network.build_route(1, nodes[1])];
+            network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: vec![] });
+        }
+        let now_us = network.get_timestamp().0;
+        submit_picture(&mut network, Some("low"), now_us, index == 0);
+        submit_picture(&mut network, None, now_us - 107_000, index % 15 == 0);
+        network.advance_time(33);
+    }
+    let frames = &network.hosts[1].frames;
+    assert_eq!([&frames[0], frames.last().unwrap()].map(|it| it.metadata.rendition), [1, 0]);
+    assert!(frames.is_sorted_by_key(|it| it.metadata.timestamp_us), "a timestamp decreased");
+}
