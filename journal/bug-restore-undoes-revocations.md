@@ -12,7 +12,7 @@ invitations and session time. Revoking everything by default was rejected: each 
 `mv data data.old` leaves the old ones, and uses the latest state of the same TLS key. It reads copies, so it locks and changes nothing there.
 
 **Regression.** An independent tester (a model) restored the wrong backup, moved it away, and restored a newer one, which took the wrong one's credentials
-because that group had run last. A state now records the clock floor at each restore, and only one whose credentials descend from the backup counts
+because that group had run last. A state now records the clock floors of each restore, and only one that descends from the backup, through no older backup, counts
 (`a_restore_takes_no_credentials_from_the_restore_of_an_older_backup`).
 
 **Failed attempt.** Refusing to restore without either the option or a flag that waives it was safe everywhere. It was dropped because the documented

@@ -30,7 +30,8 @@ pub fn find_later_state(
         .into_iter())
     .filter(|directory| Disk::check_files_exist(directory).is_ok())
     .filter_map(read_state)
-    .filter(|(_, state)| state.has_signer(signer) && state.descends_from(&backup.state));
+    .filter(|(_, state)| state.has_signer(signer) && state.descends_from(&backup.state))
+    .filter(|(_, state)| !state.has_older_backup(&backup.state));
     let mut states = Vec::from_iter(states);
     // A restore replaces the group before it only if it took all of that group's credentials.
     // Otherwise it may be a drill.

@@ -93,16 +93,32 @@ async fn a_restore_takes_no_credentials_from_the_restore_of_an_older_backup() {
     std::fs::remove_dir_all(archive.0.path().join("data")).unwrap();
     // The second restore of `newer` descends from the first, which has revoked the last token.
     for (name, backup, token_count) in [("a", "backup", 2), ("b", "newer", 1), ("c", "newer", 0)] {
-        archive
-            .run_command(&format!(
-                "restore --backup-file={backup} --group-file={name}.toml --token-file=admin.token \
-                 --data-directory={name} --replica=127.0.0.1:7400"
-            ))
-            .await;
-        let director = archive.start_director(&format!("{name}.toml"), name).await;
-        let (_, reply) = send_request(director.build_request(Method::GET, "/v1/tokens")).await;
-        assert_eq!(reply["tokens"].as_array().unwrap().len(), token_count, "name={name}");
+        let director = archive.start_restored_director(backup, name).await;
+        assert_eq!(director.count_tokens().await, token_count, "name={name}");
         send_request(director.build_request(Method::DELETE, "/v1/tokens/earlier-crew")).await;
+        director.stop().await;
+    }
+}
+
+#[tokio::test]
+async fn the_restore_of_an_older_backup_does_not_hide_the_original_data_directory() {
+    let archive = Archive::extract("director-0.2.0").await;
+    let director = archive.start_director("group.toml", "data").await;
+    let creation =
+        director.build_request(Method::POST, "/v1/sessions").json(&json!({"name": "new"}));
+    assert_eq!(send_request(creation).await.0, 201);
+    let token = json!({"name": "new-crew", "role": "crew", "session": "new"});
+    assert_eq!(
+        send_request(director.build_request(Method::POST, "/v1/tokens").json(&token)).await.0,
+        201
+    );
+    director.stop().await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
+        .await;
+    for (backup, token_count) in [("backup", 2), ("newer", 3)] {
+        let director = archive.start_restored_director(backup, &format!("{backup}-data")).await;
+        assert_eq!(director.count_tokens().await, token_count, "backup={backup}");
         director.stop().await;
     }
 }
@@ -178,14 +194,7 @@ async fn check_oversized_archive(name: &str) {
         expected.insert(format!("{path}?after_version=0&limit={limit}"), body);
     }
     for backup in ["backup", "offline"] {
-        let (group_file, data_directory) = (format!("{backup}.toml"), format!("{backup}-data"));
-        archive
-            .run_command(&format!(
-                "restore --backup-file={backup} --group-file={group_file} --token-file=admin.token \
-                 --data-directory={data_directory} --replica=127.0.0.1:7400"
-            ))
-            .await;
-        let director = archive.start_director(&group_file, &data_directory).await;
+        let director = archive.start_restored_director(backup, &format!("{backup}-data")).await;
         director.check_replies(expected.clone()).await;
     }
 }
@@ -225,6 +234,16 @@ impl Archive {
         assert!(output.status.success(), "arguments={arguments:?} output={output:?}");
     }
 
+    async fn start_restored_director(&self, backup: &str, data_directory: &str) -> Director {
+        let group_file = format!("{data_directory}.toml");
+        self.run_command(&format!(
+            "restore --backup-file={backup} --group-file={group_file} --token-file=admin.token \
+             --data-directory={data_directory} --replica=127.0.0.1:7400"
+        ))
+        .await;
+        self.start_director(&group_file, data_directory).await
+    }
+
     async fn start_director(&self, group_file: &str, data_directory: &str) -> Director {
         let port = reserve_port().unwrap();
         let address = port.address;
@@ -257,6 +276,11 @@ struct Director {
 }
 
 impl Director {
+    async fn count_tokens(&self) -> usize {
+        let (_, reply) = send_request(self.build_request(Method::GET, "/v1/tokens")).await;
+        reply["tokens"].as_array().unwrap().len()
+    }
+
     async fn stop(mut self) {
         self.process.kill().await.unwrap();
     }

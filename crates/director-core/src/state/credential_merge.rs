@@ -2,10 +2,36 @@
 
 use std::sync::Arc;
 
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::{DirectorState, Session};
 use crate::CheckpointSigner;
+
+/// The restores through which the credentials of a state have passed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    restores: Vector<Restore>,
+    /// The clock floor of this backup, once a later state's has replaced it.
+    #[serde(skip)]
+    backup_floor: Option<SessionTimestamp>,
+}
+
+/// The clock floors of the backup, and of the state that gave the credentials.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Restore {
+    backup_floor: SessionTimestamp,
+    credential_floor: SessionTimestamp,
+}
+
+impl Lineage {
+    pub fn record_restore(&mut self, credential_floor: SessionTimestamp) {
+        let backup_floor = self.backup_floor.take().unwrap_or(credential_floor);
+        self.restores.push_back(Restore { backup_floor, credential_floor });
+    }
+}
 
 impl DirectorState {
     /// Returns whether the group with `signer`, or a restore of it, has started on this state.
@@ -14,14 +40,21 @@ impl DirectorState {
     }
 
     pub fn count_restores(&self) -> usize {
-        self.restore_floors.len()
+        self.lineage.restores.len()
+    }
+
+    /// Returns whether a restore since `backup` used an older one, and so dropped the credentials
+    /// of the hosts and sessions in between.
+    pub fn has_older_backup(&self, backup: &Self) -> bool {
+        let mut restores = self.lineage.restores.iter().skip(backup.count_restores());
+        restores.any(|restore| restore.backup_floor < backup.clock_floor)
     }
 
     /// Returns whether the credentials of this state continue those of `earlier`. A later clock floor
     /// does not show that, because a restore of an older backup has one too.
     pub fn descends_from(&self, earlier: &Self) -> bool {
         let restore_count = earlier.count_restores();
-        if self.restore_floors.iter().take(restore_count).ne(&earlier.restore_floors) {
+        if self.lineage.restores.iter().take(restore_count).ne(&earlier.lineage.restores) {
             return false;
         }
         // Until release 0.2.0, a restore left only its epoch.
@@ -30,8 +63,8 @@ impl DirectorState {
                 .get_session(session.id)
                 .is_none_or(|other| other.epoch_revision == session.epoch_revision)
         };
-        match self.restore_floors.get(restore_count) {
-            Some(floor) => *floor >= earlier.clock_floor,
+        match self.lineage.restores.get(restore_count) {
+            Some(restore) => restore.credential_floor >= earlier.clock_floor,
             None => {
                 self.clock_floor >= earlier.clock_floor
                     && self.sessions.values().all(has_same_epoch)
@@ -46,8 +79,8 @@ impl DirectorState {
             let reason = format!("precedes that of the backup, {}", self.clock_floor);
             return Err(InvalidValue::new("timestamp_us", later.clock_floor.0, reason));
         }
+        self.lineage = Lineage { backup_floor: Some(self.clock_floor), ..later.lineage.clone() };
         (self.clock_floor, self.tokens) = (later.clock_floor, later.tokens.clone());
-        self.restore_floors = later.restore_floors.clone();
         let backup = self.clone();
         // A session that was created again under the same name is another one.
         let find_later_session = |session: &Session| {

@@ -50,7 +50,7 @@ impl DirectorState {
     /// Prepares the state of a backup for a new group, whose start begins an epoch of each session.
     pub fn mark_restored(&mut self) {
         self.is_restored = true;
-        self.restore_floors.push_back(self.clock_floor);
+        self.lineage.record_restore(self.clock_floor);
         self.rules_version = RulesVersion::CURRENT;
     }
 

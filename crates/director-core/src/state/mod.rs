@@ -75,9 +75,8 @@ pub struct DirectorState {
     /// Whether this state comes from a backup, and its group has not started yet.
     #[serde(default)]
     is_restored: bool,
-    /// For each restore through which the credentials have passed, the clock floor that they had.
     #[serde(default)]
-    restore_floors: imbl::Vector<SessionTimestamp>,
+    lineage: credential_merge::Lineage,
 }
 
 /// A response, and the session that the command concerned.
