@@ -15,7 +15,7 @@ was too low in six cases:
 | The publisher forgot a `clear` after 20 s | A forgotten one counts as the end of a `blank` |
 
 **Failed attempts:** an offer of RTX counted as a sign of trustworthy reports, but aiortc has it too, as another tester (a model) showed. Each step counted as a delay, also that of punctual
-audio after a late first picture.
+audio after a late first picture. An allowance of 100 ppm for a fast clock made the wait grow by 0.36 s an hour, and was removed. Drift during lateness cannot be told from a change of it.
 
 **Forced:** a delay after capture and a clock that pauses or runs slow give the same bytes at the same times. A rule without a bound would delay
 each `clear` of a slow encoder without bound. Lateness therefore counts up to 10 s, and one greater step counts as a pause. Lateness

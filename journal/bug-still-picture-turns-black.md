@@ -10,7 +10,8 @@ picture. The output counts its 3 s from the latest such message about the pictur
 **Rejected:** an open connection as the sign of an encoder's life, because one that hangs would stay on air. Repeating the picture as skipped macroblocks
 changes the encoder's stream.
 
-**Remains:** an encoder with only video is silent during its first long pause, just like one that hangs. The compositor page does not get the message.
+**Remains:** an encoder with only video is silent during its first long pause, just like one that hangs. The compositor page does not get the message. Both have tests in
+`web/tests/known-issues/media.test.js`.
 
 **Test:** `a_still_picture_stays_while_it_is_current_and_unedited`, and "a still picture stays in the output until its source ends" in
 `web/tests/encoders/mpegts-black.test.js`.

@@ -9,7 +9,7 @@ its reference. A P-frame that was lost after a B-frame also set no `gap`.
 which it may have wrapped counts as a loss.
 
 **Failed attempt:** only the first such jump counted, to spare variable frame rates, so a second outage was missed. Now each counts,
-unless another stream has continued through it, or a PAT with the next counter shares the picture's datagram.
+unless another stream has continued through it, or a PAT with the next counter directly precedes the picture. (Demanding the same datagram cost GStreamer, which sends each packet alone, 168 of 400 pictures.)
 
 A muxer such as `fifo` also drops pictures before HTTP or TCP. There, a jump counts if the interleaved streams jump too, or if `frame_num` repeats after a
 reference picture. Without other streams, a drop of 16 pictures before the muxer equals a pause.

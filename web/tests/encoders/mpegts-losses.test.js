@@ -61,7 +61,7 @@ test("video continues while audio joins the program and loses a packet", async (
 test("a keyframe that nearly fills the uplink until its deadline is reported", async (context) => {
   const session = await EncoderSession.startForTest(context);
   await session.startFfmpeg(`-re -f lavfi -i color=gray:size=1280x720:rate=1,noise=alls=100:allf=u
-    -c:v libx264 -preset ultrafast -tune zerolatency -qp 18 -g 1 -pix_fmt yuv420p
+    -c:v libx264 -preset ultrafast -tune zerolatency -qp 24 -g 1 -pix_fmt yuv420p
     -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
   await retryAssertion(async () => {
     const [{ streams }] = await session.listConnections();

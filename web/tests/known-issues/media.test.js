@@ -1,10 +1,19 @@
 // Open bugs that need real encoders or a browser. Each test asserts the correct behavior, and fails.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { PNG } from "pngjs";
+import WebSocket from "ws";
+
+import { CompositorPage } from "../compositor/compositor-page.js";
+import { H264_OPTIONS, LOW_DELAY_OPTIONS, runTool, startRecording } from "../encoders/ffmpeg.js";
+import { ObsWhipOutput } from "../encoders/obs-whip.js";
 import { EncoderSession, buildApiUrl } from "../encoders/session.js";
 import { openWhipPage, publishVideoTracks } from "../encoders/whip-page.js";
+import { launchBrowser } from "../support/browser.js";
 
 const KNOWN_ISSUE = { todo: "known issue" };
 const TIMEOUT_MS = 4000;
@@ -50,3 +59,65 @@ test("Chromium keeps each video track to its own bitrate", KNOWN_ISSUE, async (c
     await sleep(POLL_INTERVAL_MS);
   }
 });
+
+const WHITE_PICTURE = `ffmpeg -f lavfi -i color=white:s=160x90 -frames 1 ${H264_OPTIONS} ${LOW_DELAY_OPTIONS}`;
+/** Exceeds the 3 s for which a picture is held. */
+const STILL_TIME_MS = 4500;
+
+test("the compositor page keeps a still picture", KNOWN_ISSUE, async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const layout = { slots: [{ name: "main", source: "host-00/camera" }] };
+  await session.cluster.submitChange([{ op: "set_layout", host: session.subscriber.name, layout }]);
+  const browser = await launchBrowser();
+  session.addCleanup(() => browser.close());
+  const page = await CompositorPage.open(browser, session.subscriber);
+  const socket = new WebSocket(buildApiUrl(session.publisher, "/v1/publish/camera"));
+  session.addCleanup(() => socket.terminate());
+  await once(socket, "open");
+  const metadata = Buffer.from(JSON.stringify({ keyframe: true }));
+  const slide = runTool(`${WHITE_PICTURE} -f h264 -`).stdout;
+  const isShown = async () => {
+    const { data } = PNG.sync.read(await page.page.screenshot({ omitBackground: true }));
+    return data.every((level) => level > 240);
+  };
+  await assertWithinTimeout(() => {
+    socket.send(Buffer.concat([Buffer.from([0, 0, 0, metadata.length]), metadata, slide]));
+    return isShown();
+  }, "setup failed: the page shows no picture");
+  await sleep(STILL_TIME_MS);
+  assert(await isShown(), "the still picture is gone");
+});
+
+test(
+  "the output keeps the first still picture of an encoder without audio",
+  KNOWN_ISSUE,
+  async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const recording = await startRecording(session.buildOutputUrl("track=camera"));
+    const request = http.request(buildApiUrl(session.publisher, "/v1/ingest"), { method: "POST" });
+    session.addCleanup(() => request.destroy());
+    request.on("error", () => {}).write(runTool(`${WHITE_PICTURE} -f mpegts -`).stdout);
+    await waitForCameraFrames(session, 1);
+    await sleep(STILL_TIME_MS);
+    const command =
+      "ffmpeg -v error -f mpegts -i - -fps_mode passthrough -s 1x1 -pix_fmt gray -f rawvideo -";
+    assert(
+      !runTool(command, recording.stop()).stdout.includes(0),
+      "black replaces the still picture",
+    );
+  },
+);
+
+test(
+  "WHIP media with an SSRC that the offer lacks is published or reported",
+  KNOWN_ISSUE,
+  async (context) => {
+    const session = await EncoderSession.startForTest(context);
+    const editOffer = (offer) => offer.replace(/(?<=a=ssrc:)\d+/g, (ssrc) => Number(ssrc) + 1);
+    new ObsWhipOutput(session, { editOffer });
+    await assertWithinTimeout(async () => {
+      const [connection] = await session.listConnections();
+      return session.frames.camera.length > 0 || connection?.error || connection?.warning;
+    }, "the media is dropped without a warning");
+  },
+);

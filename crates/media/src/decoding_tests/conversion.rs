@@ -124,3 +124,11 @@ fn damaged_audio_never_panics_in_a_conversion() {
         assert!(!write_output(&frames, |_| None).is_empty());
     }
 }
+
+#[test]
+fn audio_is_converted_to_the_lowest_sample_rate() {
+    require_program!("ffmpeg");
+    let samples =
+        record_samples(&write_output(&publish_clips(["-ar 7350", "-c:a libopus"]), |_| None));
+    assert!(samples[7 * SAMPLE_RATE..].iter().any(|[left, _]| left.abs() > 0.05));
+}

@@ -148,12 +148,8 @@ fn recurring_pauses_of_the_video_over_udp_are_no_losses() {
         let clip = encode_clip(&format!("{pauses} {options}"));
         let (mut demuxer, mut pipeline) =
             (Demuxer::new(Framing::Datagrams), IngestPipeline::with_lossy_transport());
-        // ffmpeg starts a datagram at the tables that precede a frame.
-        let is_table = |packet: &[u8; 188]| matches!(packet[1..3], [0x40, 0x00 | 0x11] | [0x50, 0]);
-        let datagrams =
-            clip.as_chunks().0.chunk_by(|first, next| is_table(first) || !is_table(next));
         let mut withheld_count = 0;
-        for event in datagrams.flat_map(|it| demuxer.handle_input(it.as_flattened()).unwrap()) {
+        for event in clip.chunks(188).flat_map(|packet| demuxer.handle_input(packet).unwrap()) {
             match event {
                 SourceEvent::Streams(list) => pipeline.set_streams(&list, SessionTimestamp(0)),
                 SourceEvent::Continuity { stream_index, decode_time_us } => {

@@ -29,8 +29,6 @@ pub(super) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
 const STEP_THRESHOLD_US: i64 = 50_000;
 /// Slewing changes intervals by at most 1 part in 500, ten times the drift of a poor oscillator.
 const SLEW_DIVISOR: i64 = 500;
-/// A clock that is fast by 1 part in this many does not hide an encoder's lateness.
-const FAST_CLOCK_DIVISOR: i64 = 10_000;
 /// Timestamps never decrease, so a step back divides intervals by this until it is complete.
 const COMPRESSION_FACTOR: i64 = 16;
 /// A larger jump of the encoder's time is a discontinuity.
@@ -230,11 +228,9 @@ impl Timeline {
             self.punctual_transit_us += step_us;
         }
         let lateness_us = self.find_recent_transit_us() - self.punctual_transit_us;
-        self.punctual_transit_us += if lateness_us <= MAX_STREAM_SKEW_US {
-            lateness_us.min(WINDOW_US / SLEW_DIVISOR)
-        } else {
-            -WINDOW_US / FAST_CLOCK_DIVISOR
-        };
+        if lateness_us <= MAX_STREAM_SKEW_US {
+            self.punctual_transit_us += lateness_us.min(WINDOW_US / SLEW_DIVISOR);
+        }
     }
 
     /// Records that the session clock has gained `adjustment_us` on real time.

@@ -40,7 +40,7 @@ pub struct Demuxer {
     reference_ticks: i64,
     /// That of the latest PAT.
     table_counter: Option<ContinuityCounter>,
-    /// Whether the current datagram has had a PAT whose counter follows that of the previous one.
+    /// Whether only tables have followed a PAT whose counter follows that of the previous one.
     has_contiguous_table: bool,
     events: Vec<SourceEvent>,
 }
@@ -69,7 +69,6 @@ impl Demuxer {
         let mut buffer = std::mem::take(&mut self.remainder);
         buffer.extend_from_slice(bytes);
         let mut offset = 0;
-        self.has_contiguous_table = false;
         while let Some(candidate) = buffer.get(offset..offset + Packet::SIZE) {
             let is_aligned = self.framing == Framing::ByteStream
                 || buffer.get(offset + Packet::SIZE).is_none_or(|&byte| Packet::is_sync_byte(byte));
@@ -120,7 +119,7 @@ impl Demuxer {
             let packetization = self.program_reader.packetization;
             events.extend(stream.handle_packet(
                 packet,
-                self.has_contiguous_table,
+                std::mem::take(&mut self.has_contiguous_table),
                 packetization,
                 &mut self.reference_ticks,
             ));

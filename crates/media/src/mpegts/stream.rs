@@ -84,8 +84,8 @@ impl ElementaryStream {
     }
 
     /// `reference_ticks` is the latest decode time of any stream, and the time of a first frame
-    /// that has none. `follows_contiguous_table` says that the packet's datagram has a PAT whose
-    /// predecessor has arrived.
+    /// that has none. `follows_contiguous_table` says that only tables separate the packet from a PAT
+    /// whose predecessor has arrived.
     pub fn handle_packet(
         &mut self,
         packet: &Packet,

@@ -21,6 +21,8 @@ const COEFFICIENT_SCALE: f32 = 2.0 * 32_768.0;
 const UNIT_GAIN: f32 = 100.0;
 const ROUNDING_OFFSET: f32 = 0.4054;
 const MAX_MAGNITUDE: u32 = 8191;
+/// 7,350 Hz has the bands of 8 kHz.
+const MAX_TABLE_INDEX: u8 = 11;
 const ESCAPE_CODEBOOK: u32 = 11;
 /// The least magnitude that has an escape sequence.
 const ESCAPE_MAGNITUDE: u32 = 16;
@@ -37,8 +39,10 @@ pub(super) struct AacEncoder {
 impl AacEncoder {
     pub fn new(template: Bytes) -> Option<Self> {
         let (header, _) = AdtsHeader::parse(&template).ok()?;
-        let band_count =
-            long_window_offsets(header.sampling_frequency_index).ok()?.len() as u32 - 1;
+        let band_count = long_window_offsets(header.sampling_frequency_index.min(MAX_TABLE_INDEX))
+            .ok()?
+            .len() as u32
+            - 1;
         // AAC's sine window is that of MP3.
         let transform = DctPlanner::new().plan_mdct(BLOCK_SAMPLES, window_fn::mp3);
         Some(Self {

@@ -498,3 +498,15 @@ fn a_step_that_follows_a_late_first_picture_is_no_delay() {
     }
     assert!((shifts_us[0] - shifts_us[1]).abs() <= 5_000, "shifts_us={shifts_us:?}");
 }
+
+#[test]
+#[should_panic(expected = "a truncated picture is emitted")]
+fn known_issue_the_first_picture_with_several_marked_slices_is_truncated() {
+    let (mut assembler, now) = (PictureAssembler::default(), Instant::now());
+    assembler.handle_part(now, 0, 0, &join_units(&[SPS, PPS, IDR_SLICE]));
+    for slice in [PREDICTED_SLICE, b"\x41\x40\x21"] {
+        assembler.handle_part(now, 1, 1, &join_units(&[slice]));
+    }
+    let truncated = Ok((1, join_units(&[PREDICTED_SLICE]).to_vec()));
+    assert!(!assembler.frames.contains(&truncated), "a truncated picture is emitted");
+}

@@ -168,3 +168,27 @@ fn random_stalls_move_no_picture_past_a_clear() {
         assert_eq!(exposed, None, "seed={seed}");
     }
 }
+
+#[test]
+fn steady_lateness_delays_a_clear_by_no_more_than_its_length() {
+    let pictures = map_pictures(600 * SECOND_US, |time_us| {
+        [time_us + SECOND_US * u64::from(time_us > 5 * SECOND_US); 2]
+    });
+    assert_eq!(pictures.last().unwrap().2, SECOND_US);
+}
+
+#[test]
+#[should_panic(expected = "the jump delays the other stream")]
+fn known_issue_a_forward_jump_of_one_whip_stream_delays_the_others() {
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    for time_us in (0..20 * SECOND_US).step_by(20_000) {
+        let now = SessionTimestamp(SESSION_START_US + time_us);
+        let jump_us = SECOND_US * u64::from(time_us > 8 * SECOND_US);
+        let [timestamp, _] = [(0, time_us), (1, time_us + jump_us)].map(|(index, time_us)| {
+            let frame = build_frame(index, time_us.cast_signed(), build_payload(Codec::Opus, 1));
+            pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp
+        });
+        assert!(timestamp.0.abs_diff(now.0) < 100_000, "the jump delays the other stream");
+    }
+}

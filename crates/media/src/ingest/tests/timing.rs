@@ -371,16 +371,8 @@ fn backlog_that_grows_or_catches_up_states_its_capture_time() {
             let label = format!("time_us={time_us} speeds={slow_percent},{fast_percent}");
             let is_backlog = (5 * SECOND_US + 1..26 * SECOND_US).contains(&time_us);
             assert!(shift_us == 0 || shift_us > 0 && is_backlog, "shift_us={shift_us} {label}");
-            let excess_us = match time_us {
-                ..INITIAL_BURST_US => 10 * SECOND_US..=10 * SECOND_US,
-                // A fast clock may hide 100 ppm of the lateness.
-                _ if is_backlog => 0..=2_100,
-                _ => 0..=0,
-            };
-            assert!(
-                excess_us.contains(&(delay_us - shift_us)),
-                "delay_us={delay_us} shift_us={shift_us} {label}"
-            );
+            let burst_us = if time_us < INITIAL_BURST_US { 10 * SECOND_US } else { 0 };
+            assert_eq!(delay_us, shift_us + burst_us, "{label}");
         }
     }
 }
