@@ -11,4 +11,5 @@ followed a marker, each picture waits for the next one.
 them. **Remains:** an encoder that goes from one slice to several with markers truncates one picture, followed by a reported loss. Only parsing all its macroblocks, or delaying
 every picture, could tell.
 
-**Test:** `nal_units_with_their_own_markers_are_joined_into_whole_pictures`, `an_encoder_may_start_to_mark_each_slice_in_mid_stream`.
+**Test:** `nal_units_with_their_own_markers_are_joined_into_whole_pictures`, `an_encoder_may_start_to_mark_each_slice_in_mid_stream`,
+`known_issue_the_first_picture_with_several_marked_slices_is_truncated`.

@@ -117,7 +117,11 @@ test(
     new ObsWhipOutput(session, { editOffer });
     await assertWithinTimeout(async () => {
       const [connection] = await session.listConnections();
-      return session.frames.camera.length > 0 || connection?.error || connection?.warning;
+      return (
+        session.frames.camera.length > 0 ||
+        connection?.error ||
+        connection?.streams.some(({ warning }) => warning)
+      );
     }, "the media is dropped without a warning");
   },
 );
