@@ -21,6 +21,8 @@ protocol has two more fields.
 
 **Limit:** If the replaced process returns first, its join and the restored state are exactly those of a history without the spare. Its
 edits are then `accepted` until the spare reaches a director: the replacement is one of the changes that the restore has lost.
+The same holds for a host or session that the backup lacks, as a tester (a model) showed: when the crew adds it again, the directors have
+the inputs of a name that is new. Only making every later host of the group `indeterminate` would cover that.
 
 **Test:** `a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_it_replaced`,
 `a_host_retains_that_another_process_may_have_run_at_its_join`,

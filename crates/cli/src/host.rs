@@ -23,7 +23,8 @@ use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::units::{Bitrate, BitrateError, parse_bitrate};
 use trackmesh_support::{
-    bind_tcp_listener, load_or_create_secret, read_text_file, wait_for_shutdown_signal,
+    bind_tcp_listener, load_or_create_secret, read_text_file, wait_for_hangup,
+    wait_for_shutdown_signal,
 };
 use url::Url;
 
@@ -111,7 +112,13 @@ async fn serve_host(
     arguments: HostArguments,
     clock_skew: Option<&'static dyn ClockSkew>,
 ) -> anyhow::Result<()> {
-    let mut shutdown = pin!(wait_for_shutdown_signal()?);
+    let (termination, hangup) = (wait_for_shutdown_signal()?, wait_for_hangup()?);
+    let mut shutdown = pin!(async {
+        tokio::select! {
+            () = termination => {}
+            () = hangup => {}
+        }
+    });
     let invitation = read_invitation(&arguments.network)?;
     let listen_address = arguments.network.listen.unwrap_or_else(find_default_listen_address);
     let listener = bind_tcp_listener(arguments.api_listen)?;
@@ -149,6 +156,7 @@ async fn serve_host(
         whip_state_directory: Some(whip_state_directory),
         track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
         replica_file,
+        exit_file: Some(arguments.key_file.with_added_extension("exits")),
         clock_skew,
     };
     let host = tokio::select! {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::change::ChangeError;
 use trackmesh_protocol::control::{
-    Checkpoint, FenceConfirmation, FinalTimestamps, InstanceId, Rejection, RetainedState,
+    Checkpoint, FenceConfirmation, FinalTimestamps, InstanceId, ProcessHistory, Rejection,
+    RetainedState,
 };
 use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
@@ -113,6 +114,8 @@ pub enum Action {
         retained: Option<Box<RetainedState>>,
         #[serde(default)]
         started_at: Option<SessionTimestamp>,
+        #[serde(default)]
+        process_history: ProcessHistory,
     },
     /// The first command after all replicas were stopped, when their disks may have been rolled back.
     StartGroup {

@@ -194,5 +194,6 @@ pub fn create_join(index: u32, nonce: u64) -> Hello {
         },
         retained: None,
         started_at: None,
+        process_history: Default::default(),
     }
 }

@@ -22,6 +22,7 @@ use crate::backlog::StallDetector;
 use crate::batching::{BATCH_INTERVAL, BatchSchedule};
 use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
+use crate::exit_record::ExitRecord;
 use crate::handle::{EditsInForce, HostHandle};
 use crate::network::{Discovery, Traversal, TunnelEvent};
 use crate::publisher::PublisherRegistry;
@@ -136,7 +137,7 @@ impl Driver {
     }
 
     /// Runs until the host has left or the director has rejected it.
-    pub async fn run(mut self) -> Exit {
+    pub async fn run(mut self, mut exit_record: ExitRecord) -> Exit {
         let mut timer = pin!(sleep_until(self.clock.to_instant(MonotonicTime::MAX)));
         loop {
             let timeout = self.state.core.poll_timeout().min(self.traversal.poll_timeout());
@@ -155,6 +156,7 @@ impl Driver {
             };
             self.receive_datagrams();
             self.handle_input(input, wake_time);
+            exit_record.has_joined |= self.state.manifest.is_some();
             if let ControlFlow::Break(exit) = self.flush_outputs() {
                 self.director.close().await;
                 return exit;

@@ -9,6 +9,7 @@ mod batching;
 mod clock;
 pub mod director_link;
 mod driver;
+mod exit_record;
 mod frame_reader;
 mod handle;
 mod ingest;
@@ -45,6 +46,7 @@ pub use trace::TraceRecord;
 use clock::Clock;
 use director_link::DirectorLink;
 use driver::Driver;
+use exit_record::ExitRecord;
 pub use instance_lock::InstanceLock;
 use network::{Discovery, resolve_static_addresses};
 use socket::MediaSocket;
@@ -77,6 +79,8 @@ pub struct HostOptions {
     pub track_order_file: Option<PathBuf>,
     /// Where the latest list of replicas outlasts a restart. Without it, only `invitation` counts.
     pub replica_file: Option<PathBuf>,
+    /// Where the exit of this process is recorded for the next one.
+    pub exit_file: Option<PathBuf>,
     /// `None` except in fault tests.
     pub clock_skew: Option<&'static dyn ClockSkew>,
 }
@@ -117,6 +121,7 @@ impl Host {
             Some(path) => ingest::TrackOrderStore::open(path, &invitation.secret)?,
             None => ingest::TrackOrderStore::default(),
         };
+        let exit_record = ExitRecord::open(options.exit_file);
         let config = HostConfig {
             session: invitation.session,
             invitation: invitation.secret,
@@ -124,6 +129,7 @@ impl Host {
             addresses,
             uplink_limit_bps,
             instance: options.instance.unwrap_or(InstanceId(rand::random())),
+            process_history: exit_record.history.clone(),
             seed: rand::random(),
             trace: trace.is_some(),
         };
@@ -141,7 +147,7 @@ impl Host {
         handle.whip_state_directory = options.whip_state_directory.map(Into::into);
         tokio::spawn(publisher::announce_still_pictures(handle.clone()));
         tokio::spawn(ingest::follow_manifests(handle.clone()));
-        Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run())) })
+        Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run(exit_record))) })
     }
 
     pub fn handle(&self) -> &HostHandle {

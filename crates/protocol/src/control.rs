@@ -65,7 +65,18 @@ pub struct Hello {
     pub retained: Option<RetainedState>,
     /// When the process started. Absent until a director has told it the session time.
     pub started_at: Option<SessionTimestamp>,
+    pub process_history: ProcessHistory,
 }
+
+/// Random IDs of a host's processes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessHistory {
+    pub id: Option<u64>,
+    /// The latest ones that have exited, newest first. At most [`MAX_EXITED_PROCESSES`].
+    pub exited_ids: Vec<u64>,
+}
+
+pub const MAX_EXITED_PROCESSES: usize = 8;
 
 /// What a process keeps when its incarnation ends, because the directors may have lost it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub use secret_file::{
     create_secret_file, generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };
 pub use service::{
-    bind_tcp_listener, bind_udp_socket, connect_tcp_stream, raise_open_file_limit,
+    bind_tcp_listener, bind_udp_socket, connect_tcp_stream, raise_open_file_limit, wait_for_hangup,
     wait_for_shutdown_signal,
 };
 pub use text_file::{read_limited_text_file, read_text_file};

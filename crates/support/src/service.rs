@@ -107,6 +107,28 @@ pub fn wait_for_shutdown_signal() -> io::Result<impl Future<Output = ()> + Send 
     })
 }
 
+/// Installs the handler at once, and returns a future that completes on SIGHUP. It never completes
+/// if the process ignores that signal, as under `nohup`, or on other systems than Linux.
+pub fn wait_for_hangup() -> io::Result<impl Future<Output = ()> + Send + 'static> {
+    #[cfg(target_os = "linux")]
+    let hangup = {
+        use tokio::signal::unix::{SignalKind, signal};
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let ignored_signals = (status.lines().find_map(|line| line.strip_prefix("SigIgn:")))
+            .and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
+        let is_fatal = ignored_signals.is_some_and(|mask| mask & 1 == 0);
+        is_fatal.then(|| signal(SignalKind::hangup())).transpose()?
+    };
+    Ok(async move {
+        #[cfg(target_os = "linux")]
+        if let Some(mut hangup) = hangup {
+            hangup.recv().await;
+            return;
+        }
+        std::future::pending().await
+    })
+}
+
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_open_file_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {

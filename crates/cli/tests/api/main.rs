@@ -7,6 +7,8 @@ mod fixture;
 mod follow;
 #[cfg(target_os = "linux")]
 mod host_access;
+#[cfg(target_os = "linux")]
+mod host_exit;
 mod invalid_input;
 mod large_snapshot;
 mod load;

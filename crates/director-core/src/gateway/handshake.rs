@@ -1,6 +1,8 @@
 //! Authenticates a `Hello` and finds the incarnation that it joins or resumes.
 
-use trackmesh_protocol::control::{Checkpoint, Hello, HelloIntent, Rejection, RetainedState};
+use trackmesh_protocol::control::{
+    Checkpoint, Hello, HelloIntent, MAX_EXITED_PROCESSES, Rejection, RetainedState,
+};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
@@ -37,7 +39,9 @@ pub fn prepare_hello(
             }));
         }
     };
+    let exited_count = hello.process_history.exited_ids.len();
     validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
+        .and_then(|()| validate_range("exited_ids.length", exited_count, 0..=MAX_EXITED_PROCESSES))
         .map_err(|error| Rejection::Unauthorized(error.to_string()))?;
     let retained = hello.retained.as_ref().zip(find_proven_checkpoint(session, hello));
     // The join will be rejected, but shows that the process has ended its incarnation.
@@ -58,6 +62,7 @@ pub fn prepare_hello(
         instance: Some(instance),
         addresses: addresses.clone(),
         started_at: hello.started_at,
+        process_history: hello.process_history.clone(),
         retained: retained
             .map(|(state, checkpoint)| Box::new(RetainedState { checkpoint, ..state.clone() })),
     }))

@@ -42,11 +42,14 @@ pub(super) struct Process {
     /// `None` after a join under earlier rules. The host's next join then counts as its restart.
     pub instance: Option<InstanceId>,
     pub is_relay: bool,
+    /// `ProcessHistory::id`.
+    #[serde(default)]
+    pub process_id: Option<u64>,
 }
 
 impl Process {
     pub fn from_name(name: &str) -> Self {
-        Self { name: name.into(), id: None, instance: None, is_relay: false }
+        Self { name: name.into(), id: None, instance: None, is_relay: false, process_id: None }
     }
 }
 
@@ -167,6 +170,7 @@ impl Session {
             id: Some((host, member.peer.incarnation)),
             instance: member.instance.filter(|_| self.fences.is_some()),
             is_relay: member.is_relay,
+            process_id: member.process_id,
         }
     }
 
@@ -509,7 +513,8 @@ impl Session {
                 && fence.sent_through == UNBOUNDED
         };
         self.update_fences(is_selected, |fence| {
-            (fence.process.id, fence.process.instance) = (None, None)
+            let Process { id, instance, process_id, .. } = &mut fence.process;
+            (*id, *instance, *process_id) = (None, None, None);
         });
     }
 
@@ -617,9 +622,10 @@ impl Session {
         });
     }
 
-    /// Call it once `host` has joined. Earlier processes of its instance have then stopped.
+    /// Call it once `host` has joined. Earlier processes of its instance have then stopped, and so
+    /// have those with `exited_ids`.
     /// `is_rejoin` tells whether the process has proved an earlier join.
-    pub(super) fn record_join(&mut self, host: HostId, is_rejoin: bool) {
+    pub(super) fn record_join(&mut self, host: HostId, is_rejoin: bool, exited_ids: &[u64]) {
         if self.fences.is_none() {
             return self.release_legacy_fences(host);
         }
@@ -639,6 +645,7 @@ impl Session {
             );
         }
         let has_stopped = |process: &Process| match process.instance {
+            _ if process.process_id.is_some_and(|id| exited_ids.contains(&id)) => true,
             Some(_) => process.instance == instance && fold_name(&process.name) == folded_name,
             None => process.id.is_some_and(|(other, _)| other == host),
         };

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::control::{InstanceId, Peer, Rejection, RetainedState, SessionUpdate};
+use trackmesh_protocol::control::{
+    InstanceId, Peer, ProcessHistory, Rejection, RetainedState, SessionUpdate,
+};
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::manifest::HostRole;
@@ -35,6 +37,9 @@ pub struct Member {
     pub(crate) join_nonces: Vec<u64>,
     #[serde(default)]
     pub(super) instance: Option<InstanceId>,
+    /// `ProcessHistory::id`.
+    #[serde(default)]
+    pub(super) process_id: Option<u64>,
     #[serde(default)]
     pub(super) fence: Arc<LegacyFence>,
     #[serde(default)]
@@ -202,7 +207,7 @@ impl Session {
         &mut self,
         credentials: &HostCredentials,
         nonce: u64,
-        instance: Option<InstanceId>,
+        (instance, process_history): (Option<InstanceId>, &ProcessHistory),
         addresses: &[SocketAddr],
         retained: Option<&RetainedState>,
         started_at: Option<SessionTimestamp>,
@@ -242,6 +247,7 @@ impl Session {
             uplink,
             join_nonces,
             instance,
+            process_id: process_history.id,
             fence,
             joined_at: self.updated_at,
             started_at,
@@ -252,7 +258,7 @@ impl Session {
             forgotten_through: None,
         };
         Arc::make_mut(&mut self.members).insert(host, member);
-        self.record_join(host, retained.is_some());
+        self.record_join(host, retained.is_some(), &process_history.exited_ids);
         Arc::make_mut(&mut self.invitations)
             .entry(host)
             .and_modify(|invitation| invitation.bound_to = Some(*credentials));

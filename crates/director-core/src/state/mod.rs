@@ -185,13 +185,14 @@ impl DirectorState {
                 addresses,
                 retained,
                 started_at,
+                process_history,
             } => {
                 let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
                 self.update_session(command, id, |session| {
                     session.join_host(
                         credentials,
                         *nonce,
-                        *instance,
+                        (*instance, process_history),
                         addresses,
                         retained.as_deref(),
                         *started_at,

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use trackmesh_protocol::control::{
-    DirectorMessage, Hello, HelloIntent, HostMessage, InstanceId, Rejection,
+    DirectorMessage, Hello, HelloIntent, HostMessage, InstanceId, ProcessHistory, Rejection,
 };
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::StreamId;
@@ -40,6 +40,7 @@ pub struct HostConfig {
     pub invitation: Secret,
     pub private_key: PrivateKey,
     pub instance: InstanceId,
+    pub process_history: ProcessHistory,
     /// The UDP addresses at which peers reach this host.
     pub addresses: Vec<SocketAddr>,
     /// The most that the host sends, in IP bits per second.
@@ -65,6 +66,7 @@ impl HostConfig {
             },
             retained: None,
             started_at: None,
+            process_history: self.process_history.clone(),
         }
     }
 }

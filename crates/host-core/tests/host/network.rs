@@ -109,6 +109,7 @@ impl Network {
             addresses: vec![get_address(index)],
             uplink_limit_bps: self.uplink_limit_bps,
             seed: [index as u8 + 32 * incarnation as u8; 32],
+            process_history: Default::default(),
             trace: false,
         };
         let snapshot = HostSnapshot {

@@ -67,6 +67,7 @@ impl MockDirector {
             uplink_limit_bps: 100_000_000,
             stage_executable: None,
             replica_file: None,
+            exit_file: None,
             clock_skew: None,
             whip_state_directory: None,
             track_order_file: None,

@@ -97,6 +97,7 @@ impl<'a> Driver<'a> {
             addresses: Vec::new(),
             uplink_limit_bps: host.uplink_limit_bps,
             seed: rand::random(),
+            process_history: Default::default(),
             trace: false,
         };
         let now_us = environment.recorder.clock.now_us();

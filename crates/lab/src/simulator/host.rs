@@ -137,6 +137,7 @@ impl SimulatedHost {
             addresses: vec![self.address],
             uplink_limit_bps: self.find_uplink_limit(world),
             seed: self.random.random(),
+            process_history: Default::default(),
             trace: true,
         };
         self.core = Some(Box::new(HostCore::new(config, self.read_clock(world))));

@@ -1,4 +1,4 @@
-use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps};
+use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, ProcessHistory};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -414,6 +414,25 @@ fn an_edit_is_not_accepted_while_an_ended_process_may_have_local_readers() {
         );
         confirm_stopped(&mut cluster, "h0");
         assert_eq!(settle_blank(&mut cluster).0, "accepted");
+    }
+}
+
+#[test]
+fn a_join_proves_the_exit_of_exactly_the_processes_that_it_names() {
+    for (exited_id, expected) in [(7, "accepted"), (6, "indeterminate")] {
+        let mut cluster = Cluster::new(2);
+        for (id, exited_ids) in [(7, vec![]), (8, vec![exited_id])] {
+            let instance = InstanceId(id - 7);
+            let hello = Hello {
+                intent: HelloIntent::Join { nonce: id, instance, addresses: Vec::new() },
+                process_history: ProcessHistory { id: Some(id), exited_ids },
+                ..create_join(0, 0)
+            };
+            cluster.get_host(0).connection = cluster.replica.connect_host(&hello).unwrap();
+        }
+        cluster.advance_ms(MAX_LEAD_MS);
+        (0..2).for_each(|index| confirm_fences(&mut cluster, index, None));
+        assert_eq!(settle_blank(&mut cluster).0, expected);
     }
 }
 

@@ -33,6 +33,7 @@ fn create_config(index: usize, addresses: &[SocketAddr; 3]) -> HostConfig {
         addresses: vec![addresses[index]],
         uplink_limit_bps: 25_000_000,
         seed: [index as u8; 32],
+        process_history: Default::default(),
         trace: false,
     }
 }
