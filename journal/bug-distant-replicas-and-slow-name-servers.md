@@ -19,6 +19,10 @@ fixed for an instance. From half of it on, the lease also expires between two an
 timeouts, once the old one has released the state machine and the log is synced. A follower returns after five samples under 160 ms. A write waits for
 the lease if the round trip exceeds half of it. Each half of the handshake has its own 2 s.
 
+**Regression.** An independent tester (a model) let a snapshot fill a queue of 900 ms. The leader took that for distance, and replaced its instance up to 15 times.
+A sample no longer counts while a replica that it needed is catching up, and a replica in the leader's role never returns to the short timeouts
+(`a_queue_that_a_catch_up_fills_does_not_count_as_distance`).
+
 **Not chosen.** A longer lease for all would delay every failover. Answering heartbeats locally would break linearizable reads.
 
 **Cost.** The change takes about 5 s and one election, and a distant group starts an election after 2.2 to 2.8 s. Round trips over 500 ms are untested.

@@ -6,8 +6,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use openraft::Instant as _;
 use tokio::time::{Instant, sleep};
 
@@ -62,13 +62,20 @@ impl<S: ReplicatedState> Consensus<S> {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             let is_distant = self.get_timeout_factor() > 1;
-            let round_trip = self.measure_round_trip().await;
+            let (round_trip, addresses) = self.measure_round_trip().await.unzip();
+            let is_catching_up = addresses.iter().flatten().any(|address| self.is_behind(address));
+            let has_leader_role =
+                self.read_metrics(|metrics| metrics.replication.is_some()) == Some(true);
             *self.inner.round_trip.lock() = round_trip.unwrap_or_default();
             let needs_change = round_trip.is_some_and(|round_trip| match is_distant {
-                // A large entry can fill the queue of a slow link, and must not be interrupted.
-                false => round_trip > MAX_NEAR_ROUND_TRIP && !self.has_large_transfer(),
+                // A transfer can fill the queue of a slow link, and must not be interrupted.
+                false => {
+                    round_trip > MAX_NEAR_ROUND_TRIP
+                        && !self.has_large_transfer()
+                        && !is_catching_up
+                }
                 // Long timeouts do a leader no harm, and replacing its instance takes an election.
-                true => round_trip < MAX_NEAR_ROUND_TRIP / 2 && !self.get_leadership().is_leader,
+                true => round_trip < MAX_NEAR_ROUND_TRIP / 2 && !has_leader_role,
             });
             sample_count = if needs_change { sample_count + 1 } else { 0 };
             if sample_count == SAMPLE_COUNT {
@@ -80,22 +87,38 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Returns the time in which a majority of the voters answers, if one does.
-    async fn measure_round_trip(&self) -> Option<Duration> {
+    /// Returns whether this replica leads, and has yet to send applied entries to `address`.
+    fn is_behind(&self, address: &str) -> bool {
+        let find_lag = |metrics: &Metrics| {
+            metrics.replication.iter().flatten().any(|(id, matched)| {
+                *matched < metrics.last_applied
+                    && metrics
+                        .membership_config
+                        .get_node(id)
+                        .is_some_and(|node| node.addr == address)
+            })
+        };
+        self.read_metrics(find_lag) == Some(true)
+    }
+
+    /// Returns the time in which a majority of the voters answers, and the others among them.
+    async fn measure_round_trip(&self) -> Option<(Duration, Vec<String>)> {
         let mut addresses = list_voter_addresses(&self.get_membership());
         let majority_count = addresses.len() / 2 + 1;
-        let mut reply_count = usize::from(addresses.remove(&self.inner.config.address));
+        let own_count = usize::from(addresses.remove(&self.inner.config.address));
         let request = Request::OpenConnection(TrafficClass::Consensus);
         let mut calls = FuturesUnordered::from_iter(addresses.iter().map(|address| {
             call_replica::<()>(&*self.inner.transport, address, request.clone(), SAMPLE_TIMEOUT)
+                .map_ok(|()| address.clone())
         }));
         let started_at = Instant::now();
-        while reply_count < majority_count {
-            reply_count += usize::from(calls.next().await?.is_ok());
+        let mut majority = Vec::new();
+        while own_count + majority.len() < majority_count {
+            majority.extend(calls.next().await?);
         }
         let round_trip = started_at.elapsed();
         // A connection on which a caller has given up counts as failed.
         while calls.next().await.is_some() {}
-        Some(round_trip)
+        Some((round_trip, majority))
     }
 }

@@ -10,7 +10,7 @@ use super::cluster::Cluster;
 use super::disk::DiskFault;
 use super::schedule::run_distance_schedule;
 use super::tests::{check_scenario, read_seed_range, write_through};
-use crate::consensus::rpc::{LeaderRequest, RaftRequest, Request};
+use crate::consensus::rpc::{LeaderRequest, RaftRequest, Request, TrafficClass};
 use crate::consensus::types::EncodedCommand;
 
 /// Returns the index of the leader, followed by those of the others.
@@ -128,6 +128,26 @@ fn heartbeats_that_a_large_entry_displaces_cause_no_election() {
         timeout(Duration::from_secs(10), commit).await.unwrap().unwrap();
         assert_write_succeeds(cluster, leader, 15).await;
         assert_eq!(replica.get_leadership().term, term);
+    });
+}
+
+#[test]
+fn a_queue_that_a_catch_up_fills_does_not_count_as_distance() {
+    check_scenario(3, async |cluster| {
+        let [leader, lagging, failed] = list_from_leader(cluster);
+        let replica = cluster.find_replica(leader).unwrap();
+        cluster.isolate_replicas(&[lagging]);
+        cluster.stop_clients.cancel();
+        assert_write_succeeds(cluster, leader, 3).await;
+        cluster.crash_replica(failed);
+        // The entries are still on their way, and delay all other requests.
+        cluster.network.state.lock().request_filter = Some(Box::new(|_, _, request| {
+            !matches!(request.get_traffic_class(), TrafficClass::Replication | TrafficClass::Bulk)
+        }));
+        cluster.network.state.lock().latency = Some(Duration::from_millis(195));
+        cluster.isolate_replicas(&[]);
+        sleep(Duration::from_secs(12)).await;
+        assert_eq!(replica.get_timeout_factor(), 1);
     });
 }
 
