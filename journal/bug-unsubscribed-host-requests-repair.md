@@ -9,7 +9,7 @@ relay node, which lacked the change, advertised frames. The host asked it for a 
 
 **The checker was wrong too** (seed 41006045). If that relay node is the parent, it sends without a request, and no host can
 prevent that before it has the change. P8 waits for the publisher's partition to end, but a replacement of the publisher
-ended that wait although the old process still published. The wait now covers the old process.
+ended that wait although the old process still published. The wait now covers a partition of the old process, for media that arrives but is not delivered.
 
 **Test:** `an_unsubscribed_host_requests_no_repair_from_a_backup_that_lacks_the_change`,
 `a_removal_is_due_after_the_partition_of_a_superseded_publisher`, and the stored schedules

@@ -125,7 +125,8 @@ fn is_exposed(
     };
     reply.filter(|_| is_named).is_some_and(|reply| {
         is_superseded
-            || analysis.run.find_restores(analysis.run.hosts[&host].session).any(has_not_joined)
+            || (analysis.run.find_restores(analysis.run.hosts[&host].session))
+                .any(|restore| restore.completed_us <= reply.time_us && has_not_joined(restore))
             || analysis.run.removal_times.get(&host).is_some_and(|time_us| *time_us < reply.time_us)
             || propagation.find_absences(host).any(|absence| {
                 absence.start_us < reply.time_us

@@ -6,16 +6,18 @@ use crate::event::{Event, FaultScope, HostIndex, Subscription};
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval};
 use crate::report::Rule;
-use crate::run::Run;
+use crate::run::{FaultPeriod, Run};
 
 pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
     let run = analysis.run;
     let all_lifetimes = analysis.changes.compute_lifetimes(UnresolvedEffects::AdditionsOnly);
-    let mut check_arrivals = |subscription, times: &mut dyn Iterator<Item = i64>| {
+    let mut check_arrivals = |subscription, is_delivery, times: &mut dyn Iterator<Item = i64>| {
         let lifetimes = all_lifetimes.get(&subscription).map_or(&[][..], Vec::as_slice);
         let permitted: Vec<_> = lifetimes
             .iter()
-            .map(|lifetime| compute_permitted_interval(analysis, subscription, lifetime))
+            .map(|lifetime| {
+                compute_permitted_interval(analysis, subscription, lifetime, is_delivery)
+            })
             .collect();
         for time_us in times {
             let is_permitted = permitted.iter().any(|interval| interval.contains(time_us));
@@ -28,14 +30,14 @@ pub fn check_access(analysis: &Analysis, findings: &mut Findings) {
         }
     };
     for (&subscription, deliveries) in &run.deliveries {
-        check_arrivals(subscription, &mut deliveries.iter().map(|delivery| delivery.time_us));
+        check_arrivals(subscription, true, &mut deliveries.iter().map(|delivery| delivery.time_us));
     }
     for (time_us, event) in run.events() {
         let Event::MediaReceived { host, track } = *event else { continue };
         let receiver = run.hosts[&host];
         let publisher = run.hosts[&run.get_track_declaration(track).publisher];
         if !(receiver.relay_node && receiver.session == publisher.session) {
-            check_arrivals(Subscription { host, track }, &mut std::iter::once(time_us));
+            check_arrivals(Subscription { host, track }, false, &mut std::iter::once(time_us));
         }
     }
 }
@@ -46,6 +48,7 @@ fn compute_permitted_interval(
     analysis: &Analysis,
     subscription: Subscription,
     lifetime: &Lifetime,
+    is_delivery: bool,
 ) -> Interval {
     let run = analysis.run;
     let start_us = lifetime.added.submitted_us - run.clock_error_us;
@@ -54,7 +57,7 @@ fn compute_permitted_interval(
     let mut end_us = analysis.propagation.compute_deadline_us(publisher, removed.saved_us);
     let mut faults = Vec::from_iter(
         run.find_faults(FaultScope::Host(subscription.host))
-            .chain(find_superseded_partitions(run, publisher)),
+            .chain(find_superseded_partitions(run, publisher).filter(|_| !is_delivery)),
     );
     faults.sort_by_key(|fault| fault.start_us);
     for fault in faults {
@@ -65,7 +68,7 @@ fn compute_permitted_interval(
     Interval::new(start_us, end_us)
 }
 
-/// Iterates over the link faults during which `host` was replaced. Its old process continues to
+/// Iterates over the partitions during which `host` was replaced. Its old process continues to
 /// publish, through relays that the same fault may keep from learning of a removal.
 fn find_superseded_partitions(run: &Run, host: HostIndex) -> impl Iterator<Item = Interval> {
     let is_replaced = move |interval: &Interval| {
@@ -77,5 +80,11 @@ fn find_superseded_partitions(run: &Run, host: HostIndex) -> impl Iterator<Item 
     let link_faults = run.faults.iter().filter(move |period| {
         matches!(period.fault.scope, FaultScope::Link(first, second) if [first, second].contains(&host))
     });
-    link_faults.map(|period| period.interval).filter(is_replaced)
+    let cuts_directors = move |period: &&FaultPeriod| {
+        run.faults.iter().any(|other| {
+            (other.fault.fault, other.fault.scope)
+                == (period.fault.fault, FaultScope::ControlLink(host))
+        })
+    };
+    link_faults.filter(cuts_directors).map(|period| period.interval).filter(is_replaced)
 }

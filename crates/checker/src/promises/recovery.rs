@@ -28,6 +28,7 @@ pub fn check_recovery(analysis: &Analysis, findings: &mut Findings) {
         });
     }
     check_subscriptions(analysis, recovery, period, findings);
+    check_routing(analysis, period, findings);
     check_requests(analysis, period, findings);
     check_measurements(run, period, findings);
 }
@@ -62,6 +63,31 @@ fn check_subscriptions(
         let stays_staged = staged_periods.any(|staged| staged.intersect(period) == period);
         findings.require(Rule::Recovery, !stays_staged, period.end_us, || {
             format!("{} stayed staged after recovery", describe())
+        });
+    }
+}
+
+/// No host stays out of every route while it has a subscription that is neither shed nor staged.
+/// The frames of a host that stays `down` may still arrive, on dormant routes.
+fn check_routing(analysis: &Analysis, period: Interval, findings: &mut Findings) {
+    let run = analysis.run;
+    let served = analysis.outcomes.iter().map(|outcome| &outcome.expectation).filter(|it| {
+        let mut unserved_periods = it.shed_periods.iter().chain(&it.staged_periods);
+        it.lifetimes
+            .iter()
+            .any(|lifetime| lifetime.requested_interval().intersect(period) == period)
+            && !unserved_periods.any(|unserved| unserved.overlaps(period))
+    });
+    for host in BTreeSet::from_iter(served.map(|expectation| expectation.subscription.host)) {
+        let mut stays_unrouted = false;
+        for (time_us, plan) in run.plans().filter(|(time_us, plan)| {
+            plan.session == run.hosts[&host].session && *time_us < period.end_us
+        }) {
+            stays_unrouted = plan.unrouted_hosts.contains(&host)
+                && (stays_unrouted || time_us <= period.start_us);
+        }
+        findings.require(Rule::Recovery, !stays_unrouted, period.end_us, || {
+            format!("host={:?} stayed out of the plan after recovery", run.hosts[&host].name)
         });
     }
 }

@@ -79,15 +79,17 @@ fn an_indeterminate_edit_binds_a_host_that_has_returned_or_hears_a_neighbor() {
 
 #[test]
 fn an_indeterminate_edit_binds_a_named_host_once_it_has_joined_a_restored_group() {
-    for (verdict, joined_ms, is_violated) in [
-        (build_indeterminate(), 6600, false),
-        (build_indeterminate(), 6200, true),
-        (build_accepted(), 6600, true),
+    for (verdict, outage_ms, joined_ms, is_violated) in [
+        (build_indeterminate(), 4000..5000, 6600, false),
+        (build_indeterminate(), 4000..5000, 6200, true),
+        (build_accepted(), 4000..5000, 6600, true),
+        // The verdict preceded the restore.
+        (build_indeterminate(), 5800..5900, 6600, true),
     ] {
         let mut run = build_leaking_run(verdict, 6500);
-        run.add_fault(FaultScope::Director, 4000..5000);
-        let (backup_version, backup_age_us) = (1, 1_000_000);
-        run.add_event(4000, Event::SessionRestored { session: 0, backup_version, backup_age_us });
+        run.add_fault(FaultScope::Director, outage_ms.clone());
+        let restore = Event::SessionRestored { session: 0, backup_version: 1, backup_age_us: 1000 };
+        run.add_event(outage_ms.start, restore);
         run.add_event(joined_ms, Event::ManifestApplied { host: LEAF, version: 9 });
         let violations = run.build_report().violations;
         assert_eq!(violations.iter().any(|violation| violation.rule == Rule::P4), is_violated);
@@ -140,16 +142,25 @@ fn a_removal_is_due_while_the_publisher_has_a_neighbor_with_a_director() {
 
 #[test]
 fn a_removal_is_due_after_the_partition_of_a_superseded_publisher() {
-    for (last_ms, is_overdue) in [(8100, false), (11_100, true)] {
+    for (is_partition, delivered_until_ms, last_ms, is_overdue) in [
+        (true, 3000, 8100, false),
+        (true, 3000, 11_100, true),
+        (true, 8000, 8100, true),
+        (false, 3000, 8100, true),
+    ] {
         let mut run = Fixture::new();
         run.save_change(3000, 2, build_unsubscribe(1));
-        add_partition(&mut run, &[PUBLISHER, RELAY], 2500..8000);
+        if is_partition {
+            add_partition(&mut run, &[PUBLISHER, RELAY], 2500..8000);
+        } else {
+            run.add_fault(FaultScope::Link(PUBLISHER, RELAY), 2500..8000);
+        }
         run.add_fault(FaultScope::Replacement(PUBLISHER), 3500..8000);
-        run.remove_deliveries(LEAF_VIDEO, 3000..END_MS);
+        run.remove_deliveries(LEAF_VIDEO, delivered_until_ms..END_MS);
         run.add_event(last_ms, Event::MediaReceived { host: LEAF, track: VIDEO });
         let violations = run.build_report().violations;
         let is_violated = violations.iter().any(|violation| violation.rule == Rule::P8);
-        assert_eq!(is_violated, is_overdue, "last_ms={last_ms}");
+        assert_eq!(is_violated, is_overdue, "is_partition={is_partition} last_ms={last_ms}");
     }
 }
 

@@ -56,6 +56,15 @@ fn build_recovering_run() -> Fixture {
 }
 
 #[test]
+fn recovery_rejects_a_host_that_stays_out_of_the_plan() {
+    let mut run = build_recovering_run();
+    run.add_plan(4000, PlanObservation { unrouted_hosts: vec![LEAF], ..Default::default() });
+    run.assert_violates(Rule::Recovery, r#"host="leaf" stayed out of the plan"#);
+    run.add_plan(9000, PlanObservation::default());
+    run.assert_passes();
+}
+
+#[test]
 fn recovery_rejects_a_later_freeze() {
     let mut run = build_recovering_run();
     run.remove_deliveries(LEAF_VIDEO, 8000..8600);

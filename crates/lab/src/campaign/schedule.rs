@@ -82,7 +82,11 @@ pub fn generate_schedule(seed: u64) -> String {
     let demand_ratio = random.choose_value(&[0.5, 0.67, 0.67, 0.67, 0.85, 1.2]);
     let has_edit_list = class != ScheduleClass::Restore && random.random_bool(0.12);
     let start_ms = if has_edit_list && random.random_bool(0.2) { LONG_EDIT_LIST_MS } else { 0 };
-    let (faults, end_ms) = FaultGenerator::new(random, replica_count, start_ms).draw_faults(class);
+    let (mut faults, end_ms) =
+        FaultGenerator::new(random, replica_count, start_ms).draw_faults(class);
+    if class == ScheduleClass::Restore {
+        faults.extend(draw_restore_clock_step(seed, &faults[0]));
+    }
     let scenario = json!({
         "warm_up": "1s",
         "duration": format_duration(start_ms + end_ms.max(FAULT_PERIOD_MS / 2) + RECOVERY_MS + OBSERVATION_MS),
@@ -99,6 +103,16 @@ pub fn generate_schedule(seed: u64) -> String {
         format_table(&scenario),
         format_table(&session)
     )
+}
+
+/// Advances the clock of every replica while `restore` keeps them stopped. The draws are independent
+/// of the schedule's other ones. After a backward step the version jumps twice, which P1 rejects.
+fn draw_restore_clock_step(seed: u64, restore: &Value) -> Option<Value> {
+    let random = &mut derive_random(seed, "campaign restore clock", 0);
+    let step_ms = random.draw_log_uniform(1000..3_600_000);
+    let mut fault = restore.clone();
+    fault["kind"] = json!({ "director_clock_step_ms": step_ms });
+    random.random_bool(0.5).then_some(fault)
 }
 
 /// Formats each key, and each element of a list, on one line.

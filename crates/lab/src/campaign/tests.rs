@@ -25,13 +25,7 @@ fn read_stored_schedules() -> Vec<(String, u64, String)> {
 #[test]
 fn first_seeds_pass_and_exercise_repair_and_shedding() {
     let report = run_campaign(1..=60, thread::available_parallelism().unwrap(), |_, _| {});
-    // Some schedules miss the 500 ms gate, and any change of timing selects others.
-    let breaks_promise = |message: &String| !message.contains("expected max_protected_freeze_ms");
-    assert!(
-        report.failures.len() <= 1 && !report.failures.values().any(breaks_promise),
-        "{:#?}",
-        report.failures
-    );
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
     let count_labels =
         |prefix| report.coverage.keys().filter(|label| label.starts_with(prefix)).count();
     let counts = ["repair:", "plan:", "edit:", "change:", "checked:"].map(count_labels);
@@ -90,6 +84,18 @@ fn schedules_of_the_former_generator_pass() {
 fn known_issue_track_added_while_its_publisher_is_down_waits_for_a_director() {
     let schedule = include_str!("track-added-while-down.toml");
     assert_schedules_pass(vec![("track-added-while-down".into(), 7004061, schedule.into())]);
+}
+
+#[test]
+#[should_panic(expected = "starts at timestamp_us")]
+fn known_issue_timestamps_step_back_after_a_restore_with_all_clocks_behind() {
+    let schedule = include_str!("restore-with-clocks-behind.toml");
+    // The outcome depends on the order in which the hosts join.
+    for seed in 44004096..44004112 {
+        let report = run_schedule(seed, schedule).unwrap().report;
+        let violation = report.violations.iter().find(|violation| violation.rule == Rule::P7);
+        assert!(violation.is_none(), "seed={seed} {violation:?}");
+    }
 }
 
 fn assert_schedules_pass(schedules: Vec<(String, u64, String)>) {

@@ -121,8 +121,10 @@ fn repair_does_not_overload_stalling_uplinks() {
         faults = [{ at = "1s", duration = "10s", kind.uplink_stalls = 0.1, host_share = 1.0 }]
         sessions = [{ generator = { host_count = 16 } }]
     "#;
-    let report = check_workload(&expand_text(text, 2));
-    assert!(report.passed, "{report}");
+    for seed in 1..=5 {
+        let report = check_workload(&expand_text(text, seed));
+        assert!(report.passed, "seed={seed}\n{report}");
+    }
 }
 
 #[test]

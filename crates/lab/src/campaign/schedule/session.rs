@@ -18,14 +18,19 @@ const HOST_DEMAND_BPS: u64 = VIDEO_SUBSCRIPTION_COUNT * VIDEO_BITRATE_BPS * 106 
 pub(super) fn draw_session(random: &mut Random, class: ScheduleClass, demand_ratio: f64) -> Value {
     let uplink_bps = HOST_DEMAND_BPS as f64 / demand_ratio;
     let uplink_factors = random.choose_value(&[[1.0, 1.0], [1.0, 1.0], [1.3, 0.7]]);
-    let relay_node_count = random.choose_value(&[0, 0, 0, 0, 1, 2]);
+    let relay_node_count: u32 = random.choose_value(&[0, 0, 0, 0, 1, 2]);
     let rendition = json!({ "name": "low", "bitrate_bps": VIDEO_BITRATE_BPS / 3 });
     let renditions = Vec::from_iter(random.random_bool(0.3).then_some(rendition));
+    // A private host is protected only by two relay nodes, which the freeze limits require.
+    let private_host_count = match class {
+        ScheduleClass::Overlapping | ScheduleClass::MajorityRollback => relay_node_count.min(1),
+        _ => relay_node_count / 2,
+    };
     let mut session = json!({
         "generator": {
             "host_count": random.random_range(6..=8),
             "relay_node_count": relay_node_count,
-            "private_host_count": relay_node_count / 2,
+            "private_host_count": private_host_count,
             "relay_node_uplink": 3 * HOST_DEMAND_BPS,
             "uplinks": uplink_factors.map(|factor| (factor * uplink_bps) as u64),
             "tracks_per_host": { "video": 1, "audio": 1 },
