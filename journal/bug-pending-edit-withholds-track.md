@@ -17,3 +17,7 @@ its tracks was removed meanwhile, or if its edits exceed 63 KiB.
 
 **Test:** The stored schedule `edit-in-cut-before-director-outage-1`;
 `edit_of_a_restarted_publisher_settles_without_a_silent_host_and_names_it`; `cutWithEditBeforeOutage` in `web/tests/partitions`.
+
+**The window between renewal and verdict stays open.** A right verdict needs answers that follow the fence, so two commits. If the directors
+fail between them, the publisher can neither apply the edit, which may be refused, nor omit it, which may be in force. One commit from earlier
+answers would let a connected subscriber deliver frames without an edit in force, which trades a wait for a wrong answer. No fix was built.

@@ -10,3 +10,6 @@
 
 **Test:** `a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy`,
 `a_host_exits_on_a_rejection_through_a_peer_only_if_the_directors_sealed_it`.
+
+**Still open.** Repeating the rejection at the replica would pass the expected-failure test and change nothing on real hosts, because the peer
+has closed its link by then, or has exited with the session. A fix needs a datagram outside any link, and was not built.

@@ -24,3 +24,8 @@ them in the same way if it was dropped too. If the whole route is removed, the p
 **Cost:** A dropped subscriber that has both links gets each change twice for 10 s.
 
 **Test:** `a_shed_subscriber_without_a_link_to_the_publisher_gets_each_edit`.
+
+An independent tester (a model) found two cases left. A last route put the subscriber on an edge without a link, so it did not count as
+dropped; a parent that is dropped itself now serves all its children. And an unsubscribed parent got no log; it now gets it for 3 s.
+Sending to every output of an idle stream, tried first, changed nothing. Test: the same, and
+`an_unsubscribed_parent_passes_edits_to_its_shed_child_while_that_holds_a_picture`.

@@ -16,12 +16,15 @@ use crate::links::Links;
 pub(crate) const EDIT_REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after its last route, a subscriber may hold a picture, and gets each change at once.
 pub(crate) const PICTURE_HOLD_TIME: Duration = Duration::from_secs(10);
+/// A host without a subscription passes the changes on for as long as a page shows a held picture.
+const UNSUBSCRIBED_FORWARDING_TIME: Duration = Duration::from_secs(3);
 
 pub(crate) type FormerChildren = BTreeMap<(TrackId, HostId), FormerChild>;
 
 pub(crate) struct FormerChild {
     incarnation: Incarnation,
     dropped_at: MonotonicTime,
+    has_descendants: bool,
     /// The version of the log at `dropped_at`.
     first_version: u64,
     sent_version: u64,
@@ -34,11 +37,13 @@ impl Delivery {
         now: MonotonicTime,
         (track, incarnation): (TrackId, Incarnation),
         host: HostId,
+        has_descendants: bool,
     ) {
         let version = self.edit_logs.get_version(track, incarnation);
         let child = FormerChild {
             incarnation,
             dropped_at: now,
+            has_descendants,
             first_version: version,
             sent_version: version,
             repeated_at: now,
@@ -63,9 +68,12 @@ impl Delivery {
                 continue;
             };
             // The publisher serves its subscribers in `send_edits_to_unrouted_subscribers`.
-            let is_due = track.subscriptions.contains_key(&host)
-                && track.publisher != links.local_host
-                || self.manifest.hosts.get(&host).is_some_and(|it| it.role == HostRole::Relay);
+            let is_due = if track.subscriptions.contains_key(&host) {
+                track.publisher != links.local_host
+            } else {
+                child.has_descendants && now - child.dropped_at < UNSUBSCRIBED_FORWARDING_TIME
+                    || self.manifest.hosts.get(&host).is_some_and(|it| it.role == HostRole::Relay)
+            };
             if is_due && links.is_reachable(host) {
                 self.edit_logs.handle_request(links, host, id, child.incarnation, base_version);
             }

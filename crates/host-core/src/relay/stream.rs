@@ -170,9 +170,12 @@ impl Stream {
         }
 
         for output in previous_position.iter().flat_map(|position| &position.outputs) {
-            if route.kind == TrackKind::Video && route.find_index(output.host).is_none() {
+            // The new route may give the child an edge without a link, just before it is removed.
+            let is_planned = route.get_planned_nodes().iter().any(|node| node.host == output.host);
+            if route.kind == TrackKind::Video && (!is_planned || position.is_none()) {
                 let log = (self.id.track, self.incarnation);
-                delivery.record_former_child(links.now, log, output.host);
+                let has_descendants = output.subtree.descendant_count > 0;
+                delivery.record_former_child(links.now, log, output.host, has_descendants);
             }
         }
 

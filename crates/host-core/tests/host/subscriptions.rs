@@ -321,12 +321,14 @@ fn a_slower_encoder_at_the_same_rendition_index_repeats_no_timestamp() {
 
 #[test]
 fn a_shed_subscriber_without_a_link_to_the_publisher_gets_each_edit() {
-    // The last route keeps the subscriber's parent, or drops it too.
+    // The last route keeps the subscriber's parent, drops it too, is removed, or has an edge without a link.
     for (is_parent_relay_node, last_route) in [
         (false, &[(1, 0, None)][..]),
         (false, &[(3, 0, None)]),
         (true, &[(3, 0, None)]),
         (true, &[]),
+        (false, &[]),
+        (false, &[(2, 0, None)]),
     ] {
         let mut network = Network::new(4);
         network.drop_rule = Box::new(|source, destination, _| {
@@ -384,4 +386,27 @@ fn known_issue_a_change_to_a_slower_encoder_with_other_timestamps_steps_back() {
     let frames = &network.hosts[1].frames;
     assert_eq!([&frames[0], frames.last().unwrap()].map(|it| it.metadata.rendition), [1, 0]);
     assert!(frames.is_sorted_by_key(|it| it.metadata.timestamp_us), "a timestamp decreased");
+}
+
+#[test]
+fn an_unsubscribed_parent_passes_edits_to_its_shed_child_while_that_holds_a_picture() {
+    let mut network = Network::new(4);
+    network.drop_rule = Box::new(|source, destination, _| {
+        [source, destination].contains(&2) && ![source, destination].contains(&1)
+    });
+    change_manifest(&mut network, &[0, 1, 2, 3], [1, 2, 3].map(build_subscription));
+    set_current_route(&mut network, &[(1, 0, None), (2, 1, None)]);
+    network.publish_frames(30);
+    let unsubscription = Operation::Unsubscribe { host: "h1".into(), track: "h0/camera".into() };
+    change_manifest(&mut network, &[0, 1, 2, 3], [unsubscription]);
+    set_current_route(&mut network, &[(3, 0, None)]);
+    network.publish_frames(60);
+    let blank = build_edit(&network, 1, Some(1000), EditOperation::Blank);
+    network.send_update(0, SessionUpdate::EditChanged(blank));
+    network.publish_frames(8);
+    let has_edit = |index: usize| {
+        let mut events = network.hosts[index].events.iter();
+        events.any(|event| matches!(event, HostEvent::EditsChanged(it) if !it.edits.is_empty()))
+    };
+    assert_eq!([1, 2].map(has_edit), [false, true]);
 }
