@@ -24,4 +24,8 @@ silent lease would drop the working lease of a track with few frames.
 
 **Cost:** An orphan of an idle track sends one probe each 300 ms.
 
+**Still open:** An independent tester (a model) showed that the fix reaches only depth 2. If the host with the link is deeper and its backup is
+not the publisher, its parent is not starved, and all subscribers freeze until a director replans. Taking any member's starved request as a
+decline may fix that, and was not tried: `known_issue_a_publisher_that_reaches_only_a_deep_subscriber_is_not_bypassed`.
+
 **Test:** `a_host_that_keeps_one_of_four_links_resumes_within_2_s`.

@@ -492,3 +492,20 @@ fn a_link_that_fails_while_the_encoder_is_idle_is_bypassed() {
         assert!(sequences.ends_with(&Vec::from_iter(40..90)), "idle_ms={idle_ms}: {sequences:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the track stays frozen")]
+fn known_issue_a_publisher_that_reaches_only_a_deep_subscriber_is_not_bypassed() {
+    let has_resumed = |backup: u8| {
+        let mut network = Network::new(5);
+        network.set_route(&[(1, 0, None), (2, 0, None), (3, 1, Some(2)), (4, 3, Some(backup))]);
+        network.publish_frames(10);
+        network.drop_rule = Box::new(|source, destination, _| {
+            source.min(destination) == 0 && source.max(destination) != 4
+        });
+        network.publish_frames(150);
+        network.get_sequences(4).last() > Some(&150)
+    };
+    assert!(has_resumed(0));
+    assert!(has_resumed(1), "the track stays frozen");
+}
