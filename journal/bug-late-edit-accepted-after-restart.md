@@ -18,3 +18,7 @@ readers got have no witness.
 
 **Test:** `a_restarted_publisher_cannot_accept_a_target_that_a_subscriber_has_passed`; the stored schedule
 `late-edit-after-restart-of-private-host-1`.
+
+**Still open.** Subscribers skip a restarted publisher until its timestamps pass those of its previous process. Delivering earlier would
+make timestamps decrease, and moving its clock forward would apply scheduled edits early. No fix was built.
+Test: `known_issue_a_restarted_publisher_is_skipped_for_the_lead_of_its_previous_process`.

@@ -24,3 +24,6 @@ numbers the pictures that it skipped. The slower encoder's older keyframe then h
 rendition at the new keyframe's timestamp, so the subscriber must hold the old frames for the lag during a change.
 
 **Test:** `known_issue_a_change_to_a_slower_encoder_with_other_timestamps_steps_back`.
+
+A review (by a model) suspected a repeated B-frame timestamp across a subscriber's restart, which loses those 32 timestamps. 40 restarts
+on real processes gave no duplicate in 904 frames. All were of one rendition, so a change of rendition during a restart remains untried.

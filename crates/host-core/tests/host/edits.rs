@@ -409,3 +409,19 @@ fn a_next_frame_blank_withholds_slow_b_frames_only_after_a_p_frame_before_its_ta
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the restarted publisher is skipped")]
+fn known_issue_a_restarted_publisher_is_skipped_for_the_lead_of_its_previous_process() {
+    let is_resumed = |lead_us| {
+        let mut network = start_chain();
+        assert!(publish_with_lead(&mut network, lead_us, b"first"));
+        network.advance_time(100);
+        network.hosts[0] = network.start_host(0, 2, Vec::new());
+        network.set_route(&[(1, 0, None)]);
+        network.publish_frames(90);
+        network.hosts[1].frames.last().unwrap().metadata.incarnation == Incarnation(2)
+    };
+    assert!(is_resumed(0));
+    assert!(is_resumed(5_000_000), "the restarted publisher is skipped");
+}

@@ -707,3 +707,28 @@ fn a_host_without_an_invitation_in_the_backup_may_have_joined_in_the_lost_histor
     replica.connect_host(&create_join(0, 1)).unwrap();
     assert!(is_subscriber_exposed(&replica));
 }
+
+#[test]
+#[should_panic(expected = "the process of the lost history is unknown")]
+fn known_issue_a_host_that_the_backup_lacks_has_no_fence() {
+    let mut replica = Replica::new(0);
+    let backup = replica.state.clone();
+    for is_restored in [false, true] {
+        if is_restored {
+            restore_backup(&mut replica, &backup, 1);
+        }
+        replica.change_manifest(json!([
+            {"op": "add_host", "host": "h0"},
+            {"op": "add_host", "host": "h1"},
+            {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
+        ]));
+        for index in 0..2 {
+            replica.invite_host(index);
+            let mut join = create_join(index, 1);
+            let HelloIntent::Join { instance, .. } = &mut join.intent else { unreachable!() };
+            *instance = InstanceId(is_restored.into());
+            replica.connect_host(&join).unwrap();
+        }
+    }
+    assert!(is_subscriber_exposed(&replica), "the process of the lost history is unknown");
+}
