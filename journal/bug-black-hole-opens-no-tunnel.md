@@ -13,5 +13,7 @@
 - **Cause.** Small checks could not test the path, so only a timer ended the exclusion.
 - **Fix.** After a black hole, both ends pad their checks to the full datagram size and ignore small ones. The timer is gone, and with it
   the interruption every 5 minutes.
+- **A first version** let each end keep its own state. An independent tester (a model) showed that after a short outage the relay node answered
+  padded checks with small ones, for good. An answer now has the size of its check, and a host that only answers accepts both sizes.
 - **Cost.** About 10 kbps for each address of such a peer. The padding follows the STUN message, so release 0.2.0 cannot parse these checks.
 - **Test:** `a_tunnel_around_a_black_hole_ends_with_the_black_hole`.

@@ -18,6 +18,9 @@
 
 The last two rows rule out a limit that rises by itself: the estimator finds the free capacity only by queueing the broadcast.
 
+The first version took a token bucket that ended in the middle of a burst for capacity: an independent tester (a model) measured up to 35 of
+25 Mbps. The rate of the bursts' last thirds now bounds the result (`the_burst_allowance_of_a_shaper_does_not_count_as_capacity`).
+
 ## Cost and limits
 
 - The measurement takes about a second longer. Beside a running broadcast it varies by about 5%, and 1 of 20 hosts still measured too little.

@@ -13,3 +13,12 @@
 - **Cause.** The host count came from the previous manifest, which is empty at a join.
 - **Fix.** It comes from the new one.
 - **Test:** `slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manifest`.
+
+## Why two hosts cannot locate the bottleneck
+
+A queue at the sender's uplink and one at the receiver's downlink give both ends the same arrival times and losses, so no rule on the link's
+packets can tell them apart. The rate is right either way; only the reported cause is wrong. A fix needs a third path, such as packets to a director timed
+with each probe, and was not tried.
+
+A relay node's slow downlink is detected, but the planner applies a downlink only to a host's own subscriptions:
+`known_issue_slow_downlink_of_a_relay_node_sheds_nothing`. No fix was tried.

@@ -17,3 +17,10 @@
   outbound delay grows, frames can look too old by up to 0.2 ms for each second of growth. A learned drift rate was not built: it is
   unknown on a link whose delay grows from its start.
 - **Tests:** `slowly_growing_delay_does_not_read_as_clock_drift`, `slowly_growing_delay_in_any_direction_makes_no_message_look_younger`.
+
+## What remains
+
+- **Forced.** Timestamps show only each direction's delay plus or minus the offset. A queue that stands from a link's first packet therefore equals a
+  longer symmetric path with another offset, and delay that changes direction at once equals a clock step.
+- **Open, not tried.** If the sender's clock jumps forward while the receiver is paused, the buffered packets look younger by the jump. The kernel's arrival
+  times could show it: `known_issue_a_clock_jump_while_the_peer_is_paused_makes_buffered_messages_look_younger`.

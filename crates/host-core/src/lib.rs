@@ -34,5 +34,5 @@ pub use reader_cursor::{ReadableFrame, ReaderCursor};
 pub use status::{HostCounters, HostStatus, PeerStatus};
 pub use trackmesh_transport::{
     DatagramError, MAX_DATAGRAM_BYTES, PeerPath, Transmit, TransportCounters, compute_ip_bytes,
-    decode_tunnel_address, encode_tunnel_address, has_same_prefix, select_peer_addresses,
+    decode_tunnel_address, encode_tunnel_address,
 };

@@ -30,7 +30,6 @@ mod retransmission;
 mod scheduler;
 mod send_history;
 mod send_queue;
-mod site;
 mod stall_history;
 #[cfg(test)]
 mod tests;
@@ -42,7 +41,6 @@ pub use endpoint::Endpoint;
 pub use frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES};
 pub use packet::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
 pub use path::{PeerPath, decode_tunnel_address, encode_tunnel_address};
-pub use site::{has_same_prefix, select_peer_addresses};
 pub use types::{
     DatagramError, EndpointConfig, InboundMessage, LinkStatus, MessageClass, OutboundMessage,
     Transmit, TransportCounters, TransportEvent,

@@ -13,7 +13,7 @@ const MIN_OBSERVER_COUNT: usize = 2;
 const MAX_OBSERVED_ADDRESSES: usize = 4;
 
 pub(crate) struct ObservedAddresses {
-    pub configured: Vec<SocketAddr>,
+    configured: Vec<SocketAddr>,
     /// What this host's `Peer` entry lists.
     pub committed: Vec<SocketAddr>,
     /// The latest address that each peer reported.

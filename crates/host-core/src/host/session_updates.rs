@@ -14,7 +14,6 @@ use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
-use trackmesh_transport::select_peer_addresses;
 
 use super::member::{Member, Outputs};
 use super::proxy_client::find_concerned_hosts;
@@ -361,8 +360,7 @@ impl Member {
         self.has_topology_change = true;
         if host != self.host {
             self.peers.insert(host, peer.clone());
-            let addresses = select_peer_addresses(&self.addresses.configured, &peer.addresses);
-            self.endpoint.upsert_peer(now, host, &Peer { addresses, ..peer.clone() });
+            self.endpoint.upsert_peer(now, host, peer);
         } else {
             self.addresses.committed.clone_from(&peer.addresses);
         }

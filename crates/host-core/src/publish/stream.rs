@@ -35,6 +35,8 @@ const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The share of the uplink that a large frame gets. Headers and the pacer's margin take 7%, and
 /// the frames that pass it the rest.
 const PAYLOAD_PERCENT: u64 = 83;
+/// A longer path shortens the size limit no further, because local readers share that limit.
+const MAX_COUNTED_PATH_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct OutgoingFrame<'a> {
     pub incarnation: Incarnation,
@@ -110,7 +112,7 @@ impl PublishedStream {
         let statuses = children.filter_map(|node| links.endpoint.get_link_status(node.host));
         let path_delay = statuses.map(|status| status.min_round_trip / 2).min().unwrap_or_default();
         let payload_bps = (uplink_bps - estimate_signaling_bps(uplink_bps)) / 100 * PAYLOAD_PERCENT;
-        let send_time = FRAME_LIFETIME.saturating_sub(path_delay);
+        let send_time = FRAME_LIFETIME.saturating_sub(path_delay.min(MAX_COUNTED_PATH_DELAY));
         let limit_bytes = compute_transfer_bytes(payload_bps, send_time) / copy_count;
         if payload_bytes > limit_bytes {
             return Err(PublishError::FrameExceedsUplink {

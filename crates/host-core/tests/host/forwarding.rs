@@ -155,6 +155,15 @@ fn a_keyframe_at_the_uplink_size_limit_is_delivered() {
 }
 
 #[test]
+fn a_receiver_beyond_the_deadline_does_not_make_every_frame_too_large() {
+    let mut network = Network::with_links(2, 25_000_000, Duration::from_millis(400));
+    network.advance_time(3000);
+    network.set_route(&[(1, 0, None)]);
+    network.advance_time(3000);
+    network.publish_frame(None, true, &vec![1; 500_000]).unwrap();
+}
+
+#[test]
 fn a_second_copy_repairs_loss_only_where_a_retransmission_would_be_late() {
     for (delay_ms, has_duplicates) in [(20, false), (140, true)] {
         let mut network = Network::with_links(2, 25_000_000, Duration::from_millis(delay_ms));

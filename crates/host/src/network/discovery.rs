@@ -6,13 +6,13 @@ use std::time::Duration;
 use is::stun::{StunMessage, TransId};
 use itertools::Itertools;
 use tokio::sync::watch;
-use trackmesh_host_core::has_same_prefix;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_support::WarningThrottle;
 use trackmesh_support::stun::{BindingClient, MIN_REQUEST_BYTES};
 use url::Url;
 
 use super::addresses::{list_local_addresses, resolve_directors};
+use super::site::has_same_prefix;
 
 /// Below the 30 s after which common routers remove an idle UDP mapping.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);

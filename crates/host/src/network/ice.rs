@@ -7,11 +7,11 @@ use is::stun::{StunMessage, StunPacket};
 use is::{Candidate, IceAgent, IceAgentEvent, IceCreds, Protocol};
 use itertools::Itertools;
 use ring::hmac;
-use trackmesh_host_core::select_peer_addresses;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_support::stun::Sha1Hmac;
 
 use super::addresses::is_site_local;
+use super::site::select_peer_addresses;
 
 /// A session without a result is replaced after this time.
 pub const SESSION_LIFETIME: Duration = Duration::from_secs(10);
@@ -23,6 +23,9 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_COUNT: usize = 12;
 /// Bounds the candidates that checks from unlisted addresses create.
 const MAX_SOURCE_COUNT: u64 = 16;
+/// One LAN can have several public addresses, so a peer that seems to be at another site gets
+/// checks at its private addresses after this long without a nomination.
+const PRIVATE_CHECK_DELAY: Duration = Duration::from_secs(1);
 const STUN_HEADER_BYTES: usize = 20;
 const USERNAME_PREFIX: &str = "host";
 
@@ -30,6 +33,9 @@ pub struct IceSession {
     agent: IceAgent,
     /// One for each address family, because one socket serves all of this host's addresses.
     local_candidates: Vec<SocketAddr>,
+    /// The private addresses that wait for `PRIVATE_CHECK_DELAY`.
+    deferred_addresses: Vec<SocketAddr>,
+    started_at: Option<Instant>,
     /// `None` if the agent has input to process.
     timeout: Option<Instant>,
     pub nominated_address: Option<SocketAddr>,
@@ -80,11 +86,26 @@ impl IceSession {
             .unique_by(|candidate| candidate.addr().is_ipv4())
             .filter_map(|candidate| agent.add_local_candidate(candidate).map(Candidate::addr))
             .collect();
-        let peer_addresses = select_peer_addresses(local_addresses, peer_addresses);
-        for candidate in peer_addresses.into_iter().filter_map(create_remote_candidate) {
-            agent.add_remote_candidate(candidate);
+        let selected_addresses = select_peer_addresses(local_addresses, peer_addresses);
+        let mut deferred_addresses = peer_addresses.to_vec();
+        deferred_addresses.retain(|address| !selected_addresses.contains(address));
+        let mut session = Self {
+            agent,
+            local_candidates,
+            deferred_addresses,
+            started_at: None,
+            timeout: None,
+            nominated_address: None,
+        };
+        session.add_remote_candidates(selected_addresses);
+        session
+    }
+
+    fn add_remote_candidates(&mut self, addresses: Vec<SocketAddr>) {
+        for candidate in addresses.into_iter().filter_map(create_remote_candidate) {
+            self.agent.add_remote_candidate(candidate);
         }
-        Self { agent, local_candidates, timeout: None, nominated_address: None }
+        self.timeout = None;
     }
 
     /// Returns false unless `message` belongs to this session and is authentic.
@@ -114,6 +135,11 @@ impl IceSession {
         if let Some(timeout) = self.timeout.filter(|timeout| *timeout > now) {
             return timeout - now;
         }
+        let private_check_at = *self.started_at.get_or_insert(now) + PRIVATE_CHECK_DELAY;
+        if now >= private_check_at && self.nominated_address.is_none() {
+            let addresses = std::mem::take(&mut self.deferred_addresses);
+            self.add_remote_candidates(addresses);
+        }
         self.agent.handle_timeout(now);
         while let Some(transmit) = self.agent.poll_transmit() {
             outgoing.push((transmit.destination, transmit.contents.to_vec()));
@@ -123,7 +149,10 @@ impl IceSession {
                 self.nominated_address = Some(destination);
             }
         }
-        self.timeout = self.agent.poll_timeout();
+        self.timeout = self.agent.poll_timeout().map(|timeout| match now < private_check_at {
+            true => timeout.min(private_check_at),
+            false => timeout,
+        });
         self.timeout.map_or(CHECK_INTERVAL, |timeout| timeout - now)
     }
 }
@@ -133,7 +162,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_private_address_of_a_peer_at_another_site_is_not_checked() {
+    fn the_private_address_of_a_peer_at_another_site_is_checked_only_if_the_public_one_fails() {
         let [local_addresses, peer_addresses] =
             [["192.168.1.2:7400", "203.0.113.1:7400"], ["192.168.1.50:7400", "198.51.100.1:7400"]]
                 .map(|texts| texts.map(|text| text.parse::<SocketAddr>().unwrap()));
@@ -148,5 +177,9 @@ mod tests {
         let destinations = outgoing.iter().map(|(address, _)| *address).collect_vec();
         assert!(destinations.contains(&peer_addresses[1]));
         assert!(!destinations.contains(&peer_addresses[0]), "a check goes to the host's own LAN");
+        for index in 100..120 {
+            session.run_checks(start + index * CHECK_INTERVAL, &mut outgoing);
+        }
+        assert!(outgoing.iter().any(|(address, _)| *address == peer_addresses[0]));
     }
 }

@@ -7,6 +7,7 @@ mod discovery;
 mod ice;
 mod peer_keys;
 mod prober;
+mod site;
 mod traversal;
 mod tunnel;
 mod uplink;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use is::stun::StunMessage;
 use trackmesh_host_core::{
     HostConfig, HostCore, MAX_DATAGRAM_BYTES, Neighbor, PeerPath, Topology, decode_tunnel_address,
-    encode_tunnel_address, has_same_prefix, select_peer_addresses,
+    encode_tunnel_address,
 };
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
@@ -17,6 +17,7 @@ use super::addresses::LocalSubnets;
 use super::discovery::Discovery;
 use super::ice::{IceSession, SESSION_LIFETIME, parse_sender, strip_padding};
 use super::peer_keys::PeerKeys;
+use super::site::has_same_prefix;
 use super::tunnel::{TunnelEvent, Tunnels};
 use crate::clock::Clock;
 use crate::director_link::DirectorLink;
@@ -30,6 +31,17 @@ const FORCED_CHECK_DURATION: Duration = Duration::from_millis(200);
 const TUNNEL_DELAY: Duration = Duration::from_millis(600);
 /// How often a tunneled link looks for the response to its handshake over UDP.
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// With fewer peers beyond a router, a slow downlink at one would limit the links in the subnet.
+const MIN_ROUTED_PEER_COUNT: usize = 2;
+
+#[derive(Clone, Copy)]
+struct Check<'a> {
+    source: SocketAddr,
+    message: StunMessage<'a>,
+    is_full_size: bool,
+    /// A host that only answers checks leaves their size to its peer.
+    may_be_small: bool,
+}
 
 struct PeerState {
     neighbor: Neighbor,
@@ -73,8 +85,20 @@ impl PeerState {
         }
     }
 
-    fn accepts_check(&self, is_full_size: bool) -> bool {
-        is_full_size || !self.uses_full_size_checks
+    /// Returns whether the session accepts `message`. Its answer gets the same size.
+    fn handle_check(&mut self, instant: Instant, check: Check) -> bool {
+        let is_accepted = self.accepts_size(check)
+            && (self.session.as_mut()).is_some_and(|session| {
+                session.handle_message(instant, check.source, check.message)
+            });
+        if is_accepted {
+            self.uses_full_size_checks = check.is_full_size;
+        }
+        is_accepted
+    }
+
+    fn accepts_size(&self, check: Check) -> bool {
+        check.may_be_small || check.is_full_size || !self.uses_full_size_checks
     }
 
     /// Returns true if an outage starts.
@@ -136,15 +160,11 @@ impl Traversal {
     pub fn handle_stun_datagram(&mut self, now: MonotonicTime, source: SocketAddr, bytes: &[u8]) {
         let Some(Ok(message)) = strip_padding(bytes).map(StunMessage::parse) else { return };
         let is_full_size = bytes.len() >= MAX_DATAGRAM_BYTES;
+        let check = Check { source, message, is_full_size, may_be_small: self.discovery.is_none() };
         let instant = self.clock.to_instant(now).into_std();
-        let mut sessions = self
-            .peers
-            .values_mut()
-            .filter(|peer| peer.accepts_check(is_full_size))
-            .filter_map(|peer| peer.session.as_mut());
         if self.discovery.as_mut().is_some_and(|state| state.handle_message(source, &message))
-            || sessions.any(|session| session.handle_message(instant, source, message))
-            || self.accept_session(now, source, message, is_full_size).is_some()
+            || self.peers.values_mut().any(|peer| peer.handle_check(instant, check))
+            || self.accept_session(now, check).is_some()
         {
             self.timeout = now;
         }
@@ -267,7 +287,7 @@ impl Traversal {
                     && self.addresses.iter().any(|local| has_same_prefix(*local, *address))
             }
         };
-        let (mut lan_peers, mut subnet_peers, mut has_routed_peer) = (vec![], vec![], false);
+        let (mut lan_peers, mut subnet_peers, mut routed_peer_count) = (vec![], vec![], 0);
         for (&id, state) in &self.peers {
             let address = core.get_reachable_address(id);
             if state.neighbor.peer.addresses.iter().any(is_behind_same_router)
@@ -277,11 +297,10 @@ impl Traversal {
             } else if address.is_some_and(|address| self.subnets.contains_address(address)) {
                 subnet_peers.push(id);
             } else {
-                has_routed_peer |= address.is_some();
+                routed_peer_count += usize::from(address.is_some());
             }
         }
-        // Otherwise the uplink is this machine's own interface, which the subnet is behind.
-        if has_routed_peer {
+        if routed_peer_count >= MIN_ROUTED_PEER_COUNT {
             lan_peers.extend(subnet_peers);
         }
         lan_peers
@@ -293,22 +312,19 @@ impl Traversal {
     }
 
     /// Starts a session for an authentic check from a peer to which there is no UDP path.
-    fn accept_session(
-        &mut self,
-        now: MonotonicTime,
-        source: SocketAddr,
-        message: StunMessage,
-        is_full_size: bool,
-    ) -> Option<()> {
-        let id = parse_sender(&message)?;
+    fn accept_session(&mut self, now: MonotonicTime, check: Check) -> Option<()> {
+        let id = parse_sender(&check.message)?;
         (self.peers.get(&id))
-            .filter(|peer| peer.outage_started_at.is_some() && peer.session.is_none())
-            .filter(|peer| peer.accepts_check(is_full_size))?;
-        let mut session = self.create_session(id)?;
+            .filter(|peer| peer.outage_started_at.is_some() && peer.session.is_none())?;
+        let session = self.create_session(id)?;
         let peer = self.peers.get_mut(&id)?;
-        session.handle_message(self.clock.to_instant(now).into_std(), source, message).then(|| {
-            (peer.session, peer.next_session_at) = (Some(session), now + SESSION_LIFETIME);
-        })
+        peer.session = Some(session);
+        if !peer.handle_check(self.clock.to_instant(now).into_std(), check) {
+            peer.session = None;
+            return None;
+        }
+        peer.next_session_at = now + SESSION_LIFETIME;
+        Some(())
     }
 
     /// Starts, continues or ends the checks with `id`. Returns the address that they nominated.
@@ -362,11 +378,7 @@ impl Traversal {
             _ if !may_connect => {}
             None => self.tunnels.close_tunnel(id),
             Some(connect_at) if now < connect_at => self.timeout = self.timeout.min(connect_at),
-            Some(_) => {
-                let addresses =
-                    select_peer_addresses(&self.addresses, &peer.neighbor.peer.addresses);
-                self.tunnels.maintain_tunnel(self.host, id, &addresses);
-            }
+            Some(_) => self.tunnels.maintain_tunnel(self.host, id, &peer.neighbor.peer.addresses),
         }
         let is_tunneled = peer.outage_started_at.is_some() && self.tunnels.is_open(id);
         if let Some(address) = nominated_address

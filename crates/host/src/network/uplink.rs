@@ -35,6 +35,9 @@ const BURST_COUNT: usize = 5;
 /// The rates of a burst that other traffic can explain, as a share of the best train's. A lower one
 /// is noise, and a higher one the burst allowance of a shaper.
 const BURST_PERCENT_RANGE: RangeInclusive<u64> = 108..=150;
+/// A shaper's burst allowance can raise the rate of a burst's middle, but not that of its last third.
+/// The result exceeds the latter by at most this measurement noise.
+const MAX_BURST_END_PERCENT: u64 = 103;
 /// The share of the capacity that the show and the broadcast may use together.
 const USABLE_PERCENT: u64 = 98;
 /// The share of the capacity that the show gets even if the broadcast then does not fit.
@@ -116,6 +119,8 @@ pub struct CapacitySearch {
     results_bps: Vec<u64>,
     /// The results of the bursts, which follow saturated trains. Ascending.
     burst_results_bps: Vec<u64>,
+    /// The same for their last thirds.
+    burst_end_results_bps: Vec<u64>,
     phase: SearchPhase,
 }
 
@@ -129,6 +134,7 @@ impl CapacitySearch {
             rate_bps: MIN_TRAIN_RATE_BPS,
             results_bps: Vec::new(),
             burst_results_bps: Vec::new(),
+            burst_end_results_bps: Vec::new(),
             phase: SearchPhase::Trains,
         }
     }
@@ -154,6 +160,8 @@ impl CapacitySearch {
         if let SearchPhase::Bursts = self.phase {
             self.burst_results_bps.push(arrival_bps);
             self.burst_results_bps.sort_unstable();
+            self.burst_end_results_bps.push(compute_end_rate(arrival_times_us, self.packet_bits));
+            self.burst_end_results_bps.sort_unstable();
             if self.burst_results_bps.len() == BURST_COUNT {
                 self.phase = SearchPhase::Complete;
             }
@@ -180,8 +188,12 @@ impl CapacitySearch {
     /// Returns the capacity in IP bits per second, including what other traffic uses.
     pub fn get_capacity_bps(&self) -> u64 {
         let train_bps = self.get_best_train_bps();
-        (self.burst_results_bps.get(BURST_COUNT / 2).copied())
-            .filter(|burst_bps| BURST_PERCENT_RANGE.contains(&(burst_bps * 100 / train_bps.max(1))))
+        let is_plausible =
+            |rate_bps: &u64| BURST_PERCENT_RANGE.contains(&(rate_bps * 100 / train_bps.max(1)));
+        (self.burst_results_bps.get(BURST_COUNT / 2).copied().filter(is_plausible))
+            .zip(self.burst_end_results_bps.get(BURST_COUNT / 2))
+            .map(|(burst_bps, end_bps)| burst_bps.min(end_bps / 100 * MAX_BURST_END_PERCENT))
+            .filter(is_plausible)
             .unwrap_or(train_bps)
     }
 
@@ -206,6 +218,13 @@ fn compute_arrival_rate(arrival_times_us: &[i64], packet_bits: u64) -> u64 {
     let window_bits = window_length as u64 * packet_bits;
     (durations_us.get(durations_us.len() / 2))
         .map_or(0, |duration_us| window_bits * 1_000_000 / duration_us.max(&1))
+}
+
+/// Returns the rate of the last third of a train.
+fn compute_end_rate(arrival_times_us: &[i64], packet_bits: u64) -> u64 {
+    let end_times_us = &arrival_times_us[arrival_times_us.len() * 2 / 3..];
+    let [first_us, .., last_us] = *end_times_us else { return 0 };
+    (end_times_us.len() as u64 - 1) * packet_bits * 1_000_000 / first_us.abs_diff(last_us).max(1)
 }
 
 pub fn compute_uplink_limit(capacity_bps: u64, broadcast_bps: u64) -> u64 {

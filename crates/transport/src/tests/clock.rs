@@ -141,3 +141,13 @@ fn slowly_growing_delay_in_any_direction_makes_no_message_look_younger() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "error_us=")]
+fn known_issue_a_clock_jump_while_the_peer_is_paused_makes_buffered_messages_look_younger() {
+    let mut network = Network::create_connected(2);
+    network.nodes[1].paused = true;
+    network.advance_ms(100);
+    network.nodes[0].clock_offset_us += 300_000;
+    assert_origin_time(&mut network, 500, 6000);
+}

@@ -155,12 +155,14 @@ async fn host_with_advertised_address_detects_a_bottleneck_beside_a_lan_peer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_subnet_or_machine() {
-    for addresses in [
-        ["198.51.100.1:5000", "198.51.100.2:5000", "203.0.113.1:5000"],
-        ["198.51.100.1:5000", "198.51.100.1:5001", "198.51.100.3:5000"],
-    ] {
-        let estimate_bps = measure_uplink_estimate(addresses, false).await;
-        assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
-    }
+async fn host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_machine() {
+    let addresses = ["198.51.100.1:5000", "198.51.100.1:5001", "198.51.100.3:5000"];
+    let estimate_bps = measure_uplink_estimate(addresses, false).await;
+    assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_path_to_the_only_routed_peer_does_not_limit_the_subnet() {
+    let addresses = ["198.51.100.1:5000", "198.51.100.2:5000", "203.0.113.1:5000"];
+    assert_eq!(measure_uplink_estimate(addresses, false).await, 25_000_000);
 }

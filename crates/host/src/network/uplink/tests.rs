@@ -18,3 +18,21 @@ fn the_default_limit_reserves_the_broadcast_unless_the_uplink_is_slow() {
         assert_eq!(compute_uplink_limit(1000 * capacity_kbps, 8_000_000), 1000 * expected_kbps);
     }
 }
+
+#[test]
+fn the_burst_allowance_of_a_shaper_does_not_count_as_capacity() {
+    // One packet of 10,000 bits each 400 microseconds is 25 Mbps.
+    for allowance_packet_count in 0..200 {
+        let mut search = CapacitySearch::new(10_000);
+        while let Some(Train { rate_bps, packet_count }) = search.get_next_train() {
+            let get_arrival_us = |index: i64| {
+                (index * 10_000_000_000 / rate_bps as i64)
+                    .max((index - allowance_packet_count) * 400)
+            };
+            let times_us = (0..packet_count as i64).map(get_arrival_us).collect_vec();
+            search.add_result(&times_us, Duration::from_micros(times_us[packet_count - 1] as u64));
+        }
+        let (capacity_bps, train_bps) = (search.get_capacity_bps(), search.get_best_train_bps());
+        assert_eq!(capacity_bps, train_bps, "allowance_packet_count={allowance_packet_count}");
+    }
+}

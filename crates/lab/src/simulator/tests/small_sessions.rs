@@ -83,3 +83,20 @@ fn queue_of_a_broadcast_does_not_read_as_jitter() {
         .map(|seed| check_workload(&expand_text(text, seed)).metrics.broadcast_rate_share.unwrap());
     assert!(shares.iter().sum::<f64>() / 6.0 > 0.8, "shares={shares:?}");
 }
+
+#[test]
+#[should_panic(expected = "a running subscription froze")]
+fn known_issue_slow_downlink_of_a_relay_node_sheds_nothing() {
+    let text = r#"
+        duration = "10s"
+        criteria.exclude_shed = true
+        faults = [{ at = "1s", duration = "9s", kind.downlink = "4M", victim.host = "relay" }]
+        [[sessions]]
+        hosts = { guest.private = true, alice = {}, bob = {}, relay = { role = "relay", uplink = "1G" } }
+        tracks."alice/camera" = { kind = "video", bitrate = "3M" }
+        tracks."bob/camera" = { kind = "video", bitrate = "3M" }
+        subscriptions.guest = ["alice/camera", "bob/camera"]
+        "#;
+    let metrics = check_workload(&expand_text(text, 1)).metrics;
+    assert!(metrics.on_time_share.video > Some(0.7), "a running subscription froze: {metrics:?}");
+}

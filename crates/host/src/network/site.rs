@@ -22,8 +22,8 @@ pub fn has_same_prefix(first: SocketAddr, second: SocketAddr) -> bool {
     }
 }
 
-/// Returns `peer_addresses` without the private ones if the peer is at another site. Packets to
-/// those would reach unrelated machines in this host's own LAN.
+/// Returns `peer_addresses` without the private ones if the peer seems to be at another site. Packets
+/// to those would then reach unrelated machines in this host's own LAN.
 pub fn select_peer_addresses(
     local_addresses: &[SocketAddr],
     peer_addresses: &[SocketAddr],
