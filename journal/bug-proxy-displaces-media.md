@@ -5,8 +5,8 @@
 **Cause:** The first host that reconnects is the proxy of all its peers. It forwarded 50 kB of small updates within 0.7 s on an uplink
 of 1.4 Mbps, all ahead of its media.
 
-**Fix:** Small chunks precede media only within 5% of the uplink, averaged over 500 ms. The others wait for idle uplink, or for 700 ms.
+**Failed attempt:** Small chunks preceded media only within 5% of the uplink, and the others waited for idle uplink or for 700 ms. Both seeds passed.
+An independent tester (a model) then found a worse regression: with 9 of 10 hosts behind one proxy of 1.4 Mbps, 4 to 33 of 240 edits were refused, and
+versions arrived up to 3.2 s late. The change was undone.
 
-**Cost:** An edit that arrives through a busy proxy during such a burst can be up to 700 ms later.
-
-**Test:** The stored schedule `proxy-of-all-peers-41000328`.
+**Still open:** The scenario `proxy-of-all-peers-41000328`, which is expected to fail.

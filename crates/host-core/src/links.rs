@@ -29,7 +29,6 @@ const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(25);
 const MAX_REPLANNING_DELAY: Duration = Duration::from_secs(1);
 /// A lost chunk stalls a proxied connection until its timeout, so it is retransmitted for long.
 const PROXY_MESSAGE_LIFETIME: Duration = Duration::from_millis(1500);
-const MAX_PROXY_DEFERRAL: Duration = Duration::from_millis(700);
 /// Parity counts as this much younger than its frame, so that it delays fewer original fragments.
 const PARITY_LAG: Duration = Duration::from_millis(50);
 
@@ -134,20 +133,6 @@ impl Links<'_> {
         let is_bulk = matches!(message, ProxyMessage::Chunk { .. }) && body.len() > MAX_CHUNK_BYTES;
         let class = if is_bulk { MessageClass::Video } else { MessageClass::Control };
         self.send_message(peer, class, self.now, self.now + PROXY_MESSAGE_LIFETIME, body);
-    }
-
-    /// Sends `message` when no media waits, or after about `MAX_PROXY_DEFERRAL`.
-    pub fn send_deferred_proxy_message(&mut self, peer: HostId, message: &ProxyMessage) {
-        let message = OutboundMessage {
-            class: MessageClass::Video,
-            origin_time: self.now,
-            expires_at: self.now + PROXY_MESSAGE_LIFETIME,
-            send_by: self.now + MAX_PROXY_DEFERRAL,
-            retransmitted: false,
-            reports_sending: false,
-            body: encode_proxy_message(message),
-        };
-        self.endpoint.send_message(self.now, peer, message);
     }
 
     pub fn send_control_message(&mut self, peer: HostId, body: Bytes) {

@@ -51,8 +51,6 @@ pub(super) struct ProxyClient {
     needed_at: MonotonicTime,
     /// The greatest revision that was announced to each peer.
     announced_revisions: BTreeMap<HostId, u64>,
-    /// See `Member::reserve_chunk_priority`.
-    pub chunks_charged_until: MonotonicTime,
 }
 
 impl ProxyClient {
@@ -66,7 +64,6 @@ impl ProxyClient {
             next_solicitation_at: now + SOLICITATION_DELAY,
             needed_at: now,
             announced_revisions: BTreeMap::new(),
-            chunks_charged_until: now,
         }
     }
 

@@ -1,11 +1,10 @@
 //! Forwards the sealed control messages of hosts that reach no director themselves.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use trackmesh_protocol::control::HostMessage;
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::proxy::{Envelope, MAX_CHUNK_BYTES};
+use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::member::{Member, Outputs};
@@ -13,11 +12,6 @@ use crate::message::ProxyMessage;
 
 /// Ends a loop, which lasts until one of the hosts in it finds its connection unresponsive.
 const MAX_HOP_COUNT: u8 = 8;
-/// The share of the uplink that chunks may take ahead of media. After a director outage, the first
-/// host that connects is the proxy of all its peers.
-const PRIORITY_CHUNK_SHARE: f64 = 0.05;
-/// Chunks may use that share of this much time at once.
-const PRIORITY_CHUNK_WINDOW: Duration = Duration::from_millis(500);
 
 /// For each host of the manifest, the peer from which its latest request came, and the proxy to which
 /// it went unless that was the direct connection.
@@ -115,27 +109,8 @@ impl Member {
         if envelope.host == self.host {
             self.handle_own_envelope(outputs, now, &envelope);
         } else if let Some(&(peer, _)) = self.return_paths.get(&envelope.host) {
-            let is_bulk = envelope.ciphertext.len() > MAX_CHUNK_BYTES;
-            let is_deferred = !is_bulk && !self.reserve_chunk_priority(now, &envelope);
             let chunk = ProxyMessage::Chunk { hop_count: hop_count + 1, envelope };
-            let (mut links, ..) = self.split_media_path(outputs, now);
-            if is_deferred {
-                links.send_deferred_proxy_message(peer, &chunk);
-            } else {
-                links.send_proxy_message(peer, &chunk);
-            }
+            self.split_media_path(outputs, now).0.send_proxy_message(peer, &chunk);
         }
-    }
-
-    /// Charges `envelope` to `PRIORITY_CHUNK_SHARE`, or returns false if that is used up.
-    fn reserve_chunk_priority(&mut self, now: MonotonicTime, envelope: &Envelope) -> bool {
-        let rate_bps = self.endpoint.uplink_estimate_bps().max(1) as f64 * PRIORITY_CHUNK_SHARE;
-        let charged_until = &mut self.proxy_client.chunks_charged_until;
-        let is_available = *charged_until - now < PRIORITY_CHUNK_WINDOW;
-        if is_available {
-            let cost = Duration::from_secs_f64(8.0 * envelope.ciphertext.len() as f64 / rate_bps);
-            *charged_until = now.max(*charged_until) + cost;
-        }
-        is_available
     }
 }
