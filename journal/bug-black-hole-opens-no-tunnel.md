@@ -15,5 +15,8 @@
   the interruption every 5 minutes.
 - **A first version** let each end keep its own state. An independent tester (a model) showed that after a short outage the relay node answered
   padded checks with small ones, for good. An answer now has the size of its check, and a host that only answers accepts both sizes.
+- **With 90% loss** of large packets, the same tester showed that a padded check passes by chance and ends a working tunnel repeatedly. A black hole within
+  a minute of a return now stops the checks for 5 minutes, so such a path costs one more interruption than in 0.2.0
+  (`only_a_black_hole_soon_after_a_return_to_udp_starts_the_backoff`).
 - **Cost.** About 10 kbps for each address of such a peer. The padding follows the STUN message, so release 0.2.0 cannot parse these checks.
 - **Test:** `a_tunnel_around_a_black_hole_ends_with_the_black_hole`.

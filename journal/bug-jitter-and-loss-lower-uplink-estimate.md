@@ -58,6 +58,9 @@ The first row's rest is nearly all one seed that sheds a video, as about 1 in 20
 
 ## Still open
 
+- With heavy jitter, the estimate of a small session can stay above a slow uplink: `known_issue_jitter_keeps_the_estimate_above_a_slow_uplink`.
+  An independent tester (a model) saw subscribers then shed for their downlinks, and return up to 20 s late, in 7 of 11 runs and in none of 12 with 0.2.0.
+  That is not traced, and the test shows only the estimate. The change stays, because the freezes that it removed needed no jitter and no fault.
 - Jitter that starts suddenly can still lower the estimate for up to 2.2 s: `known_issue_sudden_jitter_can_lower_the_estimate_for_over_a_second`.
 - With 30 ms of jitter, 40 hosts miss about a tenth of their video, also in runs without any decrease of an estimate.
 - Loss of 5% in bursts of 20 packets sheds a few subscriptions, also without any decrease.

@@ -169,10 +169,11 @@ fn a_tunnel_around_a_black_hole_ends_with_the_black_hole() {
         show.homes["alice"].drop_packets("meta l4proto udp meta length > 1000");
         wait_until("the tunnel is open", async || is_tunneled("black hole").await).await;
         // An outage makes the relay node forget the black hole, but not the host.
-        show.homes["alice"].drop_packets("");
+        show.homes["alice"].run_on_router(
+            "nft 'table inet outage { chain forward { type filter hook forward priority 0; drop; }; }'",
+        );
         tokio::time::sleep(Duration::from_millis(1500)).await;
-        show.homes["alice"].stop_dropping_packets();
-        show.homes["alice"].drop_packets("meta l4proto udp meta length > 1000");
+        show.homes["alice"].run_on_router("nft delete table inet outage");
         wait_until("the tunnel is open again", async || is_tunneled("outage").await).await;
         show.homes["alice"].stop_dropping_packets();
         wait_until("the tunnel is closed", async || !is_tunneled("UDP allowed").await).await;

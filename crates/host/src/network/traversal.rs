@@ -31,6 +31,10 @@ const FORCED_CHECK_DURATION: Duration = Duration::from_millis(200);
 const TUNNEL_DELAY: Duration = Duration::from_millis(600);
 /// How often a tunneled link looks for the response to its handshake over UDP.
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A black hole this soon after the end of another shows that full-size checks pass only by chance.
+const FAILED_RETURN_WINDOW: Duration = Duration::from_secs(60);
+/// A link that works through a tunnel then starts no checks for this long.
+const FAILED_RETURN_BACKOFF: Duration = Duration::from_secs(300);
 /// With fewer peers beyond a router, a slow downlink at one would limit the links in the subnet.
 const MIN_ROUTED_PEER_COUNT: usize = 2;
 
@@ -53,6 +57,9 @@ struct PeerState {
     forced_until: MonotonicTime,
     /// Whether checks are padded and small ones ignored, because those would pass a black hole.
     uses_full_size_checks: bool,
+    /// When the link last returned to UDP after a black hole.
+    returned_at: Option<MonotonicTime>,
+    backoff_until: MonotonicTime,
 }
 
 impl PeerState {
@@ -65,6 +72,8 @@ impl PeerState {
             next_session_at: now,
             forced_until: now,
             uses_full_size_checks: false,
+            returned_at: None,
+            backoff_until: now,
         }
     }
 
@@ -76,12 +85,17 @@ impl PeerState {
     /// Requires full-size checks from a black hole until UDP works or the link has no path at all.
     fn update_check_size(&mut self, now: MonotonicTime, is_reachable: bool, has_black_hole: bool) {
         if has_black_hole {
+            if self.returned_at.take().is_some_and(|time| now - time < FAILED_RETURN_WINDOW) {
+                self.backoff_until = now + FAILED_RETURN_BACKOFF;
+            }
             if !std::mem::replace(&mut self.uses_full_size_checks, true) {
                 (self.session, self.next_session_at) = (None, now + CHECK_DELAY);
             }
         } else if self.outage_started_at.is_none() || (!is_reachable && now >= self.next_session_at)
         {
-            self.uses_full_size_checks = false;
+            if std::mem::take(&mut self.uses_full_size_checks) && is_reachable {
+                self.returned_at = Some(now);
+            }
         }
     }
 
@@ -221,7 +235,8 @@ impl Traversal {
         let lan_peers = self.list_lan_peers(core);
         core.set_lan_peers(&lan_peers);
         for id in Vec::from_iter(self.peers.keys().copied()) {
-            let nominated_address = self.run_checks(now, id);
+            let is_tunneled = core.get_reachable_address(id) == Some(encode_tunnel_address(id));
+            let nominated_address = self.run_checks(now, id, is_tunneled);
             let path = self.select_path(now, core, id, nominated_address);
             core.set_peer_path(now, id, path);
         }
@@ -328,8 +343,18 @@ impl Traversal {
     }
 
     /// Starts, continues or ends the checks with `id`. Returns the address that they nominated.
-    fn run_checks(&mut self, now: MonotonicTime, id: HostId) -> Option<SocketAddr> {
+    fn run_checks(
+        &mut self,
+        now: MonotonicTime,
+        id: HostId,
+        is_tunneled: bool,
+    ) -> Option<SocketAddr> {
         let peer = self.peers.get_mut(&id)?;
+        if is_tunneled && now < peer.backoff_until {
+            peer.session = None;
+            self.timeout = self.timeout.min(peer.backoff_until);
+            return None;
+        }
         let has_expired = now >= peer.next_session_at;
         if peer.outage_started_at.is_none() && now >= peer.forced_until
             || has_expired && self.discovery.is_none()

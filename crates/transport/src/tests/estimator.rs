@@ -433,3 +433,20 @@ fn known_issue_lan_with_one_remote_peer_misses_a_bottleneck_with_a_shallow_queue
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the estimate exceeds the capacity")]
+fn known_issue_jitter_keeps_the_estimate_above_a_slow_uplink() {
+    for (seed, router_queue_us) in (0..).zip([60_000, 100_000, 200_000].repeat(4)) {
+        let mut network = create_loaded_network(3, seed);
+        (network.jitter_us, network.keeps_order) = (20_000.0, true);
+        run_load(&mut network, 5000, |_| {});
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.router_queue_us) = (4_500_000, router_queue_us);
+        let median_bps = sample_estimates(&mut network, 10_000)[5000];
+        assert!(
+            median_bps <= 4_500_000,
+            "the estimate exceeds the capacity: seed={seed} median_bps={median_bps}"
+        );
+    }
+}

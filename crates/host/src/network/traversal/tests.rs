@@ -166,3 +166,20 @@ async fn slow_path_to_the_only_routed_peer_does_not_limit_the_subnet() {
     let addresses = ["198.51.100.1:5000", "198.51.100.2:5000", "203.0.113.1:5000"];
     assert_eq!(measure_uplink_estimate(addresses, false).await, 25_000_000);
 }
+
+#[test]
+fn only_a_black_hole_soon_after_a_return_to_udp_starts_the_backoff() {
+    for (working_s, has_backoff) in [(5, true), (100, false)] {
+        let start = MonotonicTime(0);
+        let public_key = PrivateKey([1; 32]).derive_public_key();
+        let peer = Peer { incarnation: Incarnation(1), public_key, addresses: vec![] };
+        let mut state = PeerState::new(start, Neighbor { peer, is_relay: true });
+        state.update_check_size(start, false, true);
+        assert_eq!(state.backoff_until, start);
+        state.update_outage(start, IPV6_ADDRESSES[0].parse().ok());
+        state.update_check_size(start, true, false);
+        let now = start + Duration::from_secs(working_s);
+        state.update_check_size(now, false, true);
+        assert_eq!(state.backoff_until > now, has_backoff, "working_s={working_s}");
+    }
+}
