@@ -7,6 +7,8 @@
 **Fix:** The publisher tells its subscribers twice a second that a picture is still current, while its source shows signs of life and no edit follows the
 picture. The output counts its 3 s from the latest such message about the picture that it shows.
 
+A tester (a model) showed that this also held a picture whose successors were withheld or refused, so those now end the messages.
+
 **Rejected:** an open connection as the sign of an encoder's life, because one that hangs would stay on air. Repeating the picture as skipped macroblocks
 changes the encoder's stream.
 

@@ -11,11 +11,11 @@ which it may have wrapped counts as a loss.
 **Failed attempt:** only the first such jump counted, to spare variable frame rates, so a second outage was missed. Now each counts,
 unless another stream has continued through it, or a PAT with the next counter directly precedes the picture. (Demanding the same datagram cost GStreamer, which sends each packet alone, 168 of 400 pictures.)
 
-A muxer such as `fifo` also drops pictures before HTTP or TCP. There, a jump counts if the interleaved streams jump too, or if `frame_num` repeats after a
-reference picture. Without other streams, a drop of 16 pictures before the muxer equals a pause.
+A muxer such as `fifo` also drops pictures before HTTP or TCP. There, a jump counts if `frame_num` repeats after a reference picture, as after a drop of 15.
+A drop of 16 stays undetected. Counting each jump that the audio had not covered was undone: audio that only lagged cost an uneven frame rate 406 of 603 pictures.
 
 **Cost:** Video without audio and with a variable frame rate may wait for a keyframe once, because the PAT's counter can wrap too.
 
 **Test:** `no_picture_is_published_between_an_unreported_loss_and_the_next_keyframe`,
 `a_second_outage_that_wraps_frame_num_is_a_loss_too`, `recurring_pauses_of_the_video_over_udp_are_no_losses`,
-`a_muxer_that_drops_15_or_16_pictures_ends_their_group`.
+`a_muxer_that_drops_15_pictures_ends_their_group`, `known_issue_a_muxer_that_drops_16_pictures_sets_no_gap`.

@@ -117,6 +117,7 @@ impl Publisher {
         for (&track, PublishedTrack { descriptor, streams, edits, .. }) in &self.tracks {
             let is_still = descriptor.kind == TrackKind::Video
                 && streams[0].last_input_at.is_some_and(|it| links.now - it >= STILL_PICTURE_TIME)
+                && streams[0].last_sequence <= streams[0].last_sent_sequence
                 && has_live_source(descriptor.local_name());
             let Some(timestamp) = edits.newest_timestamp.filter(|_| is_still) else { continue };
             // A subscriber that has missed an edit must not keep its picture.

@@ -124,8 +124,12 @@ impl IngestSession {
         let now = self.host.clock.now();
         if self.publishers.len() > 1 && now >= self.next_activity_at {
             self.next_activity_at = now + STILL_PICTURE_INTERVAL;
-            for publisher in self.publishers.iter().flatten() {
-                publisher.record_activity().await?;
+            for (index, publisher) in self.publishers.iter().enumerate() {
+                if let Some(publisher) = publisher
+                    && !self.pipeline.is_interrupted(index)
+                {
+                    publisher.record_activity().await?;
+                }
             }
         }
         Ok(())

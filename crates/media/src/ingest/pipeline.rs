@@ -48,8 +48,6 @@ struct VideoStream {
     interval_us: i64,
     /// The time up to which other streams have continued since the latest picture.
     contiguous_until_us: i64,
-    /// The time of the latest frame of another stream that did not lead this one.
-    other_time_us: Option<i64>,
     /// From the latest [`super::SourceEvent::Continuity`]. Counters wrap too, so it counts only
     /// once pauses recur.
     continuity_time_us: Option<i64>,
@@ -154,9 +152,6 @@ impl IngestPipeline {
                 if (0..=MAX_CONTIGUOUS_INTERVAL_US).contains(&advance_us) {
                     video.contiguous_until_us = frame.decode_time_us;
                 }
-                if advance_us <= MAX_CONTIGUOUS_INTERVAL_US && !self.clock.has_independent_streams {
-                    video.other_time_us = Some(frame.decode_time_us);
-                }
             }
         }
     }
@@ -173,6 +168,11 @@ impl IngestPipeline {
         if let Stream::H264(video) = &mut self.streams[stream_index] {
             video.keyframe_needed_since.get_or_insert(now);
         }
+    }
+
+    /// Returns whether the stream's pictures are withheld until a keyframe.
+    pub fn is_interrupted(&self, stream_index: usize) -> bool {
+        matches!(&self.streams[stream_index], Stream::H264(video) if video.format.is_none())
     }
 
     pub fn needs_keyframe(&self, stream_index: usize) -> bool {
@@ -276,10 +276,6 @@ impl VideoStream {
         let interval_us = decode_time_us - replace(&mut self.decode_time_us, decode_time_us);
         let contiguous_until_us = replace(&mut self.contiguous_until_us, decode_time_us);
         let unproven_us = decode_time_us - contiguous_until_us;
-        // A muxer that drops frames, such as `fifo`, also interrupts the streams that it interleaves.
-        let is_interleaved = (self.other_time_us).is_some_and(|time_us| {
-            (contiguous_until_us - time_us).abs() <= MAX_CONTIGUOUS_INTERVAL_US
-        });
         let previous_interval_us = replace(&mut self.interval_us, interval_us);
         let order = self.parameter_sets.parse_picture_order(access_unit);
         let previous =
@@ -307,9 +303,10 @@ impl VideoStream {
         }
         let may_have_wrapped = (unproven_us + previous_interval_us / 2) / previous_interval_us
             >= modulus - 1
+            && unproven_us > MAX_CONTIGUOUS_INTERVAL_US
             && interval_count >= modulus
             && (format.reorder_depth > 0 || interval_count % modulus == advance as i64);
-        (is_transport_lossy || is_interleaved)
+        is_transport_lossy
             && may_have_wrapped
             && !(replace(&mut self.has_assumed_loss, true)
                 && self.continuity_time_us == Some(decode_time_us))
