@@ -10,8 +10,11 @@ for a keyframe. Frames that are a header with padding are exempt, and so is a co
 **Failed attempt:** Exempting each frame that ends in a repeated pattern let one real VP8 frame of 208 pass.
 
 **Other options:** A VP8 inter frame has too few fixed bits: one in 32 frames with a little-endian counter would match. Applying the rule
-to a host's first incarnation would stop test sources that flag no keyframe, and no edit can precede that incarnation.
+to a host's first incarnation would stop test sources that flag no keyframe.
 
 **Cost:** Test frames with random filler wait for their next keyframe under a mask after a restart.
 
 **Test:** `a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_format`.
+
+**Still open:** Another tester (a model) masked the track of a first incarnation before its encoder connected, and 120 VP8 frames passed.
+No fix was tried. Test: `known_issue_a_first_incarnation_passes_masked_frames_before_a_keyframe`.

@@ -24,3 +24,13 @@ backup returns without its credentials, as intended.
 
 **Tests.** `a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state`,
 `a_restore_keeps_the_revocations_of_a_data_directory_that_was_moved_away`, `known_issue_a_restore_undoes_revocations_that_only_another_machine_holds`.
+
+## A later group that may be a drill
+
+**Found by** an independent tester (a model). After an earlier restore or a rollback of all disks, the search skipped the latest data directory without
+a word, and a token that was revoked there worked again. Release 0.2.0 lost that revocation too, but always warned.
+
+**Change.** The command names each skipped directory that ran later than the one that it used. The revocation is still lost, so the bug stays open.
+Not tried: dropping each credential that such a group started with and no longer has.
+
+**Tests.** `a_restore_names_a_later_data_directory_whose_revocations_it_skips`, `known_issue_a_restore_undoes_the_revocations_of_an_earlier_restore_of_an_older_backup`.

@@ -13,12 +13,16 @@ use crate::group::NewGroup;
 /// Covers `data.old`, `old/data` and `director-2/data`.
 const SEARCH_DEPTH: usize = 2;
 
-/// Returns the latest state of the group of `backup` near the files of `new_group`, with its data
-/// directory. Only a state that descends from `backup` counts.
-pub fn find_later_state(
-    backup: &Backup<DirectorState>,
-    new_group: &NewGroup,
-) -> Option<(PathBuf, DirectorState)> {
+/// States of the group of a backup, each with its data directory.
+pub struct LaterStates {
+    /// The latest one that descends from the backup.
+    pub descendant: Option<(PathBuf, DirectorState)>,
+    /// The directories of those that ran after it, or after the backup, but may be drills.
+    pub skipped_directories: Vec<PathBuf>,
+}
+
+/// Searches near the files of `new_group`.
+pub fn find_later_states(backup: &Backup<DirectorState>, new_group: &NewGroup) -> LaterStates {
     let signer = CheckpointSigner::new(backup.tls.get_private_key());
     let read_state = |directory: PathBuf| {
         let result = read_copy(&directory);
@@ -30,15 +34,22 @@ pub fn find_later_state(
         .into_iter())
     .filter(|directory| Disk::check_files_exist(directory).is_ok())
     .filter_map(read_state)
-    .filter(|(_, state)| state.has_signer(signer) && state.descends_from(&backup.state))
-    .filter(|(_, state)| !state.has_older_backup(&backup.state));
+    .filter(|(_, state)| state.has_signer(signer));
     let mut states = Vec::from_iter(states);
     // A restore replaces the group before it only if it took all of that group's credentials.
     // Otherwise it may be a drill.
     states.sort_by_key(|(_, state)| (state.count_restores(), state.get_clock_floor()));
-    states
-        .into_iter()
+    let descendant = (states.iter())
+        .filter(|(_, state)| {
+            state.descends_from(&backup.state) && !state.has_older_backup(&backup.state)
+        })
         .reduce(|latest, next| if next.1.descends_from(&latest.1) { next } else { latest })
+        .cloned();
+    let clock_floor =
+        descendant.as_ref().map_or(&backup.state, |(_, state)| state).get_clock_floor();
+    states.retain(|(_, state)| state.get_clock_floor() > clock_floor);
+    let skipped_directories = states.into_iter().map(|(directory, _)| directory).collect();
+    LaterStates { descendant, skipped_directories }
 }
 
 fn list_nearby_directories(paths: [&Path; 2]) -> BTreeSet<PathBuf> {

@@ -12,7 +12,7 @@ use trackmesh_director::backup::{
     Backup, read_backup_file, read_data_directory, write_backup_file,
 };
 use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
-use trackmesh_director::later_state::find_later_state;
+use trackmesh_director::later_state::find_later_states;
 use trackmesh_director::operator::OperatorClient;
 use trackmesh_director::platform::Platform;
 use trackmesh_director::server::ServerConfig;
@@ -204,9 +204,19 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
             if let Some(path) = &source {
                 replace_credentials(&mut backup, path)
                     .with_context(|| format!("cannot use latest_backup_file={path:?}"))?;
-            } else if let Some((directory, state)) = find_later_state(&backup, &new_group) {
-                backup.state.replace_credentials(&state)?;
-                source = Some(directory);
+            } else {
+                let states = find_later_states(&backup, &new_group);
+                if let Some((directory, state)) = states.descendant {
+                    backup.state.replace_credentials(&state)?;
+                    source = Some(directory);
+                }
+                for directory in states.skipped_directories {
+                    println!(
+                        "The revocations in {} are not kept, because it may be a drill. If it was \
+                         the live group, restore again with its backup as --latest-backup-file.",
+                        directory.display()
+                    );
+                }
             }
             backup.state.mark_restored();
             new_group.restore_backup(backup)?;

@@ -100,6 +100,44 @@ async fn a_restore_takes_no_credentials_from_the_restore_of_an_older_backup() {
     }
 }
 
+/// Revokes a token in a restore of `backup`, then restores a newer backup of the original group.
+/// Returns the output of that command.
+async fn restore_beside_a_later_group(archive: &Archive) -> String {
+    let director = archive.start_director("group.toml", "data").await;
+    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
+    assert_eq!(send_request(revocation).await.0, 204);
+    director.stop().await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
+        .await;
+    let director = archive.start_restored_director("backup", "second").await;
+    let revocation = director.build_request(Method::DELETE, "/v1/tokens/earlier-crew");
+    assert_eq!(send_request(revocation).await.0, 204);
+    director.stop().await;
+    let arguments = "restore --backup-file=newer --group-file=third.toml --token-file=admin.token \
+        --data-directory=third --replica=127.0.0.1:7400";
+    let mut command = archive.build_command(arguments);
+    let output = command.stdout(std::process::Stdio::piped()).output().await.unwrap();
+    assert!(output.status.success(), "output={output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_restore_names_a_later_data_directory_whose_revocations_it_skips() {
+    let output = restore_beside_a_later_group(&Archive::extract("director-0.2.0").await).await;
+    assert!(output.contains("second are not kept"), "output={output}");
+    assert_eq!(output.matches("are not kept").count(), 1, "output={output}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a revoked token is valid again")]
+async fn known_issue_a_restore_undoes_the_revocations_of_an_earlier_restore_of_an_older_backup() {
+    let archive = Archive::extract("director-0.2.0").await;
+    restore_beside_a_later_group(&archive).await;
+    let director = archive.start_director("third.toml", "third").await;
+    assert_eq!(director.count_tokens().await, 0, "a revoked token is valid again");
+}
+
 #[tokio::test]
 async fn the_restore_of_an_older_backup_does_not_hide_the_original_data_directory() {
     let archive = Archive::extract("director-0.2.0").await;

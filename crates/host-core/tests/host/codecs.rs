@@ -287,3 +287,24 @@ fn a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_fo
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "a VP8 frame passed the mask")]
+fn known_issue_a_first_incarnation_passes_masked_frames_before_a_keyframe() {
+    let mut network = Network::new(1);
+    let mut mask = build_edit(&network, 1, Some(0), EditOperation::Mask(REGION));
+    mask.verdict = Verdict::Accepted { target: mask.target.unwrap() };
+    network.hosts[0] = network.start_host(0, 1, vec![mask]);
+    network.advance_time(40);
+    let annotations = FrameAnnotations {
+        starts_connection: true,
+        awaits_first_keyframe: true,
+        ..Default::default()
+    };
+    let metadata = PublishMetadata { keyframe: false, timestamp_us: None };
+    let payload = [VIDEO_FORMATS[5].2, &build_random_bytes(2000)].concat();
+    let (now, core) = (network.now, &mut network.hosts[0].core);
+    let result =
+        core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations);
+    assert!(result.is_err(), "a VP8 frame passed the mask");
+}

@@ -395,3 +395,16 @@ fn subscriber_that_a_full_relay_node_could_protect_lacks_capacity_and_no_link() 
     let expected = (DegradationState::Unprotected, DegradationCause::BackupCapacity);
     assert_eq!(Vec::from_iter(causes), [expected]);
 }
+
+#[test]
+#[should_panic(expected = "the subscription is not reported as shed")]
+fn known_issue_a_host_that_loses_most_links_one_by_one_keeps_a_dead_edge() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (2, 1, None)]);
+    for peer in [0, 3, 1] {
+        session.get_measurement_mut(HostId(2)).links.get_mut(&HostId(peer)).unwrap().reachable =
+            false;
+        session.settle_plan();
+    }
+    let shed_count = session.count_degradations(DegradationState::Shed);
+    assert_eq!(shed_count, 1, "the subscription is not reported as shed");
+}
