@@ -15,5 +15,5 @@ changes the encoder's stream.
 **Remains:** an encoder with only video is silent during its first long pause, just like one that hangs. The compositor page does not get the message. Both have tests in
 `web/tests/known-issues/media.test.js`.
 
-**Test:** `a_still_picture_stays_while_it_is_current_and_unedited`, and "a still picture stays in the output until its source ends" in
+**Test:** `a_still_picture_stays_while_it_is_current_and_unedited`, "a slide whose successor was refused turns black" and "a still picture stays in the output until its source ends" in
 `web/tests/encoders/mpegts-black.test.js`.

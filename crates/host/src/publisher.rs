@@ -139,6 +139,13 @@ impl PublisherRegistry {
         }
     }
 
+    /// The stream's latest published picture is then no longer current.
+    fn record_withheld_frame(&mut self, now: MonotonicTime, stream: &StreamName) {
+        if let Some(registration) = self.registrations.get_mut(stream) {
+            (registration.last_frame_at, registration.alive_until) = (now, now);
+        }
+    }
+
     fn record_activity(&mut self, now: MonotonicTime, stream: &StreamName) {
         if let Some(registration) = self.registrations.get_mut(stream) {
             registration.alive_until =
@@ -275,7 +282,7 @@ impl Publisher {
         if !is_current {
             return Ok(());
         }
-        self.host.call(move |state, now| state.publishers.record_frame(now, &stream)).await
+        self.host.call(move |state, now| state.publishers.record_withheld_frame(now, &stream)).await
     }
 
     /// Records that the encoder sends another stream.

@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { test } from "node:test";
+
+import WebSocket from "ws";
 
 import { retryAssertion } from "../support/wait.js";
 import {
@@ -127,4 +130,26 @@ test("a still picture stays in the output until its source ends", async (context
     await waitForLuma(recording, 0);
     assert(measureHoldS(recording.stop()) < 5);
   }
+});
+
+test("a slide whose successor was refused turns black", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const recording = await startRecording(session.buildOutputUrl("track=camera"));
+  const socket = new WebSocket(buildApiUrl(session.publisher, "/v1/publish/camera"));
+  session.addCleanup(() => socket.terminate());
+  await once(socket, "open");
+  const slide = runTool(
+    `ffmpeg -f lavfi -i color=white:size=160x90 -frames 1 ${H264_OPTIONS} -f h264 -`,
+  ).stdout;
+  const sendSlide = (fields) => {
+    const metadata = Buffer.from(JSON.stringify({ keyframe: true, ...fields }));
+    socket.send(Buffer.concat([Buffer.from([0, 0, 0, metadata.length]), metadata, slide]));
+  };
+  await retryAssertion(() => {
+    sendSlide({});
+    assert(session.frames.camera.length > 0);
+  });
+  sendSlide({ timestamp_us: 1 });
+  await waitForLuma(recording, 0);
+  recording.stop();
 });

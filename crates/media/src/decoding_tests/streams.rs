@@ -199,3 +199,20 @@ fn check_dropped_pictures(lost_count: i64) {
         }
     }
 }
+
+#[test]
+fn a_pause_of_the_video_beside_batched_audio_is_no_loss_on_a_reliable_transport() {
+    require_program!("ffmpeg");
+    let clip = encode_clip(
+        "-t 30 -g 1000 -b:a 48k -b_strategy 0 -vf fps=60,select=lt(mod(n\\,73)\\,40) -fps_mode passthrough -enc_time_base 1:60",
+    );
+    let mut pipeline = IngestPipeline::default();
+    for event in demux_frames(&clip) {
+        if let SourceEvent::Streams(streams) = event {
+            pipeline.set_streams(&streams, SessionTimestamp(0));
+        } else if let SourceEvent::Frame(frame) = event {
+            let now = SessionTimestamp((SESSION_START_US + frame.decode_time_us).cast_unsigned());
+            assert!(pipeline.handle_frame(now, frame).unwrap().is_some(), "now={now}");
+        }
+    }
+}
