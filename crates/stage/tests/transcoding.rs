@@ -318,3 +318,41 @@ fn a_picture_is_rotated_before_its_masks_apply() {
         assert_similar_pictures(&actual, &expected, filter);
     }
 }
+
+#[test]
+#[should_panic(expected = "the mask shows the earlier color")]
+fn known_issue_a_moving_mask_keeps_the_color_of_dark_content() {
+    // Only the chroma of the stripes differs from black.
+    let options = "-tune zerolatency -vf geq=16:128+24*not(mod(trunc(X/2)\\,5)):128";
+    let (chroma_width, chroma_height) = (SIZE.width as usize / 2, SIZE.height as usize / 2);
+    for bitrate_bps in [10_000, 20_000, 40_000, 80_000] {
+        let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
+        for (index, job) in jobs.iter_mut().enumerate() {
+            let width = 0.04 * (index + 1).min(20) as f64;
+            job.masks = vec![Region { x: 0.0, y: 0.0, width, height: 0.5 }];
+        }
+        let pictures = transcode_jobs(&jobs[..20]);
+        let stream = Vec::from_iter(pictures.into_iter().flat_map(|picture| picture.payload));
+        let options = "-f h264 -i - -fps_mode passthrough -vf extractplanes=u -f rawvideo -";
+        let planes = run_ffmpeg(options, &stream);
+        for (index, plane) in planes.chunks(chroma_width * chroma_height).enumerate() {
+            let row = &plane[20 * chroma_width..][..index * chroma_width / 25];
+            let deviation = row.iter().map(|chroma| chroma.abs_diff(128)).max().unwrap_or(0);
+            assert!(deviation < 8, "the mask shows the earlier color: deviation={deviation}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the moving mask exceeds the bitrate")]
+fn known_issue_a_moving_mask_over_dark_content_exceeds_the_bitrate() {
+    let bitrate_bps = 80_000;
+    let options = "-tune zerolatency -vf lutyuv=y=16+(val-16)/4";
+    let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.masks = vec![Region { x: 0.007 * index as f64, y: 0.2, width: 0.3, height: 0.6 }];
+    }
+    let byte_count: usize = transcode_jobs(&jobs).iter().map(|it| it.payload.len()).sum();
+    let actual_bps = (byte_count * 8 * 25 / FRAME_COUNT) as u64;
+    assert!(actual_bps < bitrate_bps * 5 / 4, "the moving mask exceeds the bitrate: {actual_bps}");
+}
