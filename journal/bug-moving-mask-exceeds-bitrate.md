@@ -28,3 +28,8 @@ and at least 8 above black, it encodes that picture again as a keyframe.
 **Cost:** One more decoding of each output while a mask moves, and the bitrate of the last two rows. Chroma is not checked.
 
 **Test:** `a_moving_mask_keeps_no_dark_content`.
+
+**Still open:** An independent tester (a model) dragged a mask over dark 720p video of 1.5 Mbps. It sent 2.3 Mbps, and 110 to 123 of 200 pictures decoded behind an
+uplink of 2.2 Mbps, against all before. The check stays, because the earlier bug showed hidden content. Dark blue text also stayed visible in 23 of 217 pictures.
+Not tried: a byte budget that skips input pictures, and checking chroma. Tests: `known_issue_a_moving_mask_over_dark_content_exceeds_the_bitrate`,
+`known_issue_a_moving_mask_keeps_the_color_of_dark_content`.

@@ -29,7 +29,9 @@ Entries of both sources that describe the same thing share a row.
 | A host stops applying versions after a replacement | [Fixed](bug-older-process-wins.md) |
 | Any `gain` silences the output | [Fixed](bug-gain-silences-output.md) |
 | The output ignores a track that joins after a reader's probe | [Fixed](bug-recording-ignores-late-track.md) for named tracks |
-| The output turns a still picture black | Open |
+| The output turns a still picture black | Fixed while the source shows signs of life; otherwise open, as on the page |
+| A retry after its idempotency key has expired is saved again | [Forced](director-leads.md) by bounded memory |
+| A restarted publisher whose clock is behind its predecessor's is skipped for that lead | Open |
 | A split input loses its last picture | Forced: nothing shows that it is complete |
 | The page loses B-frames that start late | [Fixed](bug-page-late-b-frames.md) |
 | WHIP's lip sync was unverified with GStreamer | [Fixed](bug-whip-synchronization.md) |
@@ -41,7 +43,7 @@ Entries of both sources that describe the same thing share a row.
 | Recorded as | Outcome |
 |---|---|
 | Any local process can replace an encoder | [Fixed](bug-ingest-without-token-replaces-encoder.md) |
-| IPv6 bypasses a VPN; ICE checks reach the host's LAN | Fixed: [VPN](bug-ipv6-bypasses-vpn.md), [LAN](bug-checks-reach-own-lan.md) |
+| IPv6 bypasses a VPN; ICE checks reach the host's LAN | [Fixed](bug-ipv6-bypasses-vpn.md) for the VPN. The checks [now wait](bug-checks-reach-own-lan.md) until no other path has worked, because omitting them broke real LANs |
 | Each unknown credential costs a heartbeat round | [Fixed](bug-requests-without-limits.md) |
 | The TLS key cannot be rotated; a modified host can alter what it relays; WHIP has no ICE restart; 40,000 hosts do not connect | Features, or beyond the brief |
 
@@ -52,11 +54,14 @@ Entries of both sources that describe the same thing share a row.
 | A publisher with a pending edit withholds its tracks | [Fixed](bug-pending-edit-withholds-track.md) |
 | A subscription that is saved while its host is down waits for the directors | [Fixed](bug-subscription-saved-while-down.md); open for a track that is added meanwhile |
 | The peer that proxies a control connection has lost its own | [Fixed](bug-proxy-without-director.md) |
-| Freezes at the directors' return | [Fixed](bug-proxy-displaces-media.md) |
+| Freezes at the directors' return | Open: [a fix was undone](bug-proxy-displaces-media.md) |
 | Other campaign seeds, and `unprotected` subscriptions on full uplinks | Open where a stored schedule still fails |
 | The default uplink limit subtracts a broadcast twice | [Fixed](bug-default-limit-sheds-load-that-fits.md). A broadcast below its declared rate, and Wi-Fi, are open |
 | Video that fits is shed by declared bitrates; Wi-Fi pauses, jitter and loss | Partly [fixed](bug-jitter-and-loss-lower-uplink-estimate.md); the rest is open |
 | A link that drops large datagrams | [Fixed](bug-black-hole-opens-no-tunnel.md) |
+| A route alternates between two trees | Fixed in the planner |
+| A relay node's downlink is not planned | Open |
+| A restarted follower that stays behind never becomes ready | [Read](director-leads.md), not reproduced |
 | Hosts never learn new replica addresses | [Fixed](bug-host-keeps-old-replicas.md) |
 | `pipe:` stays off after an error | [Fixed](bug-pipe-refused-after-slow-join.md) |
 | The real show and `gallery` shed most video | Forced: they need more than the uplinks have |
@@ -81,12 +86,8 @@ Entries of both sources that describe the same thing share a row.
 ## Not examined yet
 
 - A host with repeated stalls froze a subscription for 8.8 s on separate machines; stalls of all uplinks, and starved CPUs. The run on 1,000 machines was not repeated.
-- A retry after its idempotency key has expired is saved again.
-- A restarted follower that stays behind under continuous writes may never become ready.
-- A restarted publisher whose clock is behind its predecessor's is skipped for that lead.
-- A route alternated between two trees in 2 of 15,000 planner histories.
 - A weak publisher's child that forwards nothing; preemption at a demand of 0.67; a queued subscription that starts after its 1 s limit.
-- A returning host stays `inactive` during a director outage. A relay node's downlink and CPU time are not planned.
+- A returning host stays `inactive` during a director outage. CPU time is not planned.
 - A buffering encoder's first audio frames lack lip sync. The media stage's delay was never measured against 400 ms.
 - Three failures of which no record was kept.
 - The checker allows 500 ms for P2, trusts the plan's `shed` and `inactive` and the hosts' classification of duplicates, and counts frames instead of pictures.
