@@ -5,8 +5,11 @@
 **Cause:** The newest encoder always took the track.
 
 **Fix:** A UDP or TCP encoder gets `track_in_use` while any source sends the track. The first fix protected only sources with the token.
-UDP has no disconnection, so a restarted encoder would wait for 3 s. The host therefore drops a local source whose port is no longer bound,
-and retries a remote one as soon as its predecessor has been silent for 1.5 s. With 100 ms, two encoders of one machine evicted each other.
+UDP has no disconnection, so a restarted encoder would wait for 3 s. The host therefore drops a local source whose port is no longer bound.
+A remote one waits for its retry.
+
+**Failed attempts:** dropping a silent remote source when its machine started another. After 100 ms, two encoders evicted each other. After 1.5 s, a stalled one lost its
+lateness, and blanked pictures aired ("a stalled UDP encoder keeps its connection when its machine starts another").
 
 **Cost:** a source must stop before a UDP or TCP encoder takes over.
 

@@ -202,6 +202,23 @@ test("two UDP encoders of another machine do not evict each other", async (conte
   await session.waitForFrames(["voice"], 50);
 });
 
+test("a stalled UDP encoder keeps its connection when its machine starts another", async (context) => {
+  const addresses = Object.values(networkInterfaces()).flat();
+  const address = addresses.find(({ family, internal }) => family === "IPv4" && !internal)?.address;
+  if (!address) return context.skip("the machine has no IPv4 address besides loopback");
+  const session = await EncoderSession.startForTest(context);
+  const command = [...session.publisher.argv, `--ingest=udp://${address}:0`];
+  const host = await session.restartPublisher("SIGTERM", command);
+  const url = `udp://${host.getLog().match(/can publish address=(\S+)/)[1]}`;
+  const video = await session.startFfmpeg(`-re -f lavfi -i testsrc2=s=160x90 ${OPTIONS} ${url}`);
+  await session.waitForFrames(["camera"], 10);
+  process.kill(video.pid, "SIGSTOP");
+  await setTimeout(2000);
+  await session.startFfmpeg(`-re -f lavfi -i sine -c:a aac -f mpegts ${url}`);
+  await session.waitForFrames(["voice"], 10);
+  assert((await session.listConnections()).every(({ open }) => open));
+});
+
 test("a replaced encoder does not evict a slide show", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const [udpUrl] = await session.enableIngestListeners();

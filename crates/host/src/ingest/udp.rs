@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::net::UdpSocket;
 use tokio::time::{MissedTickBehavior, interval};
@@ -12,7 +12,6 @@ use trackmesh_media::mpegts::Framing;
 use super::mpegts::MpegTsIngest;
 use super::session::IngestSession;
 use crate::handle::HostHandle;
-use crate::publisher::RESERVATION_TIMEOUT;
 
 pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A source that is silent for this many intervals has disconnected, and a refused one is retried.
@@ -31,7 +30,6 @@ enum SourceState {
 struct Source {
     state: SourceState,
     idle_intervals: u32,
-    last_datagram_at: Instant,
 }
 
 /// Returns whether `address` is on loopback and its port is still bound.
@@ -53,10 +51,12 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
     loop {
         tokio::select! {
             result = socket.recv_from(&mut buffer) => {
+                if result.as_ref().is_ok_and(|(_, address)| !sources.contains_key(address)) {
+                    remove_ended_sources(&mut sources);
+                }
                 if let Ok((length, address)) = result
                     && (sources.len() < MAX_SOURCES || sources.contains_key(&address))
                 {
-                    remove_predecessors(&mut sources, address);
                     let open_source = || Source::open(&host, address, &mapping);
                     let source = sources.entry(address).or_insert_with(open_source);
                     source.handle_datagram(&buffer[..length]).await;
@@ -72,15 +72,13 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
     }
 }
 
-/// Removes the ended sources that the one at `address` may succeed, and then also its own refusal.
-fn remove_predecessors(sources: &mut HashMap<SocketAddr, Source>, address: SocketAddr) {
-    let is_waiting = sources.get(&address).is_none_or(|source| {
-        matches!(source.state, SourceState::Refused) && !address.ip().is_loopback()
-    });
-    let has_ended = |old_address: &SocketAddr, old: &mut Source| {
-        matches!(old.state, SourceState::Connected(_)) && old.has_ended(*old_address, address)
-    };
-    if is_waiting && sources.extract_if(has_ended).count() > 0 {
+/// Removes the local sources whose socket has closed and, if there is no room, the longest stalled one.
+fn remove_ended_sources(sources: &mut HashMap<SocketAddr, Source>) {
+    sources.retain(|address, _| !address.ip().is_loopback() || has_local_socket(*address));
+    let stalled = sources.iter().filter(|(_, source)| source.idle_intervals >= MAX_IDLE_INTERVALS);
+    if let Some((&address, _)) = stalled.max_by_key(|(_, source)| source.idle_intervals)
+        && sources.len() >= MAX_SOURCES
+    {
         sources.remove(&address);
     }
 }
@@ -91,15 +89,7 @@ impl Source {
         let state = session.map_or(SourceState::Refused, |session| {
             SourceState::Connected(Box::new(MpegTsIngest::new(session, Framing::Datagrams)))
         });
-        Self { state, idle_intervals: 0, last_datagram_at: Instant::now() }
-    }
-
-    /// Returns whether the encoder at `address` has made way for one that starts at `new_address`.
-    fn has_ended(&self, address: SocketAddr, new_address: SocketAddr) -> bool {
-        if address.ip().is_loopback() {
-            return !has_local_socket(address);
-        }
-        address.ip() == new_address.ip() && self.last_datagram_at.elapsed() >= RESERVATION_TIMEOUT
+        Self { state, idle_intervals: 0 }
     }
 
     fn is_stalled(&self, address: SocketAddr) -> bool {
@@ -110,7 +100,7 @@ impl Source {
 
     async fn handle_datagram(&mut self, datagram: &[u8]) {
         if !matches!(self.state, SourceState::Refused) {
-            (self.idle_intervals, self.last_datagram_at) = (0, Instant::now());
+            self.idle_intervals = 0;
         }
         if let SourceState::Connected(ingest) = &mut self.state
             && ingest.handle_input(datagram).await.is_err()
