@@ -21,6 +21,9 @@ audio after a late first picture. An allowance of 100 ppm for a fast clock made 
 each `clear` of a slow encoder without bound. Lateness therefore counts up to 10 s, and one greater step counts as a pause. Lateness
 that is there from the first frame and never shrinks cannot be seen at all.
 
+**Open:** a forward step of the session clock discards the mapping with its lateness, and a restarted host cannot know it. A tester (a model) got 47 to 69 blanked pictures
+that way. No fix has been tried; `known_issue_a_clock_step_forgets_the_lateness_of_an_encoder` shows the step.
+
 **Cost:** an encoder that has fallen behind stays on air, but each `clear` is late by that much. An encoder that connects within 10 s of a `clear`
 loses its first 500 ms.
 

@@ -192,3 +192,15 @@ fn known_issue_a_forward_jump_of_one_whip_stream_delays_the_others() {
         assert!(timestamp.0.abs_diff(now.0) < 100_000, "the jump delays the other stream");
     }
 }
+
+#[test]
+#[should_panic(expected = "the step ends the wait for the lateness")]
+fn known_issue_a_clock_step_forgets_the_lateness_of_an_encoder() {
+    let pictures = map_pictures(20 * SECOND_US, |capture_us| {
+        let time_us = capture_us + 7 * SECOND_US * u64::from(capture_us > 5 * SECOND_US);
+        [time_us, time_us + 60 * SECOND_US * u64::from(capture_us > 15 * SECOND_US)]
+    });
+    let [before_us, after_us] = [350, 450].map(|index| pictures[index].2);
+    assert_eq!(before_us, 7 * SECOND_US);
+    assert!(after_us >= before_us, "the step ends the wait for the lateness");
+}
