@@ -39,3 +39,6 @@ expect exactly the publisher in `exposed_hosts`, and `accepted` after the confir
 **Test:** `an_edit_is_not_accepted_while_an_ended_process_may_have_local_readers`,
 `a_session_that_is_created_again_awaits_the_processes_of_the_deleted_one`,
 `a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history`.
+
+**Still open:** An independent tester (a model) started a second process beside the first. It never takes the key's lock, so its later crash and restart leave the
+edits `indeterminate`, where 0.2.0 accepted them. No fix was tried. Test: `known_issue_a_process_that_started_beside_its_predecessor_cannot_prove_its_restart`.

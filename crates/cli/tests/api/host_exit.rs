@@ -18,6 +18,10 @@ async fn start_guest(cluster: &Cluster, launcher: &str, invitation: &str) -> Chi
         // A renamed file keeps its inode from being used again.
         std::fs::rename(&lock_path, lock_path.with_extension("old")).unwrap();
     }
+    start_guest_process(cluster, launcher, invitation).await
+}
+
+async fn start_guest_process(cluster: &Cluster, launcher: &str, invitation: &str) -> Child {
     let port = reserve_port().unwrap();
     let mut command = tokio::process::Command::new("env");
     command.args(["--default-signal=HUP", launcher, env!("CARGO_BIN_EXE_trackmesh"), "host"]);
@@ -82,4 +86,20 @@ async fn a_host_under_nohup_outlives_a_hangup() {
     let mut process = start_guest(&cluster, "nohup", invitation.trim()).await;
     send_signal(&process, "-HUP");
     assert!(timeout(std::time::Duration::from_secs(1), process.wait()).await.is_err());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restart is not recognized")]
+async fn known_issue_a_process_that_started_beside_its_predecessor_cannot_prove_its_restart() {
+    let cluster = Cluster::start().await;
+    let invitation = invite_guest(&cluster).await;
+    let mut first = start_guest_process(&cluster, "env", invitation.trim()).await;
+    let mut second = start_guest_process(&cluster, "env", invitation.trim()).await;
+    timeout(WAIT_TIMEOUT, first.wait()).await.unwrap().unwrap();
+    second.kill().await.unwrap();
+    let _third = start_guest_process(&cluster, "env", invitation.trim()).await;
+    let edit =
+        json!({"track": "guest/camera", "offset_us": 20_000_000, "operation": {"type": "blank"}});
+    let (_, body) = cluster.post_body("/v1/sessions/show/edits", edit).await;
+    assert_eq!(body["verdict"], "accepted", "the restart is not recognized: body={body}");
 }
