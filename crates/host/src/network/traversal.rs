@@ -93,7 +93,8 @@ impl PeerState {
             }
         } else if self.outage_started_at.is_none() || (!is_reachable && now >= self.next_session_at)
         {
-            if std::mem::take(&mut self.uses_full_size_checks) && is_reachable {
+            let used_full_size_checks = std::mem::take(&mut self.uses_full_size_checks);
+            if used_full_size_checks && is_reachable {
                 self.returned_at = Some(now);
             }
         }
