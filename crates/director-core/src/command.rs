@@ -222,7 +222,7 @@ pub enum MemberChange {
     Status(crate::state::MemberStatus),
     Addresses(Vec<SocketAddr>),
     FencesApplied(FenceConfirmation),
-    /// A replaced process has shown a replica that it has ended this incarnation.
+    /// A replaced process has shown a replica that it has ended this incarnation. Only old logs have it.
     PredecessorFenced(Incarnation),
     /// The process exits. Unlike the other changes, it also applies to an incarnation that has ended.
     Left(FinalTimestamps),

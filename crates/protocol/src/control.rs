@@ -93,6 +93,9 @@ pub struct RetainedState {
     /// That of the snapshot that followed the host's last join.
     #[serde(default)]
     pub has_running_predecessor: bool,
+    /// Those of the ended incarnation, for a join that is superseded. The state machine ignores them.
+    #[serde(default)]
+    pub final_timestamps: FinalTimestamps,
 }
 
 /// Bounds the size of a `Hello`.

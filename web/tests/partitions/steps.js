@@ -18,6 +18,8 @@ import { getMachines, getTrackNames } from "./show.js";
 export const REPAIR_LIMIT_MS = 2000;
 /** Longer than the limit, so that a freeze for the whole fault exceeds it. */
 const FAULT_DURATION_MS = 2800;
+/** The time in which `edit confirm-stopped` takes effect; see docs/api.md. */
+const STOP_CONFIRMATION_LIMIT_MS = 12_000;
 const SCHEDULED_EDIT_COUNT = Number(process.env.PARTITIONS_SCHEDULED_EDITS ?? 2000);
 
 /** Submits an edit that hides a track of `host`, and returns it without waiting. */
@@ -167,11 +169,27 @@ async function removePartitionedPublisher(show, random) {
 
 const isInForce = (edit) => ["accepted", "indeterminate"].includes(getVerdict(edit));
 
+/**
+ * Waits until the workload has an accepted edit of `host` whose target has passed. After an earlier
+ * step has ended a process that could not report its exit, `indeterminate` is right for 12 s.
+ */
+function waitForAcceptedEdit(host) {
+  const start = getTime();
+  const isAccepted = (edit) =>
+    edit.start >= start &&
+    getTrackNames(host).includes(edit.body.track) &&
+    getVerdict(edit) === "accepted" &&
+    edit.views.at(-1).target_timestamp_us <= getTime() * 1000;
+  const limitMs = STOP_CONFIRMATION_LIMIT_MS + REPAIR_LIMIT_MS;
+  return waitUntil("edits are accepted again", limitMs, () => record.edits.some(isAccepted));
+}
+
 async function removeWithoutControlLinks(show, random) {
   const [publisher, child] = await findPublisherAndChild(show, random);
   const candidates = show.getOtherHosts(publisher, child).filter(({ isRelay }) => !isRelay);
   const subscriber = random.drawItem(candidates);
   const [track] = getTrackNames(publisher);
+  await waitForAcceptedEdit(publisher);
   await show.requireDelivery(show.getOtherHosts(child), async () => {
     await cutLinks(getMachines([publisher, child, subscriber]), show.replicas);
     await show.removeHost(child);

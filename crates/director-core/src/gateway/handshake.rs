@@ -45,14 +45,13 @@ pub fn prepare_hello(
         .map_err(|error| Rejection::Unauthorized(error.to_string()))?;
     let retained = hello.retained.as_ref().zip(find_proven_checkpoint(session, hello));
     // The join will be rejected, but shows that the process has ended its incarnation.
-    if let Some((_, Checkpoint { incarnation: ended, .. })) = retained
+    if let Some((state, Checkpoint { incarnation: ended, .. })) = retained
         && let Some(member) = session.members.get(&host)
         && member.supersedes_process(hello.started_at)
         && session.awaits_exit(host, ended)
     {
-        let (incarnation, change) =
-            (member.peer.incarnation, MemberChange::PredecessorFenced(ended));
-        let updates = vec![MemberUpdate { host, incarnation, change }];
+        let change = MemberChange::Left(state.final_timestamps);
+        let updates = vec![MemberUpdate { host, incarnation: ended, change }];
         return Ok(Some(Action::UpdateMembers { session: session.id, updates }));
     }
     Ok(Some(Action::Join {

@@ -326,12 +326,16 @@ impl Member {
         self.publisher.find_sent_timestamp().max(self.ended_sent_through)
     }
 
-    /// Call it only together with an event on which the driver exits.
-    pub fn report_exit(&self, outputs: &mut Outputs) {
-        outputs.director.send_report(HostReport::Left(FinalTimestamps {
+    pub fn find_final_timestamps(&self) -> FinalTimestamps {
+        FinalTimestamps {
             sent_through: self.find_sent_timestamp(),
             received_through: self.relay.delivery.find_newest_received_timestamp(),
-        }));
+        }
+    }
+
+    /// Call it only together with an event on which the driver exits.
+    pub fn report_exit(&self, outputs: &mut Outputs) {
+        outputs.director.send_report(HostReport::Left(self.find_final_timestamps()));
         outputs.is_exiting = true;
     }
 

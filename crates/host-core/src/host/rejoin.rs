@@ -19,7 +19,6 @@ pub(super) struct EndedIncarnation {
     /// The host's session clock at `ended_at`.
     timestamp: SessionTimestamp,
     first_incarnation: Incarnation,
-    sent_through: Option<SessionTimestamp>,
 }
 
 impl EndedIncarnation {
@@ -41,11 +40,11 @@ impl EndedIncarnation {
                 is_private,
                 unedited_tracks,
                 has_running_predecessor: member.has_running_predecessor,
+                final_timestamps: member.find_final_timestamps(),
             },
             ended_at: now,
             timestamp,
             first_incarnation: member.first_incarnation,
-            sent_through: member.find_sent_timestamp(),
         })
     }
 
@@ -53,8 +52,8 @@ impl EndedIncarnation {
     pub fn pass_state(&self, next: &mut Member) {
         next.lost_tracks.clone_from(&self.state.tracks);
         next.first_incarnation = self.first_incarnation;
-        next.ended_sent_through = self.sent_through;
-        if let Some(timestamp) = self.sent_through {
+        next.ended_sent_through = self.state.final_timestamps.sent_through;
+        if let Some(timestamp) = next.ended_sent_through {
             next.publisher.record_earlier_timestamp(timestamp, Duration::ZERO);
         }
     }

@@ -86,6 +86,14 @@ fn a_host_that_joins_again_reports_the_edits_that_no_clear_has_ended() {
 }
 
 #[test]
+fn a_host_that_joins_again_states_the_greatest_timestamp_that_it_sent() {
+    let mut network = Network::new(1);
+    let expected = network.publish_frame(None, true, b"picture").unwrap().timestamp;
+    let retained = expire_host(&mut network).retained.unwrap();
+    assert_eq!(retained.final_timestamps.sent_through, Some(expected));
+}
+
+#[test]
 fn a_host_summarizes_the_edits_beyond_the_limit_of_a_join() {
     let mut network = Network::new(1);
     let ids = 1..=MAX_RETAINED_EDITS as u64 + 5;

@@ -7,6 +7,7 @@ use trackmesh_protocol::control::{
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation};
 use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::test_harness::*;
 use crate::{Action, CheckpointSigner, CrewToken, DirectorState, Role, find_proven_timestamp};
@@ -60,6 +61,7 @@ fn create_rejoin(replica: &Replica, retained: RetainedEdits) -> Hello {
             is_private: false,
             unedited_tracks: vec![],
             has_running_predecessor: false,
+            final_timestamps: Default::default(),
         }),
         ..create_join(0, 1000)
     }
@@ -251,6 +253,7 @@ fn a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_ho
             is_private: false,
             unedited_tracks: vec![],
             has_running_predecessor: false,
+            final_timestamps: Default::default(),
         });
         let mut rejoined = replica.clone();
         rejoined.connect_host(&Hello { retained, ..create_join(0, 2) }).unwrap();
@@ -462,6 +465,7 @@ fn a_second_epoch_keeps_the_retained_blank_of_a_lost_track() {
             is_private: false,
             unedited_tracks: vec![],
             has_running_predecessor: false,
+            final_timestamps: Default::default(),
         });
         replica.connect_host(&Hello { retained, ..create_join(0, start_id.into()) }).unwrap();
     }
@@ -534,6 +538,27 @@ fn a_replaced_process_counts_as_stopped_only_once_it_has_received_its_rejection(
     assert!(matches!(replica.connect_host(&rejoin), Err(Rejection::Unavailable(_))));
     assert!(!is_subscriber_exposed(&replica));
     assert!(matches!(replica.connect_host(&rejoin), Err(Rejection::Superseded(_))));
+}
+
+#[test]
+fn a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let sent_through = replica.timestamp;
+    let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
+    rejoin.started_at = Some(sent_through);
+    rejoin.retained.as_mut().unwrap().final_timestamps.sent_through = Some(sent_through);
+    replica.timestamp.0 += SECOND_US;
+    let mut replacement = Hello { started_at: Some(replica.timestamp), ..create_join(0, 2) };
+    let HelloIntent::Join { instance, .. } = &mut replacement.intent else { unreachable!() };
+    instance.0 += 1;
+    replica.connect_host(&replacement).unwrap();
+    assert!(replica.connect_host(&rejoin).is_err());
+    let session = replica.get_session();
+    let publisher = session.manifest.find_host("h0").unwrap();
+    let is_exposed =
+        |target| !session.list_exposures(publisher, Incarnation(u32::MAX), target).is_empty();
+    assert!(is_exposed(sent_through));
+    assert!(!is_exposed(SessionTimestamp(sent_through.0 + 1)));
 }
 
 /// Returns the `clear`, which the leader has settled before the publisher revealed the rollback.

@@ -1,0 +1,16 @@
+# A replaced process that tried to join again left edits `indeterminate` for 12 s
+
+**Found by** CI: `removeWithoutControlLinks` in the partition test expected `accepted` and got `indeterminate`.
+
+A process that is replaced within 2 minutes of its first join joins again, and is then superseded. Its last `Hello` showed
+that it had stopped, but not which timestamps it had sent. The directors therefore assumed the greatest possible lead of 12 s.
+Together with a subscriber that had ended in the same way, this made every edit of the new process `indeterminate`. The test
+failed only if the plan offered that host as the publisher of a step within those 12 s.
+
+**Fix.** The `Hello` has the final timestamps of the ended incarnation, and the replica commits them as an ordinary exit.
+
+The step was also wrong. A removed host whose connection has closed cannot report its exit, and docs/api.md allows 12 s after
+`edit confirm-stopped`. The step now first waits, for at most that time and P3's 2 s, until an edit of its publisher is accepted.
+
+**Test.** `a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent` and
+`a_host_that_joins_again_states_the_greatest_timestamp_that_it_sent`.
