@@ -5,6 +5,8 @@ import http from "node:http";
 
 export const LOW_DELAY_OPTIONS = "-tune zerolatency -pes_payload_size 0 -flush_packets 1";
 export const H264_OPTIONS = "-c:v libx264 -preset veryfast -threads 1 -g 25 -pix_fmt yuv420p";
+/** With a thread for each of many cores, filters on small pictures take several times as long. */
+export const FILTER_THREAD_OPTIONS = "-filter_threads 1 -filter_complex_threads 1";
 const MAX_LIP_SYNC_ERROR_S = 0.045;
 
 /** Returns the options for pairs of a picture and a tone that are on for 0.4 s of each second. */
@@ -12,7 +14,7 @@ export function buildSourceOptions(pairCount = 1) {
   const pair =
     "testsrc2=size=160x90:rate=25,drawbox=color=black:thickness=fill:enable='lt(mod(n,25),15)'," +
     "realtime;aevalsrc='sin(2*PI*440*t)*gte(mod(t,1),0.6)':sample_rate=48000:n=480,arealtime";
-  return `-filter_complex_threads 1 -filter_complex ${Array(pairCount).fill(pair).join(";")}`;
+  return `-filter_complex ${Array(pairCount).fill(pair).join(";")}`;
 }
 
 /** Reads `url` into `chunks` until `stop()`, which returns the bytes. */
@@ -33,6 +35,7 @@ export async function startRecording(url) {
 /** Runs `command`, which is split at whitespace, with `input` on its standard input. */
 export function runTool(command, input) {
   const [executable, ...args] = command.split(/\s+/);
+  if (executable === "ffmpeg") args.unshift(...FILTER_THREAD_OPTIONS.split(" "));
   const result = spawnSync(executable, args, { input, maxBuffer: 1 << 28 });
   assert.equal(result.status, 0, `${executable} failed: ${result.error ?? result.stderr}`);
   return result;

@@ -9,6 +9,7 @@ import { decodeFrameMessage } from "../../compositor/frame-message.js";
 import { Cluster } from "../support/cluster.js";
 import { startProcess } from "../support/process.js";
 import { retryAssertion, waitUntil } from "../support/wait.js";
+import { FILTER_THREAD_OPTIONS } from "./ffmpeg.js";
 
 export const TRACK_KINDS = { camera: "video", screen: "video", voice: "audio", music: "audio" };
 export const BITRATES_BPS = { video: 1_500_000, audio: 160_000 };
@@ -83,7 +84,8 @@ export class EncoderSession {
 
   /** `options` is split at whitespace. */
   startFfmpeg(options, executable = "ffmpeg") {
-    return this.startProcess(executable, `-nostdin -y -loglevel error ${options}`.split(/\s+/));
+    const allOptions = `-nostdin -y -loglevel error ${FILTER_THREAD_OPTIONS} ${options}`;
+    return this.startProcess(executable, allOptions.split(/\s+/));
   }
 
   /** Ends the publisher with `signal`, and runs `command` until it has joined. */

@@ -24,7 +24,7 @@ const MAX_BLACK_LEVEL = 24;
 
 function startEncoder(session, options) {
   const url = buildApiUrl(session.publisher, "/v1/ingest?video=camera");
-  return session.startFfmpeg(`-filter_complex_threads 1 -filter_complex ${PICTURES},realtime
+  return session.startFfmpeg(`-filter_complex ${PICTURES},realtime
     ${H264_OPTIONS} ${options} -flush_packets 1 -f mpegts ${url}`);
 }
 
@@ -167,11 +167,11 @@ test("a mask holds through a crash and a hang of the stage, and a restart of its
 });
 
 test("a mask hides H.264 that a client publishes, and a reader gets a keyframe on request", async (context) => {
-  const session = await EncoderSession.startForTest(context);
   const command = `ffmpeg -v error -filter_complex ${PICTURES} -frames 1500 ${H264_OPTIONS}
     -tune zerolatency -g 1500 -sc_threshold 0 -x264-params aud=1 -f h264 -`;
   const delimiter = "\0\0\0\x01\x09";
   const units = runTool(command).stdout.toString("latin1").split(delimiter).slice(1);
+  const session = await EncoderSession.startForTest(context);
   await session.submitEdit("camera", MASK);
   const socket = new WebSocket(buildApiUrl(session.publisher, "/v1/publish/camera"));
   await waitUntil("the socket is open", () => socket.readyState === WebSocket.OPEN);
@@ -185,8 +185,10 @@ test("a mask hides H.264 that a client publishes, and a reader gets a keyframe o
   session.addCleanup(() => (clearInterval(timer), socket.terminate()));
   await waitForMatches(session, 20, isEdited);
   // The source has no second keyframe, so the output starts at one that it requests from the stage.
-  const recording = await startRecording(session.buildOutputUrl("track=camera"));
-  await waitForMatches(session, 1, (frame) => frame.keyframe);
+  const [recording] = await Promise.all([
+    startRecording(session.buildOutputUrl("track=camera")),
+    waitForMatches(session, 1, (frame) => frame.keyframe),
+  ]);
   await waitForMatches(session, 20, isEdited);
   assert(checkFrames(session.frames.camera).every(({ isBlack }) => isBlack));
   const recorded = decodePictures(recording.stop(), "mpegts");

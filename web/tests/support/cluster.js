@@ -58,7 +58,8 @@ export class Cluster {
     const url = `${this.directors[0].api_url}/v1/sessions/${this.session}/${resource}`;
     const response = await fetch(url, {
       method: body ? "POST" : "GET",
-      headers: { authorization: `Bearer ${this.token}` },
+      // A synchronous tool can block this process until the replica has closed an idle connection.
+      headers: { authorization: `Bearer ${this.token}`, connection: "close" },
       body: JSON.stringify(body),
     });
     const reply = await response.json();
