@@ -31,7 +31,7 @@ Entries of both sources that describe the same thing share a row.
 | The output ignores a track that joins after a reader's probe | [Fixed](bug-recording-ignores-late-track.md) for named tracks |
 | The output turns a still picture black | Fixed while the source shows signs of life; otherwise open, as on the page |
 | A retry after its idempotency key has expired is saved again | [Forced](director-leads.md) by bounded memory |
-| A restarted publisher whose clock is behind its predecessor's is skipped for that lead | Open |
+| A restarted publisher whose clock is behind its predecessor's is skipped for that lead | [Fixed](bug-restart-after-leading-timestamps.md) for default timestamps; forced for stated ones |
 | A split input loses its last picture | Forced: nothing shows that it is complete |
 | The page loses B-frames that start late | [Fixed](bug-page-late-b-frames.md) |
 | WHIP's lip sync was unverified with GStreamer | [Fixed](bug-whip-synchronization.md) |

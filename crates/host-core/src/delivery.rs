@@ -79,7 +79,7 @@ impl TrackDelivery {
         if frame.incarnation != last.incarnation && frame.timestamp <= last.timestamp {
             return false;
         }
-        if self.repeats_picture(frame, frame_type) {
+        if self.repeats_picture(frame) {
             return false;
         }
         if frame.captured_at - last.captured_at > RENDITION_IDLE_TIME {
@@ -100,14 +100,14 @@ impl TrackDelivery {
 
     /// Renditions may order their pictures differently, so a greater sequence number does not prove
     /// that a picture is new.
-    fn repeats_picture(&self, frame: DeliveredPosition, frame_type: FrameType) -> bool {
-        // The stage would reach the delivered picture, and makes another keyframe on request.
-        let starts_stage_output = frame_type == FrameType::UnalignedKeyframe
-            && self.last_delivered.is_some_and(|last| last.rendition != frame.rendition);
+    fn repeats_picture(&self, frame: DeliveredPosition) -> bool {
+        // The stage, or a slower encoder, would step back in time. A later keyframe follows.
+        let changes_rendition =
+            self.last_delivered.is_some_and(|last| last.rendition != frame.rendition);
         self.recent_pictures.iter().any(|&(timestamp, rendition)| {
             rendition != frame.rendition
                 && (timestamp == frame.timestamp
-                    || starts_stage_output && timestamp > frame.timestamp)
+                    || changes_rendition && timestamp > frame.timestamp)
         })
     }
 }

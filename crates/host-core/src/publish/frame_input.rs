@@ -15,13 +15,14 @@ use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
 use super::source_gate::{PayloadKind, StreamFormat, starts_with_b_slice};
 use super::stage_output::SourcePosition;
 use super::track::PublishedTrack;
-use super::{PublishError, PublishReceipt, StageError, SubmittedFrame, compute_oldest_timestamp};
+use super::{
+    MAX_TIMESTAMP_LEAD_US, PublishError, PublishReceipt, StageError, SubmittedFrame,
+    compute_oldest_timestamp,
+};
 use crate::control::ENCODER_TIMEOUT;
 use crate::event::HostEvent;
 use crate::links::FRAME_LIFETIME;
 
-/// How far a frame's timestamp may be ahead of the session clock.
-const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 /// How far B-frames may put a frame's presentation ahead of its submission.
 const MAX_REORDER_TIME: Duration = Duration::from_secs(2);
 /// Exceeds the lead that ingest gives its timestamps. A greater one is an encoder's error.
@@ -37,10 +38,9 @@ impl PublishedTrack {
         input: usize,
         submitted: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
-        let timestamp = submitted
-            .metadata
-            .timestamp_us
-            .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
+        let timestamp = submitted.metadata.timestamp_us.unwrap_or_else(|| {
+            self.choose_default_timestamp(input, submitted.session_time, context.held_through)
+        });
         let now = context.links.now;
         let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
@@ -88,17 +88,21 @@ impl PublishedTrack {
         Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
     }
 
-    /// Returns `session_time`, unless the stream's previous encoder was slightly ahead of it.
+    /// Returns `session_time`, unless the stream's previous encoder was slightly ahead of it, or an
+    /// earlier incarnation has sent `held_through`.
     fn choose_default_timestamp(
         &self,
         input: usize,
         session_time: SessionTimestamp,
+        held_through: Option<SessionTimestamp>,
     ) -> SessionTimestamp {
+        let advance = |it: SessionTimestamp| SessionTimestamp(it.0 + MIN_TIMESTAMP_STEP_US);
+        let earliest = held_through.map(advance).into_iter().fold(session_time, Ord::max);
         let newest = self.streams[input].gate.newest_timestamp.filter(|newest| {
-            *newest > session_time
-                && Duration::from_micros(newest.0 - session_time.0) <= MAX_INHERITED_LEAD
+            (*newest > session_time && *newest >= earliest)
+                && Duration::from_micros(newest.0 - earliest.0) <= MAX_INHERITED_LEAD
         });
-        newest.map_or(session_time, |newest| SessionTimestamp(newest.0 + MIN_TIMESTAMP_STEP_US))
+        newest.map_or(earliest, advance)
     }
 
     /// Numbers and classifies a frame, also one that is then refused, so that readers see the gap.

@@ -72,6 +72,8 @@ pub(super) struct PublishedStream {
     pub is_keyframe_pending: bool,
     /// New subscribers have another rendition's frames up to this one, and need a later keyframe.
     pub handover_sequence: Option<u64>,
+    /// The timestamp of that frame. Encoders with other timestamps share no sequence numbers.
+    pub handover_timestamp: Option<SessionTimestamp>,
     pub chain: FrameChain,
     /// The latest sequence number and frame of the stream's own encoder.
     pub last_sequence: Option<u64>,
@@ -243,7 +245,9 @@ impl PublishedStream {
     /// Asks for another keyframe, also just after a request, once it would follow the handover.
     pub fn complete_handover(&mut self) {
         let last_sent_sequence = self.last_sent_sequence;
-        if self.handover_sequence.take_if(|it| Some(*it) <= last_sent_sequence).is_some() {
+        if self.handover_timestamp <= self.newest_sent_timestamp
+            && self.handover_sequence.take_if(|it| Some(*it) <= last_sent_sequence).is_some()
+        {
             (self.needs_keyframe, self.is_keyframe_pending) = (true, true);
             self.last_keyframe_request_at = None;
         }

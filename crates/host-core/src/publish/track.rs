@@ -199,7 +199,11 @@ impl PublishedTrack {
 
     /// Records that the encoder of the stream `index` has sent the keyframe `sequence`.
     pub fn record_late_keyframe(&mut self, index: u8, sequence: u64) {
-        for stream in self.streams.iter_mut().filter(|it| it.last_sent_sequence >= Some(sequence)) {
+        let timestamp = self.streams[usize::from(index)].newest_sent_timestamp;
+        let is_ahead = |stream: &&mut PublishedStream| {
+            stream.last_sent_sequence >= Some(sequence) || stream.newest_sent_timestamp >= timestamp
+        };
+        for stream in self.streams.iter_mut().filter(is_ahead) {
             if let Some(deferred) = &mut stream.deferred
                 && deferred.awaited_renditions.contains(&index)
             {
@@ -220,10 +224,11 @@ impl PublishedTrack {
             });
             let Some(deferred) = ready else { continue };
             stream.route = Some(deferred.route);
-            let last_sent_sequence = stream.last_sent_sequence;
+            let (sequence, timestamp) = (stream.last_sent_sequence, stream.newest_sent_timestamp);
             for rendition in deferred.late_renditions {
-                let handover_sequence = &mut self.streams[usize::from(rendition)].handover_sequence;
-                *handover_sequence = last_sent_sequence.max(*handover_sequence);
+                let next = &mut self.streams[usize::from(rendition)];
+                next.handover_sequence = sequence.max(next.handover_sequence);
+                next.handover_timestamp = timestamp.max(next.handover_timestamp);
             }
         }
     }

@@ -411,8 +411,7 @@ fn a_next_frame_blank_withholds_slow_b_frames_only_after_a_p_frame_before_its_ta
 }
 
 #[test]
-#[should_panic(expected = "the restarted publisher is skipped")]
-fn known_issue_a_restarted_publisher_is_skipped_for_the_lead_of_its_previous_process() {
+fn default_timestamps_follow_those_of_a_previous_process_that_was_ahead() {
     let is_resumed = |lead_us| {
         let mut network = start_chain();
         assert!(publish_with_lead(&mut network, lead_us, b"first"));
@@ -424,4 +423,22 @@ fn known_issue_a_restarted_publisher_is_skipped_for_the_lead_of_its_previous_pro
     };
     assert!(is_resumed(0));
     assert!(is_resumed(5_000_000), "the restarted publisher is skipped");
+}
+
+#[test]
+fn a_restarted_subscriber_gets_no_timestamp_below_those_of_the_previous_publisher() {
+    let mut network = start_chain();
+    let sent_through = SessionTimestamp(network.get_timestamp().0 + 5_000_000);
+    network.hosts[0] = network.start_host(0, 2, Vec::new());
+    network.set_route(&[(1, 0, None)]);
+    network.hosts[1].frames.clear();
+    // The subscriber has no earlier frame, as after its own restart.
+    let message = DirectorMessage::EarlierTimestamp(sent_through);
+    network.hosts[0].core.handle_director_message(network.now, message);
+    for _ in 0..180 {
+        assert!(publish_with_lead(&mut network, 0, b"frame"));
+        network.advance_time(33);
+    }
+    let first_timestamp = network.hosts[1].frames[0].metadata.timestamp_us;
+    assert!((sent_through.0 + 1..sent_through.0 + 40_000).contains(&first_timestamp.0));
 }

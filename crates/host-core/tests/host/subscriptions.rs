@@ -368,8 +368,7 @@ fn a_shed_subscriber_without_a_link_to_the_publisher_gets_each_edit() {
 }
 
 #[test]
-#[should_panic(expected = "a timestamp decreased")]
-fn known_issue_a_change_to_a_slower_encoder_with_other_timestamps_steps_back() {
+fn a_change_to_a_slower_encoder_with_other_timestamps_does_not_step_back() {
     let mut network = Network::new(2);
     for index in 0..30 {
         if matches!(index, 0 | 10) {
@@ -386,6 +385,31 @@ fn known_issue_a_change_to_a_slower_encoder_with_other_timestamps_steps_back() {
     let frames = &network.hosts[1].frames;
     assert_eq!([&frames[0], frames.last().unwrap()].map(|it| it.metadata.rendition), [1, 0]);
     assert!(frames.is_sorted_by_key(|it| it.metadata.timestamp_us), "a timestamp decreased");
+}
+
+#[test]
+fn a_slower_encoder_with_other_timestamps_gets_a_keyframe_request_once_it_has_caught_up() {
+    let mut network = Network::new(2);
+    for index in 0..55 {
+        if matches!(index, 0 | 40) {
+            let nodes: [&[_]; 2] =
+                if index == 0 { [&[], &[(1, 0, None)]] } else { [&[(1, 0, None)], &[]] };
+            let routes = vec![network.build_route(0, nodes[0]), network.build_route(1, nodes[1])];
+            network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: vec![] });
+        }
+        let is_request =
+            |it: &mut _| matches!(it, HostEvent::KeyframeRequested { rendition: None, .. });
+        let is_requested = network.hosts[0].events.extract_if(.., is_request).count() > 0;
+        let now_us = network.get_timestamp().0;
+        submit_picture(&mut network, Some("low"), now_us, index == 0);
+        submit_picture(&mut network, None, now_us - 107_000, index == 0 || is_requested);
+        network.advance_time(33);
+    }
+    let frames = &network.hosts[1].frames;
+    assert!(frames.is_sorted_by_key(|it| it.metadata.timestamp_us), "a timestamp decreased");
+    let keyframe = frames.iter().find(|it| it.metadata.rendition == 0 && it.metadata.keyframe);
+    let last_old = frames.iter().rfind(|it| it.metadata.rendition == 1).unwrap();
+    assert!(keyframe.unwrap().metadata.timestamp_us.0 - last_old.metadata.timestamp_us.0 < 70_000);
 }
 
 #[test]
