@@ -49,8 +49,8 @@ pub struct HostState {
     pub published_frames: Feed<Arc<DeliveredFrame>, 256>,
     pub publishers: PublisherRegistry,
     pub stalls: StallDetector,
-    /// By `HOST/TRACK`, the timestamp of a picture, and when its publisher last said that it is current.
-    pub still_pictures: HashMap<String, (SessionTimestamp, MonotonicTime)>,
+    /// By `HOST/TRACK`, the timestamp of each rendition's picture, and when its publisher last said that it is current.
+    pub still_pictures: HashMap<String, Vec<(SessionTimestamp, MonotonicTime)>>,
 }
 
 /// A broadcast channel that is allocated for its first receiver. A receiver that falls
@@ -261,7 +261,10 @@ impl Driver {
             HostEvent::StillPicture { sender, track, timestamp } => {
                 let track = state.manifest.as_ref().and_then(|it| it.tracks.get(&track));
                 if let Some(track) = track.filter(|track| track.publisher == sender) {
-                    state.still_pictures.insert(track.name.clone(), (timestamp, self.clock.now()));
+                    let pictures = state.still_pictures.entry(track.name.clone()).or_default();
+                    pictures.retain(|(other, _)| *other != timestamp);
+                    pictures.truncate(track.renditions.len());
+                    pictures.insert(0, (timestamp, self.clock.now()));
                 }
             }
             HostEvent::EditsChanged(TrackEdits { track, edits }) => {

@@ -117,12 +117,14 @@ impl SourceOutput {
         self.next_still_poll_at = self.host.clock.now() + STILL_PICTURE_POLL_INTERVAL;
         let names = self.track_names.clone();
         let pictures = self.host.call(move |state, time| {
-            let pictures = names.iter().map(|name| state.still_pictures.get(name));
-            Vec::from_iter(pictures.map(|it| it.map(|(timestamp, at)| (*timestamp, time - *at))))
+            let list_pictures = |name| state.still_pictures.get(name).cloned().unwrap_or_default();
+            (time, Vec::from_iter(names.iter().map(list_pictures)))
         });
-        for (index, picture) in pictures.await.into_iter().flatten().enumerate() {
-            if let Some((timestamp, age)) = picture {
-                let current_at = SessionTimestamp(now.0.saturating_sub(age.as_micros() as u64));
+        let Ok((time, pictures)) = pictures.await else { return };
+        for (index, pictures) in pictures.into_iter().enumerate() {
+            for (timestamp, announced_at) in pictures {
+                let age_us = (time - announced_at).as_micros() as u64;
+                let current_at = SessionTimestamp(now.0.saturating_sub(age_us));
                 self.output.handle_still_picture(index, timestamp, current_at);
             }
         }

@@ -19,6 +19,8 @@ const BACKGROUND_EDIT_COUNT: usize = 20;
 const REMOVAL_DIVISOR: usize = 64;
 /// Exceeds the delay that ingest adds to a timestamp, except during a longer backlog.
 const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
+/// So many ended edits stay for longer, so that a later encoder keeps a `mask` and stays on air.
+const MIN_ENDED_EDIT_COUNT: usize = 16;
 /// How far B-frames or the encoder of another rendition usually put a frame behind an earlier one.
 const MAX_REORDER_US: u64 = 400_000;
 /// The same for a frame that is known to be a B-frame, at any frame rate.
@@ -292,8 +294,10 @@ impl EditLedger {
             self.remove_edit(id);
         }
         let retained_from = session_time.0.saturating_sub(ENDED_EDIT_RETENTION_US);
-        let expired =
-            self.ended.extract_if(..(SessionTimestamp(retained_from), EditId(0)), |_, _| true);
+        let excess_count = self.ended.len().saturating_sub(MIN_ENDED_EDIT_COUNT);
+        let expired = (self.ended)
+            .extract_if(..(SessionTimestamp(retained_from), EditId(0)), |_, _| true)
+            .take(excess_count);
         self.newest_expired_clear =
             expired.map(|((target, _), _)| target).max().max(self.newest_expired_clear);
         self.delayed_targets.retain(|target, _| *target >= oldest_timestamp);

@@ -1,6 +1,6 @@
 //! What a track must do in time although its encoder sends no frame, or no route carries one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
@@ -117,22 +117,31 @@ impl Publisher {
         for (&track, PublishedTrack { descriptor, streams, edits, .. }) in &self.tracks {
             let is_still = descriptor.kind == TrackKind::Video
                 && streams[0].last_input_at.is_some_and(|it| links.now - it >= STILL_PICTURE_TIME)
-                && streams[0].last_sequence <= streams[0].last_sent_sequence
                 && has_live_source(descriptor.local_name());
-            let Some(timestamp) = edits.newest_timestamp.filter(|_| is_still) else { continue };
-            // A subscriber that has missed an edit must not keep its picture.
-            let is_later = |target| timestamp < target && target <= session_time;
-            let mut uncleared = edits.list_uncleared_edits(track, session_time);
-            if edits.has_clear_between(timestamp, session_time)
-                || uncleared.any(|edit| edit.target.is_some_and(is_later))
-            {
+            if !is_still {
                 continue;
             }
+            let sent_streams =
+                (streams.iter().take(descriptor.renditions.len() + 1)).filter(|it| {
+                    it.last_sequence.max(it.chain.get_last_sequence()) <= it.last_sent_sequence
+                });
+            let mut timestamps =
+                BTreeSet::from_iter(sent_streams.filter_map(|it| it.newest_sent_timestamp));
+            // A subscriber that has missed an edit must not keep its picture.
+            timestamps.retain(|&timestamp| {
+                let is_later = |target| timestamp < target && target <= session_time;
+                let mut uncleared = edits.list_uncleared_edits(track, session_time);
+                !edits.has_clear_between(timestamp, session_time)
+                    && !uncleared.any(|edit| edit.target.is_some_and(is_later))
+            });
             let sender = self.host;
-            links.events.push_event(HostEvent::StillPicture { sender, track, timestamp });
-            for &host in descriptor.subscriptions.keys() {
-                if host != sender && links.is_reachable(host) {
-                    links.send_observation(host, Observation::StillPicture { track, timestamp });
+            for timestamp in timestamps {
+                links.events.push_event(HostEvent::StillPicture { sender, track, timestamp });
+                for &host in descriptor.subscriptions.keys() {
+                    if host != sender && links.is_reachable(host) {
+                        links
+                            .send_observation(host, Observation::StillPicture { track, timestamp });
+                    }
                 }
             }
         }

@@ -567,6 +567,49 @@ fn a_delayed_picture_keeps_a_cleared_mask_instead_of_being_withheld() {
 }
 
 #[test]
+fn a_picture_that_is_delayed_for_long_keeps_a_cleared_mask_too() {
+    let mut show = Show::start(false);
+    show.schedule_edit(MASK, 1, 10);
+    show.network.advance_time(25_000);
+    let annotations =
+        FrameAnnotations { added_delay: Duration::from_secs(30), ..Default::default() };
+    let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+    let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
+    let payload = [0, 0, 1, 0x65, b's'];
+    core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations).unwrap();
+    show.network.advance_time(5);
+    show.run_stages();
+    assert_eq!(show.last_job.as_ref().unwrap().masks.len(), 1);
+}
+
+#[test]
+fn the_still_picture_of_each_rendition_is_announced() {
+    for has_own_encoder in [false, true] {
+        let mut show = Show::start(false);
+        if has_own_encoder {
+            for rendition in [Some("low"), None] {
+                show.network.publish_frame(rendition, true, &[0, 0, 1, 0x65, b's']).unwrap();
+                show.network.advance_time(10);
+            }
+        } else {
+            let removed = vec![StreamId { track: show.network.get_track_id(), rendition: 0 }];
+            show.network.send_update(0, SessionUpdate::RoutesChanged { routes: vec![], removed });
+            show.schedule_edit(MASK, 0, 1_000);
+            show.publish_until(3);
+        }
+        show.network.advance_time(600);
+        let now = show.network.now;
+        show.network.hosts[0].core.announce_still_pictures(now, |_| true);
+        show.network.advance_time(100);
+        let shown = show.network.hosts[2].frames.last().unwrap().metadata.timestamp_us;
+        let is_shown =
+            |it: &_| matches!(it, HostEvent::StillPicture { timestamp, .. } if *timestamp == shown);
+        let mut events = show.network.hosts[0].events.iter();
+        assert!(events.any(is_shown), "has_own_encoder={has_own_encoder}");
+    }
+}
+
+#[test]
 fn a_fade_withholds_no_delayed_frame() {
     let mut show = Show::start(false);
     show.schedule_edit(EditOperation::Gain { gain_db: -3.0 }, 1, 10);

@@ -22,6 +22,7 @@ fn a_recording_that_starts_under_an_edit_has_black_and_silence_in_the_format_of_
     for (options, operations) in [
         ("-ar 44100", [EditOperation::Blank, EditOperation::Mute]),
         ("-c:a libopus -ac 2 -s 16x40", [EditOperation::Blank, EditOperation::Mute]),
+        ("-s 5120x16", [EditOperation::Blank, EditOperation::Mute]),
         ("-af aformat=channel_layouts=5.1", [EditOperation::Blank, EditOperation::Mute]),
         ("-af aformat=channel_layouts=2.1 -bf 0", [EditOperation::Blank, EditOperation::Mute]),
     ] {

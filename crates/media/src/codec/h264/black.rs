@@ -20,6 +20,7 @@ const MAX_REFERENCE_COUNT: u32 = 1024;
 const CONSTRAINED_BASELINE_FLAGS: u8 = 0xc0;
 /// Level 4 allows this many macroblocks, and level 5.1 those of 4K.
 const MAX_LEVEL_4_MACROBLOCKS: u32 = 8192;
+const MAX_LEVEL_5_MACROBLOCKS: u32 = 36_864;
 const MACROBLOCK_PIXELS: u32 = 16;
 const P_SLICE_TYPE: u32 = 5;
 const I_SLICE_TYPE: u32 = 7;
@@ -59,7 +60,11 @@ impl PictureSize {
 
     fn write_sequence_set(self, bits: &mut UnitWriter) -> io::Result<()> {
         let [column_count, row_count] = self.count_macroblocks();
-        let level_idc = if column_count * row_count <= MAX_LEVEL_4_MACROBLOCKS { 40 } else { 51 };
+        let level_idc = match column_count * row_count {
+            ..=MAX_LEVEL_4_MACROBLOCKS => 40,
+            count if count <= MAX_LEVEL_5_MACROBLOCKS => 51,
+            _ => 60,
+        };
         for byte in [BASELINE_PROFILE_IDC, CONSTRAINED_BASELINE_FLAGS, level_idc] {
             bits.write::<8, _>(byte)?;
         }

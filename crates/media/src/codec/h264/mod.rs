@@ -18,7 +18,8 @@ const ACCESS_UNIT_DELIMITER: [u8; 2] = [0x09, 0xf0];
 const BASELINE_PROFILE_IDC: u8 = 66;
 /// The size of the largest decoded picture buffer.
 const MAX_REORDER_DEPTH: u32 = 16;
-const MAX_PICTURE_PIXELS: u32 = 4096;
+/// The width of 8K, the largest picture of level 6.
+const MAX_PICTURE_PIXELS: u32 = 8192;
 /// The index of `level_idc` in an SPS with its NAL header.
 const LEVEL_INDEX: usize = 3;
 const HIGHEST_LEVEL_IDC: u8 = 62;
