@@ -17,15 +17,29 @@ was too low in six cases:
 **Failed attempts:** an offer of RTX counted as a sign of trustworthy reports, but aiortc has it too, as another tester (a model) showed. Each step counted as a delay, also that of punctual
 audio after a late first picture. An allowance of 100 ppm for a fast clock made the wait grow by 0.36 s an hour, and was removed. Drift during lateness cannot be told from a change of it.
 
-**Forced:** a delay after capture and a clock that pauses or runs slow give the same bytes at the same times. A rule without a bound would delay
-each `clear` of a slow encoder without bound. Lateness therefore counts up to 10 s, and one greater step counts as a pause. Lateness
-that is there from the first frame and never shrinks cannot be seen at all.
+## The bound of 10 s, clock steps and restarts
 
-**Open:** a forward step of the session clock discards the mapping with its lateness, and a restarted host cannot know it. A tester (a model) got 47 to 69 blanked pictures
-that way. No fix has been tried; `known_issue_a_clock_step_forgets_the_lateness_of_an_encoder` shows the step.
+**Found by:** A review of the documents, and an independent tester (a model), who got 47 to 69 blanked pictures through a clock step or a restart.
+Another showed that plain use reaches the bound: when one input pauses, ffmpeg delays the others by its `max_interleave_delta`, which is 10 s. The manual now lowers that.
 
-**Cost:** an encoder that has fallen behind stays on air, but each `clear` is late by that much. An encoder that connects within 10 s of a `clear`
-loses its first 500 ms.
+| Cause | Fix |
+|---|---|
+| Lateness counted up to 10 s, and one greater step counted as a pause | It has no bound. The host warns from 10 s on. The newest 16 ended edits never expire, so that such an encoder keeps a `mask` instead of turning black |
+| A forward step of the session clock discarded the mapping with its lateness | The next mapping inherits the least transit. A frame that was captured before the step also states the step |
+| A late encoder that skipped over 2 s of its backlog started a mapping without the rest | The same inheritance |
+| A new connection, also to a restarted host, cannot show lateness | The host stores it for each late track. A connection inherits it if its time continues. The directors list a `clear` for 10 s, so a new process withholds frames that are older |
+
+**Forced:** a delay after capture and a clock that pauses or runs slow give the same bytes at the same times, so one of the two must lose. Hiding wins.
+Lateness that is there from an encoder's first frame and never shrinks cannot be seen at all. That includes a new WHIP connection, whose times have a new origin.
+
+**Rejected:** ending a step of over 10 s once transit has been steady for as long. It keeps a paused encoder's `clear` prompt, but a delay line is steady too. Storing the transit
+of punctual encoders would also show lateness that arises while the host is down, but would now and then take a restarted healthy encoder for a late one.
+
+**Not covered:** lateness that began under 2 s before a crash, and a restart after the encoder's 33-bit time has wrapped (26.5 hours).
+
+**Cost:** an encoder that has fallen behind or paused stays on air, but each `clear` is late by that much until it restarts. An encoder that connects within 10 s of a `clear`
+loses its first 500 ms. Two tests that demanded the bound now demand the opposite.
 
 **Test:** `crates/media/src/ingest/tests/lateness.rs`, `a_lasting_delay_of_audio_is_stated_until_it_ends`,
-`a_backlog_whose_reports_show_a_pause_states_its_delay_and_is_reverted`, `a_delay_of_any_length_moves_no_frame_past_a_clear`.
+`a_backlog_whose_reports_show_a_pause_states_its_delay_and_is_reverted`, `a_delay_of_any_length_moves_no_frame_past_a_clear`, `a_picture_that_is_delayed_for_long_keeps_a_cleared_mask_too`,
+`a_new_process_has_the_lateness_and_withholds_frames_whose_clears_it_may_lack`.

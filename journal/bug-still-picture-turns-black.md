@@ -12,8 +12,15 @@ A tester (a model) showed that this also held a picture whose successors were wi
 **Rejected:** an open connection as the sign of an encoder's life, because one that hangs would stay on air. Repeating the picture as skipped macroblocks
 changes the encoder's stream.
 
-**Remains:** an encoder with only video is silent during its first long pause, just like one that hangs. The compositor page does not get the message. Both have tests in
-`web/tests/known-issues/media.test.js`.
+**Later finds:**
 
-**Test:** `a_still_picture_stays_while_it_is_current_and_unedited`, "a slide whose successor was refused turns black" and "a still picture stays in the output until its source ends" in
+| Found by | Cause | Fix |
+|---|---|---|
+| A review of the code | An encoder without audio had no interval after its first picture, so its first slide turned black | The first picture stays for 60 s while the encoder is connected |
+| An independent tester (a model) | Only the full quality's picture was announced, so a masked or separately encoded rendition turned black | Each stream that has sent its latest frame is announced |
+
+**Forced:** an encoder with only video that stops after pictures at a high rate sends the same bytes as one that hangs: none. Its picture turns black after 3 s.
+
+**Test:** `a_still_picture_stays_while_it_is_current_and_unedited`, `the_still_picture_of_each_rendition_is_announced`, "the first picture of an encoder without audio stays until the encoder disconnects",
+"a slide whose successor was refused turns black" and "a still picture stays in the output until its source ends" in
 `web/tests/encoders/mpegts-black.test.js`.

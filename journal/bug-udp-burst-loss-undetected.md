@@ -9,6 +9,8 @@
 **Rejected:** taking a loss on the audio PID as one of video too, which would freeze the picture for each lost audio datagram.
 **Not covered:** a multiple of 16 packets within one picture whose PES packet declares no length. What arrives is then a valid transport stream, with valid
 NAL and slice headers, so only a decoder could tell, and unedited video must not wait for one. A declared length shows the loss, so the manual sets it for UDP.
+Neither `frame_num` nor `first_mb_in_slice` helps: the first is equal before and after the loss, and the second says where a slice starts but not where it ends.
+With 7 packets in each datagram, the case needs a loss of exactly 16 datagrams in a row, or a multiple, all inside one picture.
 The first test of this had a declared length, and failed only on the name of the cause.
 
 **Test:** `pictures_that_are_missing_without_a_packet_loss_end_their_group`, `a_declared_length_shows_a_loss_of_16_packets_within_a_picture`,

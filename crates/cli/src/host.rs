@@ -155,6 +155,7 @@ async fn serve_host(
         stage_executable: Some(find_own_executable()?),
         whip_state_directory: Some(whip_state_directory),
         track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
+        lateness_file: Some(arguments.key_file.with_added_extension("lateness")),
         replica_file,
         exit_file: Some(arguments.key_file.with_added_extension("exits")),
         clock_skew,

@@ -16,7 +16,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::clock::Clock;
 use crate::driver::{Call, HostState};
-use crate::ingest::TrackOrderStore;
+use crate::ingest::{LatenessStore, TrackOrderStore};
 use crate::media_status::MediaRegistry;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,6 +44,7 @@ pub struct HostHandle {
     pub(crate) media: Arc<MediaRegistry>,
     pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
     pub(crate) track_order: Arc<Mutex<TrackOrderStore>>,
+    pub(crate) lateness: Arc<parking_lot::Mutex<LatenessStore>>,
 }
 
 impl HostHandle {
@@ -60,6 +61,7 @@ impl HostHandle {
             media: Arc::default(),
             whip_state_directory: None,
             track_order: Arc::default(),
+            lateness: Arc::default(),
         }
     }
 

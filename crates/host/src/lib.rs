@@ -77,6 +77,8 @@ pub struct HostOptions {
     pub whip_state_directory: Option<PathBuf>,
     /// Where the default mapping of encoders' streams outlasts a restart.
     pub track_order_file: Option<PathBuf>,
+    /// Where the lateness of encoders outlasts a restart.
+    pub lateness_file: Option<PathBuf>,
     /// Where the latest list of replicas outlasts a restart. Without it, only `invitation` counts.
     pub replica_file: Option<PathBuf>,
     /// Where the exit of this process is recorded for the next one.
@@ -121,6 +123,7 @@ impl Host {
             Some(path) => ingest::TrackOrderStore::open(path, &invitation.secret)?,
             None => ingest::TrackOrderStore::default(),
         };
+        let lateness = options.lateness_file.map(ingest::LatenessStore::open).transpose()?;
         let exit_record = ExitRecord::open(options.exit_file);
         let config = HostConfig {
             session: invitation.session,
@@ -144,6 +147,7 @@ impl Host {
             options.stage_executable,
         );
         handle.track_order = tokio::sync::Mutex::new(track_order).into();
+        handle.lateness = parking_lot::Mutex::new(lateness.unwrap_or_default()).into();
         handle.whip_state_directory = options.whip_state_directory.map(Into::into);
         tokio::spawn(publisher::announce_still_pictures(handle.clone()));
         tokio::spawn(ingest::follow_manifests(handle.clone()));

@@ -21,6 +21,8 @@ use crate::handle::{HostError, HostHandle};
 /// Exceeds the frame interval of a screen capture that shows a still picture.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const STILL_PICTURE_INTERVAL: Duration = Duration::from_millis(500);
+/// An encoder's first picture stays for this long, because no interval shows its frame rate yet.
+const FIRST_PICTURE_HOLD_TIME: Duration = Duration::from_secs(60);
 /// Exceeds the keyframe interval of an encoder. A source without a keyframe in this time flags none.
 const FIRST_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -71,6 +73,7 @@ struct Registration {
     /// taking its stream back when it reconnects. Only its protocol identifies it then.
     replaced_protocol: Option<String>,
     last_frame_at: MonotonicTime,
+    has_frames: bool,
     /// Whether it is no encoder and has sent pictures. It then keeps its stream while they stand still.
     may_pause: bool,
     /// The time until which a source that sends no frame is taken to be alive.
@@ -113,6 +116,7 @@ impl PublisherRegistry {
             keyframe_requests,
             replaced_protocol: None,
             last_frame_at: now,
+            has_frames: false,
             may_pause: false,
             alive_until: now,
         };
@@ -135,7 +139,9 @@ impl PublisherRegistry {
     fn record_frame(&mut self, now: MonotonicTime, stream: &StreamName) {
         if let Some(registration) = self.registrations.get_mut(stream) {
             let interval = now - std::mem::replace(&mut registration.last_frame_at, now);
-            registration.alive_until = now + 2 * interval;
+            let is_first = !std::mem::replace(&mut registration.has_frames, true);
+            registration.alive_until =
+                now + if is_first { FIRST_PICTURE_HOLD_TIME } else { 2 * interval };
         }
     }
 

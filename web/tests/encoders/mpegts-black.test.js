@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
+import http from "node:http";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { test } from "node:test";
@@ -16,6 +17,7 @@ import {
   startRecording,
 } from "./ffmpeg.js";
 import { EncoderSession, buildApiUrl } from "./session.js";
+import { openWhipPage } from "./whip-page.js";
 
 const TRACKS = ["camera", "voice"];
 const SOURCES = "color=white:size=160x90:rate=25,realtime;sine=sample_rate=48000,arealtime";
@@ -151,5 +153,42 @@ test("a slide whose successor was refused turns black", async (context) => {
   });
   sendSlide({ timestamp_us: 1 });
   await waitForLuma(recording, 0);
+  recording.stop();
+});
+
+test("the first picture of an encoder without audio stays until the encoder disconnects", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const recording = await startRecording(session.buildOutputUrl("track=camera"));
+  const url = buildApiUrl(session.publisher, "/v1/ingest");
+  const request = http.request(url, { method: "POST" }).on("error", () => {});
+  session.addCleanup(() => request.destroy());
+  await session.startFfmpeg(`-re -f lavfi -i sine=sample_rate=48000 -c:a libopus -f mpegts ${url}`);
+  await session.waitForFrames(["voice"], 1);
+  const picture = runTool(`ffmpeg -f lavfi -i color=white:size=160x90 -frames 1 ${H264_OPTIONS}
+    ${LOW_DELAY_OPTIONS} -f mpegts -`).stdout;
+  request.write(picture);
+  await session.waitForFrames(["camera"], 1);
+  // 5 s of audio exceed the hold of a picture.
+  await session.waitForFrames(["voice"], 250);
+  request.destroy();
+  await waitForLuma(recording, 0);
+  assert(measureHoldS(recording.stop()) > 4);
+});
+
+test("the output turns black when a browser stops only its camera", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const recording = await startRecording(session.buildOutputUrl("track=camera"));
+  const { page, sendOffer } = await openWhipPage(session);
+  await sendOffer();
+  // Black has 16 if the decoder takes over the full range of the camera's pictures.
+  const isBlack = () => decodeLuma(getBytes(recording)).at(-1) <= 16;
+  await session.waitForFrames(["camera", "voice"], 30);
+  await retryAssertion(() => assert(!isBlack()));
+  await page.evaluate(() => {
+    const tracks = globalThis.connection.getSenders().map(({ track }) => track);
+    tracks.find(({ kind }) => kind === "video").stop();
+  });
+  await retryAssertion(() => assert(isBlack(), "the last picture stays"));
+  await session.waitForFrames(["voice"], 5);
   recording.stop();
 });

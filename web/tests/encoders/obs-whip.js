@@ -40,6 +40,8 @@ export class ObsWhipOutput {
   /** The status of each response to an offer. */
   statuses = [];
   states = [];
+  /** Is added to each offered SSRC. A new value also restarts the sequence numbers at random. */
+  ssrcIndex = 0;
   #options;
   #isStopped = false;
   #close = () => {};
@@ -130,8 +132,9 @@ export class ObsWhipOutput {
     return setInterval(() => {
       for (; tick * TICK_MS < performance.now() - startedAtMs; tick++) {
         // An Opus packet of 20 ms whose payload is a counter.
-        sendAudio(tick * TICK_MS, Buffer.from([0xfc, tick >> 8, tick]));
-        if (tick % 2 === 0) sendVideo(tick * TICK_MS, pictures[(tick / 2) % pictures.length]);
+        sendAudio(tick * TICK_MS, Buffer.from([0xfc, tick >> 8, tick]), this.ssrcIndex);
+        if (tick % 2 !== 0) continue;
+        sendVideo(tick * TICK_MS, pictures[(tick / 2) % pictures.length], this.ssrcIndex);
       }
     }, TICK_MS / 2);
   }
@@ -141,13 +144,20 @@ export class ObsWhipOutput {
 function addTrack(connection, description, payloadType, clockRate, createPacketizer) {
   const ssrc = randomInt(1, 2 ** 31);
   description.addSSRC(ssrc, "obs", "stream", `stream-${payloadType}`);
-  const config = new rtc.RtpPacketizationConfig(ssrc, "obs", payloadType, clockRate);
-  const packetizer = createPacketizer(config);
-  packetizer.addToChain(new rtc.RtcpSrReporter(config));
-  packetizer.addToChain(new rtc.RtcpNackResponder());
   const track = connection.addTrack(description);
-  track.setMediaHandler(packetizer);
-  return (timeMs, payload) => {
+  let config;
+  let currentIndex;
+  const startStream = (ssrcIndex) => {
+    currentIndex = ssrcIndex;
+    config = new rtc.RtpPacketizationConfig(ssrc + ssrcIndex, "obs", payloadType, clockRate);
+    const packetizer = createPacketizer(config);
+    packetizer.addToChain(new rtc.RtcpSrReporter(config));
+    packetizer.addToChain(new rtc.RtcpNackResponder());
+    track.setMediaHandler(packetizer);
+  };
+  startStream(0);
+  return (timeMs, payload, ssrcIndex) => {
+    if (ssrcIndex !== currentIndex) startStream(ssrcIndex);
     config.timestamp = (timeMs * clockRate) / 1000;
     try {
       if (track.isOpen()) track.sendMessageBinary(payload);

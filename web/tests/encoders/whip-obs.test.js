@@ -125,3 +125,16 @@ test("a certificate that differs from the offer's fingerprint is refused", async
   });
   assert.match(error, /fingerprint/);
 });
+
+test("media with SSRCs that the offer lacks is published, also after they change", async (context) => {
+  const session = await EncoderSession.startForTest(context);
+  const editOffer = (offer) => offer.replace(/(?<=a=ssrc:)\d+/g, (ssrc) => Number(ssrc) + 1);
+  const pictures = encodePictures();
+  const output = new ObsWhipOutput(session, { editOffer, pictures });
+  for (const ssrcIndex of [0, 2, 3, 4]) {
+    output.ssrcIndex = ssrcIndex;
+    await session.waitForFrames(TRACKS, 15);
+  }
+  assertIntactPictures(session.frames.camera, pictures);
+  TRACKS.forEach((name) => assertIncreasingTimestamps(session.frames[name]));
+});

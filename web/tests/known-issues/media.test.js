@@ -1,7 +1,6 @@
 // Open bugs that need real encoders or a browser. Each test asserts the correct behavior, and fails.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import http from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -9,8 +8,7 @@ import { PNG } from "pngjs";
 import WebSocket from "ws";
 
 import { CompositorPage } from "../compositor/compositor-page.js";
-import { H264_OPTIONS, LOW_DELAY_OPTIONS, runTool, startRecording } from "../encoders/ffmpeg.js";
-import { ObsWhipOutput } from "../encoders/obs-whip.js";
+import { H264_OPTIONS, LOW_DELAY_OPTIONS, runTool } from "../encoders/ffmpeg.js";
 import { EncoderSession, buildApiUrl } from "../encoders/session.js";
 import { openWhipPage, publishVideoTracks } from "../encoders/whip-page.js";
 import { launchBrowser } from "../support/browser.js";
@@ -87,41 +85,3 @@ test("the compositor page keeps a still picture", KNOWN_ISSUE, async (context) =
   await sleep(STILL_TIME_MS);
   assert(await isShown(), "the still picture is gone");
 });
-
-test(
-  "the output keeps the first still picture of an encoder without audio",
-  KNOWN_ISSUE,
-  async (context) => {
-    const session = await EncoderSession.startForTest(context);
-    const recording = await startRecording(session.buildOutputUrl("track=camera"));
-    const request = http.request(buildApiUrl(session.publisher, "/v1/ingest"), { method: "POST" });
-    session.addCleanup(() => request.destroy());
-    request.on("error", () => {}).write(runTool(`${WHITE_PICTURE} -f mpegts -`).stdout);
-    await waitForCameraFrames(session, 1);
-    await sleep(STILL_TIME_MS);
-    const command =
-      "ffmpeg -v error -f mpegts -i - -fps_mode passthrough -s 1x1 -pix_fmt gray -f rawvideo -";
-    assert(
-      !runTool(command, recording.stop()).stdout.includes(0),
-      "black replaces the still picture",
-    );
-  },
-);
-
-test(
-  "WHIP media with an SSRC that the offer lacks is published or reported",
-  KNOWN_ISSUE,
-  async (context) => {
-    const session = await EncoderSession.startForTest(context);
-    const editOffer = (offer) => offer.replace(/(?<=a=ssrc:)\d+/g, (ssrc) => Number(ssrc) + 1);
-    new ObsWhipOutput(session, { editOffer });
-    await assertWithinTimeout(async () => {
-      const [connection] = await session.listConnections();
-      return (
-        session.frames.camera.length > 0 ||
-        connection?.error ||
-        connection?.streams.some(({ warning }) => warning)
-      );
-    }, "the media is dropped without a warning");
-  },
-);

@@ -1,5 +1,6 @@
 //! Receives encoders' streams and publishes them as this host's tracks.
 
+mod lateness_store;
 mod listener;
 mod mpegts;
 mod session;
@@ -9,6 +10,7 @@ mod whip;
 mod whip_recovery;
 mod whip_sockets;
 
+pub(crate) use lateness_store::LatenessStore;
 pub use listener::{IngestAddress, IngestListener};
 pub(crate) use mpegts::receive_byte_stream;
 pub(crate) use track_order_store::{TrackOrderStore, follow_manifests};

@@ -47,6 +47,8 @@ pub struct IngestSession {
     next_activity_at: MonotonicTime,
     /// Set while the first frames may have waited for the host.
     backlog: Option<BacklogDetector>,
+    /// Whether the encoder may stop one stream and continue the others, as a browser does.
+    pub may_stop_streams: bool,
     pub record: ConnectionRecord,
 }
 
@@ -74,6 +76,7 @@ impl IngestSession {
             has_event: false,
             next_activity_at: host.clock.now(),
             backlog: None,
+            may_stop_streams: false,
             record,
         })
     }
@@ -122,7 +125,7 @@ impl IngestSession {
     /// Any frame shows that the encoder is alive, also if its other streams stand still.
     async fn record_activity(&mut self) -> Result<(), HostError> {
         let now = self.host.clock.now();
-        if self.publishers.len() > 1 && now >= self.next_activity_at {
+        if self.publishers.len() > 1 && !self.may_stop_streams && now >= self.next_activity_at {
             self.next_activity_at = now + STILL_PICTURE_INTERVAL;
             for (index, publisher) in self.publishers.iter().enumerate() {
                 if let Some(publisher) = publisher
@@ -353,9 +356,9 @@ impl IngestSession {
         frame: SourceFrame,
     ) -> Result<Result<(), HostError>, IngestError> {
         let stream_index = frame.stream_index;
-        if self.targets[stream_index].is_none() {
+        let Some(name) = self.targets[stream_index].as_ref().map(ToString::to_string) else {
             return Ok(Ok(()));
-        }
+        };
         if self.detect_backlog(&frame) {
             self.record_loss(stream_index);
             self.pipeline.discard_frame(&frame);
@@ -372,7 +375,16 @@ impl IngestSession {
         if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
             self.pipeline.handle_keyframe_request(now, stream_index);
         }
-        let frame = self.pipeline.handle_frame(now, frame)?;
+        let lateness = self.host.lateness.lock().find_lateness(&name);
+        if let Some(lateness) = lateness.filter(|_| self.protocol != "whip") {
+            self.pipeline.inherit_lateness(now, &frame, lateness);
+        }
+        let mut frame = self.pipeline.handle_frame(now, frame)?;
+        if self.publishers[stream_index].is_some() {
+            let lateness = self.pipeline.find_lateness(stream_index);
+            let has_known_edits = self.host.lateness.lock().record_frame(now, &name, lateness);
+            frame.take_if(|_| !has_known_edits);
+        }
         if let (None, Some(frame)) = (&self.publishers[stream_index], &frame)
             && let Err(error) = self.resume_stream(now, stream_index, frame).await
         {

@@ -47,6 +47,7 @@ pub async fn start_whip_connection(
     };
     let (sockets, receiver, answer) =
         negotiate.await.inspect_err(|problem| session.record_error(problem))?;
+    session.may_stop_streams = receiver.is_browser;
     let (id, close_request) = session.record.enable_close_request();
     let (host, close_notification) = (host.clone(), None);
     let connection =

@@ -71,6 +71,7 @@ impl MockDirector {
             clock_skew: None,
             whip_state_directory: None,
             track_order_file: None,
+            lateness_file: None,
             trace_file: None,
         }
     }

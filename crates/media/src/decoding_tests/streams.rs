@@ -175,9 +175,42 @@ fn a_muxer_that_drops_15_pictures_ends_their_group() {
 }
 
 #[test]
-#[should_panic(expected = "lost_count=16")]
-fn known_issue_a_muxer_that_drops_16_pictures_sets_no_gap() {
-    check_dropped_pictures(16);
+fn a_muxer_that_drops_a_multiple_of_16_pictures_ends_their_group() {
+    require_program!("ffmpeg");
+    [16, 32].into_iter().for_each(check_dropped_pictures);
+}
+
+/// Returns the indexes of the withheld pictures, on a reliable transport.
+fn list_withheld_pictures(frames: impl Iterator<Item = (i64, SourceFrame)>) -> Vec<i64> {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[crate::codec::Codec::H264.into()], SessionTimestamp(0));
+    let withheld = frames.filter(|(_, frame)| {
+        let now = SessionTimestamp((SESSION_START_US + frame.decode_time_us).cast_unsigned());
+        pipeline.handle_frame(now, frame.clone()).unwrap().is_none()
+    });
+    withheld.map(|(index, _)| index).collect()
+}
+
+#[test]
+fn a_muxer_that_drops_many_pictures_with_b_frames_ends_their_group() {
+    require_program!("ffmpeg");
+    let frames = select_frames(demux_frames(&encode_clip("-an -g 1000 -bf 2 -b_strategy 0")));
+    for end_index in 26..70 {
+        let kept = (0..).zip(frames.clone()).filter(|(index, _)| !(10..end_index).contains(index));
+        assert_eq!(list_withheld_pictures(kept), Vec::from_iter(end_index..frames.len() as i64));
+    }
+}
+
+#[test]
+fn pauses_of_any_length_are_no_losses_once_the_frame_rate_has_varied() {
+    require_program!("ffmpeg");
+    for b_frame_count in [0, 2] {
+        let clip = encode_clip(&format!(
+            "-an -t 8 -g 1000 -bf {b_frame_count} -fps_mode passthrough \
+            -vf select=not(eq(n\\,8)+between(n\\,20\\,35)+between(n\\,60\\,91))"
+        ));
+        assert_eq!(list_withheld_pictures((0..).zip(select_frames(demux_frames(&clip)))), [0; 0]);
+    }
 }
 
 fn check_dropped_pictures(lost_count: i64) {

@@ -6,9 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::timeline::{MAX_ARRIVAL_AGE_US, MAX_JUMP_US, Point, Timeline};
+use super::timeline::{
+    MAX_ARRIVAL_AGE_US, MAX_BURST_US, MAX_JUMP_US, MAX_STREAM_SKEW_US, Point, Timeline,
+};
 use super::{IngestError, SourceFrame};
 
 /// A smaller decrease of a stream's time is jitter, and a larger one a restart.
@@ -32,10 +35,22 @@ pub(super) enum FrameOrder {
     Reordered,
 }
 
+/// A frame of a stream that has fallen behind real time. A later connection of its encoder has
+/// the same lateness, and cannot show it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamLateness {
+    decode_time_us: i64,
+    /// The earliest time at which the frame may have been captured.
+    pub captured_at: SessionTimestamp,
+    pub arrived_at: SessionTimestamp,
+}
+
 #[derive(Default)]
 struct StreamClock {
     timeline_id: Option<u64>,
     decode_time_us: i64,
+    /// Arrival time minus `decode_time_us`.
+    transit_us: i64,
     newest_timestamp_us: i64,
     /// The last time that was mapped before the stream's delay was known, and the offset with
     /// which its frames up to that time are still deliverable.
@@ -46,6 +61,8 @@ struct StreamClock {
     previous_timeline: Option<(u64, i64)>,
     /// The part of the stream's times that may be a delay instead of a pause.
     assumed_pause_us: i64,
+    /// The punctual transit of a discarded timeline or an earlier connection, until the next frame.
+    inherited_transit_us: Option<i64>,
 }
 
 #[derive(Default)]
@@ -58,6 +75,8 @@ pub(super) struct EncoderClock {
     /// The timestamps of a new timeline are greater than this.
     newest_timestamp: SessionTimestamp,
     pub has_independent_streams: bool,
+    /// The session time after the latest step of the session clock, and the sum of its steps.
+    clock_step: Option<(i64, i64)>,
 }
 
 impl EncoderClock {
@@ -65,8 +84,46 @@ impl EncoderClock {
         self.newest_timestamp = self.newest_timestamp.max(timestamp);
     }
 
-    pub fn discard_timelines(&mut self) {
+    /// Discards the timelines, after the session clock has stepped forward to `now`.
+    pub fn record_clock_step(&mut self, now: SessionTimestamp, step_us: i64) {
+        for stream in self.streams.values_mut() {
+            let timeline = stream.timeline_id.and_then(|id| self.timelines.get(&id));
+            stream.inherited_transit_us = (timeline.map(|it| it.punctual_transit_us))
+                .or(stream.inherited_transit_us.map(|transit_us| transit_us + step_us));
+        }
         self.timelines.clear();
+        let total_us = step_us + self.clock_step.map_or(0, |(_, total_us)| total_us);
+        self.clock_step = Some((now.0.cast_signed(), total_us));
+    }
+
+    /// Applies `lateness` to the stream of `frame`, unless that has started or has another encoder.
+    pub fn inherit_lateness(
+        &mut self,
+        now: SessionTimestamp,
+        frame: &SourceFrame,
+        lateness: StreamLateness,
+    ) {
+        let advance_us = frame.decode_time_us - lateness.decode_time_us;
+        let elapsed_us = now.0.saturating_sub(lateness.arrived_at.0).cast_signed();
+        let stream = self.streams.entry(frame.stream_index).or_default();
+        // An encoder that has restarted is far from the time that its predecessor would have reached.
+        if stream.timeline_id.is_none() && advance_us >= (elapsed_us / 2 - MAX_BURST_US).max(0) {
+            stream.inherited_transit_us =
+                Some(lateness.captured_at.0.cast_signed() - lateness.decode_time_us);
+            stream.decode_time_us = lateness.decode_time_us;
+        }
+    }
+
+    /// Describes the stream's latest frame, unless its encoder is punctual.
+    pub fn find_lateness(&self, stream_index: usize) -> Option<StreamLateness> {
+        let timeline = self.timelines.get(&self.find_timeline_id(stream_index)?)?;
+        let decode_time_us = self.streams[&stream_index].decode_time_us;
+        let convert_time = |time_us: i64| SessionTimestamp(time_us.max(0).cast_unsigned());
+        (timeline.compute_lateness_us() > MAX_STREAM_SKEW_US).then(|| StreamLateness {
+            decode_time_us,
+            captured_at: convert_time(decode_time_us + timeline.punctual_transit_us),
+            arrived_at: convert_time(timeline.frontier.session_us),
+        })
     }
 
     pub fn record_progress(&mut self, now: SessionTimestamp, stream_index: usize, time_us: i64) {
@@ -127,6 +184,8 @@ impl EncoderClock {
     fn select_timeline(&mut self, stream_index: usize, arrival: Point, order: FrameOrder) -> u64 {
         let stream = self.streams.entry(stream_index).or_default();
         let previous_us = std::mem::replace(&mut stream.decode_time_us, arrival.encoder_us);
+        let gain_us =
+            std::mem::replace(&mut stream.transit_us, arrival.offset_us()) - arrival.offset_us();
         let has_restarted =
             order != FrameOrder::Reordered && arrival.encoder_us < previous_us - MAX_JITTER_US;
         let resumed = stream.previous_timeline.take_if(|(id, left_at_us)| {
@@ -135,15 +194,26 @@ impl EncoderClock {
         let current = stream.timeline_id.and_then(|id| self.timelines.get(&id));
         // The stream's own time has not jumped, but the others are too far ahead of it.
         let overtaken = current.filter(|it| !has_restarted && it.is_late(arrival));
+        // Its time has jumped forward, so that the other streams would seem to be buffered.
+        let has_jumped = self.has_independent_streams
+            && gain_us > MAX_ARRIVAL_AGE_US
+            && current.is_some_and(|it| !it.is_starting() && it.is_early(arrival));
         if let (Some(id), Some(timeline), None) = (stream.timeline_id, current, resumed)
             && !has_restarted
+            && !has_jumped
             && (timeline.is_continuous(arrival)
                 || self.has_independent_streams && stream.is_stalled(arrival))
         {
             return id;
         }
         let floor_us = self.newest_timestamp.0.cast_signed();
-        let new_timeline = Timeline::new(arrival, floor_us, overtaken);
+        let mut new_timeline = Timeline::new(arrival, floor_us);
+        // A stream keeps its lateness unless its own time restarts.
+        let is_continued = !has_restarted && arrival.encoder_us >= previous_us - MAX_JUMP_US;
+        if let Some(current) = current.filter(|_| is_continued) {
+            new_timeline.punctual_transit_us = current.punctual_transit_us.min(arrival.offset_us());
+        }
+        let inherited_transit_us = stream.inherited_transit_us.take().filter(|_| is_continued);
         let other = self.timelines.iter().rfind(|(id, timeline)| {
             Some(**id) != stream.timeline_id
                 && arrival.session_us - timeline.frontier.session_us < MAX_JUMP_US
@@ -156,7 +226,8 @@ impl EncoderClock {
         stream.previous_timeline =
             stream.timeline_id.filter(|_| may_return).zip(Some(arrival.session_us));
         (stream.timeline_id, stream.late_range) = (Some(id), None);
-        self.timelines.entry(id).or_insert(new_timeline);
+        let punctual_us = &mut self.timelines.entry(id).or_insert(new_timeline).punctual_transit_us;
+        *punctual_us = inherited_transit_us.into_iter().fold(*punctual_us, i64::min);
         self.timelines
             .retain(|id, _| self.streams.values().any(|user| user.timeline_id == Some(*id)));
         id
@@ -183,7 +254,11 @@ impl EncoderClock {
         let offset_us = timestamp.0.cast_signed() - frame.presentation_time_us;
         let pause_us = self.streams.get(&frame.stream_index).map_or(0, |it| it.assumed_pause_us);
         let delay_us = timeline.map_or(0, |it| it.compute_added_delay_us(offset_us, pause_us));
-        Duration::from_micros(delay_us.max(0).cast_unsigned())
+        let captured_us = timestamp.0.cast_signed() - delay_us.max(0);
+        // The edits of a frame that was captured before a step have the earlier session times.
+        let step = self.clock_step.filter(|(end_us, _)| captured_us < *end_us);
+        let step_us = step.map_or(0, |(_, step_us)| step_us);
+        Duration::from_micros((delay_us.max(0) + step_us).cast_unsigned())
     }
 
     /// Returns whether two timelines are in use, and have been for longer than a restart takes.

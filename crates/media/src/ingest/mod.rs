@@ -1,6 +1,7 @@
 //! Turns the streams of an encoder, in any container, into frames of a host's tracks.
 
 mod backlog_detector;
+mod cadence;
 mod clock;
 mod mapping;
 mod pipeline;
@@ -13,15 +14,12 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::validation::InvalidValue;
 
 pub use backlog_detector::BacklogDetector;
+pub use clock::StreamLateness;
 pub use mapping::{TrackMapping, TrackTarget};
 pub use pipeline::{IngestPipeline, TrackFrame};
 pub use track_order::TrackOrder;
 
 use crate::codec::Codec;
-
-/// The most lateness that counts as a delay after capture. The input cannot tell such a delay from
-/// a clock that has paused or is slow, whose lateness has no bound.
-pub(crate) const MAX_LATENESS_US: i64 = 10_000_000;
 
 /// What a demuxer found in its input.
 #[derive(Clone, Debug, PartialEq)]
@@ -137,13 +135,17 @@ pub enum IngestWarning {
     )]
     MissingChannelLayout,
     #[error(
-        "the stream's times are over 2 s from those of another stream, so the two are aligned only by arrival"
+        "the stream's times are far from those of another stream, so the two are aligned only by arrival"
     )]
     UnrelatedTimes,
     #[error(
         "the encoder offered stream_index={stream_index}, but sent no frame of it at the start"
     )]
     StreamWithoutFrames { stream_index: usize },
+    #[error(
+        "media with ssrc={ssrc} is not published, because the offer lacks that SSRC, its packets have no MID, and several streams have payload_type={payload_type}"
+    )]
+    UnknownSsrc { ssrc: u32, payload_type: u8 },
     #[error("a keyframe has no valid SPS and PPS (ffmpeg: -bsf:v dump_extra)")]
     MissingParameterSets,
     #[error("video is not 8-bit 4:2:0, which hardware decoders need (ffmpeg: -pix_fmt yuv420p)")]
@@ -160,6 +162,10 @@ pub enum IngestWarning {
         "a frame arrived age_ms={age_ms} late, past its deadline, because the encoder or this host stalled or is overloaded; try a faster preset or a smaller picture"
     )]
     LateFrame { age_ms: u128 },
+    #[error(
+        "the encoder's time is over 10 s behind real time, and each clear is late by as much; restart the encoder"
+    )]
+    LateEncoder,
     #[error(
         "a frame of payload_bytes={payload_bytes} occupies the uplink for transfer_ms={transfer_ms}, and may miss its deadline; limit the size of keyframes (ffmpeg: -maxrate and -bufsize)"
     )]

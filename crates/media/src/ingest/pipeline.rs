@@ -8,7 +8,8 @@ use bytes::Bytes;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use super::clock::{EncoderClock, FrameOrder};
+use super::cadence::CadenceDetector;
+use super::clock::{EncoderClock, FrameOrder, StreamLateness};
 use super::{IngestError, IngestWarning, LossCause, SourceFrame, StreamDescription};
 use crate::codec::Codec;
 use crate::codec::aac::ChannelLayoutCache;
@@ -16,6 +17,7 @@ use crate::codec::h264::{AccessUnit, ParameterSetCache, PictureOrder, VideoForma
 
 const KEYFRAME_WAIT_WARNING_MS: u64 = 3_000;
 const SKEW_DELAY_WARNING_MS: i64 = 30;
+const LATENESS_WARNING_US: u64 = 10_000_000;
 /// The session clock slews by at most 1/20, and steps only by several seconds.
 const MIN_CLOCK_STEP_US: i64 = 1_000_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
@@ -36,6 +38,17 @@ pub struct TrackFrame {
     pub payload: Bytes,
 }
 
+/// How pictures can be missing without a report.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum UnreportedLoss {
+    /// A muxer drops them before a reliable transport.
+    #[default]
+    Muxer,
+    Transport,
+    /// Sequence numbers show each loss.
+    Impossible,
+}
+
 #[derive(Default)]
 struct VideoStream {
     parameter_sets: ParameterSetCache,
@@ -52,6 +65,7 @@ struct VideoStream {
     /// once pauses recur.
     continuity_time_us: Option<i64>,
     has_assumed_loss: bool,
+    cadence: CadenceDetector,
     quarter_turns: u8,
 }
 
@@ -65,7 +79,7 @@ enum Stream {
 #[derive(Default)]
 pub struct IngestPipeline {
     clock: EncoderClock,
-    is_transport_lossy: bool,
+    unreported_loss: UnreportedLoss,
     last_clock_reading: Option<(MonotonicTime, SessionTimestamp)>,
     /// By stream index.
     streams: Vec<Stream>,
@@ -77,14 +91,14 @@ pub struct IngestPipeline {
 impl IngestPipeline {
     /// For a transport on which one stream can stall while the others continue, such as RTP.
     pub fn with_independent_streams() -> Self {
-        let mut pipeline = Self::default();
+        let mut pipeline = Self { unreported_loss: UnreportedLoss::Impossible, ..Self::default() };
         pipeline.clock.has_independent_streams = true;
         pipeline
     }
 
     /// For a transport that can lose pictures without reporting it, such as MPEG-TS over UDP.
     pub fn with_lossy_transport() -> Self {
-        Self { is_transport_lossy: true, ..Self::default() }
+        Self { unreported_loss: UnreportedLoss::Transport, ..Self::default() }
     }
 
     /// Sets the streams, and keeps the state of each whose codec is unchanged. Timestamps will be
@@ -112,11 +126,26 @@ impl IngestPipeline {
         if let Some((last_time, last_timestamp)) = self.last_clock_reading.replace((time, now)) {
             let elapsed_us = time.0 - last_time.0;
             let step_us = now.0.wrapping_sub(last_timestamp.0).cast_signed() - elapsed_us;
-            if step_us > MIN_CLOCK_STEP_US + elapsed_us / MAX_SLEW_DIVISOR {
-                self.clock.discard_timelines();
-            }
             self.clock.record_clock_adjustment(step_us);
+            if step_us > MIN_CLOCK_STEP_US + elapsed_us / MAX_SLEW_DIVISOR {
+                self.clock.record_clock_step(now, step_us);
+            }
         }
+    }
+
+    /// Call it before `handle_frame`, with what `find_lateness` returned for the frame's track.
+    pub fn inherit_lateness(
+        &mut self,
+        now: SessionTimestamp,
+        frame: &SourceFrame,
+        lateness: StreamLateness,
+    ) {
+        self.clock.inherit_lateness(now, frame, lateness);
+    }
+
+    /// Returns `None` for a punctual stream, and for WHIP, whose times restart with each connection.
+    pub fn find_lateness(&self, stream_index: usize) -> Option<StreamLateness> {
+        self.clock.find_lateness(stream_index).filter(|_| !self.clock.has_independent_streams)
     }
 
     /// See [`super::SourceEvent::Progress`].
@@ -202,12 +231,8 @@ impl IngestPipeline {
         let (mut is_recovery_point, mut quarter_turns) = (false, 0);
         let payload = match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
-                let unit = video.prepare_access_unit(
-                    now,
-                    &frame,
-                    self.is_transport_lossy,
-                    &mut self.warning,
-                );
+                let unit =
+                    video.prepare_access_unit(now, &frame, self.unreported_loss, &mut self.warning);
                 keyframe = unit.as_ref().is_some_and(AccessUnit::is_keyframe);
                 is_recovery_point =
                     !keyframe && unit.as_ref().is_some_and(AccessUnit::is_recovery_point);
@@ -252,6 +277,10 @@ impl IngestPipeline {
         } else if delay_ms > *reported_ms + SKEW_DELAY_WARNING_MS {
             *reported_ms = delay_ms;
             Some(IngestWarning::StreamSkew { delay_ms })
+        } else if (self.clock.find_lateness(stream_index))
+            .is_some_and(|it| it.arrived_at.0 > it.captured_at.0 + LATENESS_WARNING_US)
+        {
+            Some(IngestWarning::LateEncoder)
         } else {
             self.clock.has_unrelated_streams(now).then_some(IngestWarning::UnrelatedTimes)
         }
@@ -267,8 +296,8 @@ impl VideoStream {
     fn detect_missing_pictures(
         &mut self,
         access_unit: &AccessUnit,
-        decode_time_us: i64,
-        is_transport_lossy: bool,
+        &SourceFrame { presentation_time_us, decode_time_us, .. }: &SourceFrame,
+        unreported_loss: UnreportedLoss,
     ) -> bool {
         if !access_unit.has_picture() {
             return false;
@@ -280,6 +309,9 @@ impl VideoStream {
         let order = self.parameter_sets.parse_picture_order(access_unit);
         let previous =
             replace(&mut self.picture_order, order).filter(|_| !access_unit.is_keyframe());
+        let orders = previous.as_ref().zip(self.picture_order.as_ref()).map(<[_; 2]>::from);
+        let constant_interval_us =
+            self.cadence.record_picture(presentation_time_us, interval_us, orders);
         let (Some(previous), Some(order), Some(format)) =
             (previous, &self.picture_order, self.format)
         else {
@@ -301,12 +333,16 @@ impl VideoStream {
         if interval_count >= modulus && advance == 0 && previous.is_reference {
             return true;
         }
+        if unreported_loss == UnreportedLoss::Muxer {
+            return unproven_us > MAX_CONTIGUOUS_INTERVAL_US
+                && constant_interval_us.is_some_and(|it| unproven_us / it >= modulus - 1);
+        }
         let may_have_wrapped = (unproven_us + previous_interval_us / 2) / previous_interval_us
             >= modulus - 1
             && unproven_us > MAX_CONTIGUOUS_INTERVAL_US
             && interval_count >= modulus
             && (format.reorder_depth > 0 || interval_count % modulus == advance as i64);
-        is_transport_lossy
+        unreported_loss == UnreportedLoss::Transport
             && may_have_wrapped
             && !(replace(&mut self.has_assumed_loss, true)
                 && self.continuity_time_us == Some(decode_time_us))
@@ -316,12 +352,12 @@ impl VideoStream {
         &mut self,
         now: SessionTimestamp,
         frame: &SourceFrame,
-        is_transport_lossy: bool,
+        unreported_loss: UnreportedLoss,
         warning: &mut Option<IngestWarning>,
     ) -> Option<AccessUnit> {
         let mut access_unit = AccessUnit::parse(&frame.payload);
         self.parameter_sets.complete_access_unit(&mut access_unit);
-        if self.detect_missing_pictures(&access_unit, frame.decode_time_us, is_transport_lossy)
+        if self.detect_missing_pictures(&access_unit, frame, unreported_loss)
             && self.format.take().is_some()
         {
             *warning = Some(IngestWarning::DataLoss(LossCause::MissingPictures));

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use super::{IngestError, MAX_LATENESS_US};
+use super::IngestError;
 
 /// Longer than the 350 ms for which ffmpeg batches audio by default.
 const WINDOW_US: i64 = 500_000;
@@ -22,7 +22,7 @@ const MAX_WINDOW_COUNT: usize = 20;
 /// Until this many windows have passed, a burst may not yet include the lag of the slowest stream.
 const STARTUP_WINDOW_COUNT: usize = 8;
 /// The part of the delivery deadline that the slowest stream may lose inside the encoder.
-const MAX_STREAM_SKEW_US: i64 = 80_000;
+pub(super) const MAX_STREAM_SKEW_US: i64 = 80_000;
 /// An older frame has too little of the delivery deadline left to cross a network.
 pub(super) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
 /// A larger error is corrected at once, a smaller one by slewing.
@@ -34,7 +34,7 @@ const COMPRESSION_FACTOR: i64 = 16;
 /// A larger jump of the encoder's time is a discontinuity.
 pub(super) const MAX_JUMP_US: i64 = 2_000_000;
 /// Exceeds the 5 s that ffmpeg reads ahead while it probes a live input.
-const MAX_BURST_US: i64 = 10_000_000;
+pub(super) const MAX_BURST_US: i64 = 10_000_000;
 const MAX_POINT_COUNT: usize = 1024;
 
 /// The transit, which is arrival time minus decode time, of the frames of `WINDOW_US`.
@@ -76,8 +76,9 @@ pub(super) struct Timeline {
     rising_window_count: usize,
     /// The latest arrival at real-time speed, from which a lead is measured.
     steady_arrival: Point,
-    /// The least transit so far, apart from drift. A greater one may be a delay after capture.
-    punctual_transit_us: i64,
+    /// The least transit so far, apart from drift. A greater one may be a delay after capture,
+    /// which the input cannot tell from a clock that has paused or is slow.
+    pub punctual_transit_us: i64,
     /// The latest arrival of the initial burst that gained on real time. Until the burst has ended,
     /// the age of its frames is unknown.
     burst_arrival: Point,
@@ -90,9 +91,8 @@ impl Point {
 }
 
 impl Timeline {
-    /// The timestamps will be greater than `floor_us`. A stream that has fallen behind the others
-    /// on `previous` keeps its lateness.
-    pub fn new(origin: Point, floor_us: i64, previous: Option<&Self>) -> Self {
+    /// The timestamps will be greater than `floor_us`.
+    pub fn new(origin: Point, floor_us: i64) -> Self {
         // Other streams may start earlier than the first frame, and must also be above the floor.
         let session_us = origin.session_us.max(floor_us + MAX_JUMP_US / SLEW_DIVISOR);
         let earliest = Point {
@@ -111,9 +111,7 @@ impl Timeline {
             steady_transit_us: origin.offset_us(),
             rising_window_count: 0,
             steady_arrival: origin,
-            punctual_transit_us: (previous.map(|it| it.punctual_transit_us))
-                .filter(|transit_us| origin.offset_us() - transit_us <= MAX_LATENESS_US)
-                .unwrap_or(origin.offset_us()),
+            punctual_transit_us: origin.offset_us(),
             burst_arrival: origin,
         }
     }
@@ -163,9 +161,8 @@ impl Timeline {
         if self.windows.front().is_none_or(|open| now_us - open.opened_at_us >= WINDOW_US) {
             self.ended_burst_us = open_burst_us;
             self.windows.iter_mut().take(1).for_each(|open| open.burst_us = open_burst_us);
-            let previous_steady_us = self.steady_transit_us;
             self.update_steady_transit();
-            self.update_punctual_transit(self.steady_transit_us - previous_steady_us);
+            self.update_punctual_transit();
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             let (opened_at_us, min_us, max_us) = (now_us, transit_us, transit_us);
             let window = TransitWindow { opened_at_us, min_us, max_us, ..Default::default() };
@@ -222,15 +219,17 @@ impl Timeline {
         }
     }
 
-    /// Call it while all windows are closed. `step_us` is the latest change of the steady transit.
-    fn update_punctual_transit(&mut self, step_us: i64) {
-        if step_us > MAX_LATENESS_US {
-            self.punctual_transit_us += step_us;
-        }
-        let lateness_us = self.find_recent_transit_us() - self.punctual_transit_us;
+    /// Call it while all windows are closed.
+    fn update_punctual_transit(&mut self) {
+        let lateness_us = self.compute_lateness_us();
         if lateness_us <= MAX_STREAM_SKEW_US {
             self.punctual_transit_us += lateness_us.min(WINDOW_US / SLEW_DIVISOR);
         }
+    }
+
+    /// Returns how far the encoder's time has fallen behind real time.
+    pub fn compute_lateness_us(&self) -> i64 {
+        self.find_recent_transit_us() - self.punctual_transit_us
     }
 
     /// Records that the session clock has gained `adjustment_us` on real time.
@@ -264,6 +263,10 @@ impl Timeline {
         arrival.offset_us() - self.find_min_transit_us() > MAX_ARRIVAL_AGE_US
     }
 
+    pub fn is_early(&self, arrival: Point) -> bool {
+        self.punctual_transit_us - arrival.offset_us() > MAX_ARRIVAL_AGE_US
+    }
+
     pub fn is_starting(&self) -> bool {
         self.windows.len() <= STARTUP_WINDOW_COUNT
     }
@@ -295,12 +298,11 @@ impl Timeline {
     /// time includes `pause_us` that may be a delay.
     pub fn compute_added_delay_us(&self, offset_us: i64, pause_us: i64) -> i64 {
         if self.is_in_initial_burst(self.frontier.session_us) {
-            return offset_us - (self.origin.offset_us() - MAX_BURST_US);
+            let burst_transit_us = self.origin.offset_us() - MAX_BURST_US;
+            return offset_us - burst_transit_us.min(self.punctual_transit_us - pause_us);
         }
-        let transit_us = self.find_capture_transit_us();
-        let steady_us = (transit_us - self.punctual_transit_us).max(0);
-        let lateness_us = (steady_us + pause_us).min(MAX_LATENESS_US);
-        let delay_us = offset_us - transit_us + lateness_us;
+        let transit_us = self.find_capture_transit_us().min(self.punctual_transit_us);
+        let delay_us = offset_us - transit_us + pause_us;
         let is_jitter = !self.has_backlog_offset && pause_us == 0 && delay_us <= MAX_STREAM_SKEW_US;
         if is_jitter { 0 } else { delay_us }
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use str0m::format::CodecConfig;
-use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid};
+use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid, Pt};
 use str0m::net::{Protocol, Receive, Transmit};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
 use trackmesh_protocol::manifest::TrackKind;
@@ -20,11 +20,11 @@ use trackmesh_protocol::time::to_microseconds;
 
 use self::dtls::{create_crypto_provider, is_close_notification};
 use self::offer::{
-    OfferedStream, list_offered_streams, parse_offer, reports_capture_time, restore_payload_types,
-    select_formats,
+    OfferedStream, is_browser, list_offered_streams, parse_offer, reports_capture_time,
+    restore_payload_types, select_formats,
 };
 use self::picture_assembler::PictureAssembler;
-use self::repair_window::{RepairWindow, parse_rtp_header};
+use self::repair_window::{RepairWindow, RtpHeader, parse_rtp_header};
 use self::synchronizer::{RtpFrameTime, SenderReport, Synchronizer};
 use crate::codec::Codec;
 use crate::ingest::{IngestWarning, LossCause, SourceEvent, SourceFrame, StreamDescription};
@@ -35,6 +35,8 @@ const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(70);
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// From the encoder's first frame until a stream without frames is reported.
 const FIRST_FRAME_TIMEOUT: Duration = Duration::from_secs(5);
+/// An unknown SSRC replaces one that has been silent for this long.
+const SSRC_TIMEOUT: Duration = Duration::from_millis(200);
 const REMB_INTERVAL: Duration = Duration::from_secs(1);
 /// An encoder that sends nothing for this long, not even a consent check, has disconnected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,6 +51,8 @@ pub enum WhipError {
     Dtls,
     #[error("the encoder sent nothing for {IDLE_TIMEOUT:?}")]
     IdleTimeout,
+    #[error("{0}")]
+    UnknownMedia(IngestWarning),
 }
 
 impl From<RtcError> for WhipError {
@@ -77,10 +81,13 @@ pub enum WhipOutput {
 struct WhipStream {
     mid: Mid,
     description: StreamDescription,
+    payload_types: Vec<Pt>,
+    ssrc: Option<u32>,
+    last_packet_at: Option<Instant>,
     has_frames: bool,
     answers_nacks: bool,
-    /// With the SSRC. Present once the stream is known to retransmit without RTX.
-    repair_window: Option<(u32, RepairWindow<WhipDatagram>)>,
+    /// Present once the stream is known to retransmit without RTX.
+    repair_window: Option<RepairWindow<WhipDatagram>>,
     next_keyframe_request_at: Instant,
     /// Audio uses only its queue.
     assembler: PictureAssembler,
@@ -88,12 +95,16 @@ struct WhipStream {
 
 /// After each other call, drain `poll_output` up to its `Timeout`.
 pub struct WhipReceiver {
+    /// Whether a stream may end while the others continue, so that they prove nothing about it.
+    pub is_browser: bool,
     rtc: Rtc,
     streams: Vec<WhipStream>,
     synchronizer: Synchronizer,
     events: VecDeque<SourceEvent>,
     next_remb_at: Instant,
     first_frames_due_at: Option<Instant>,
+    /// The arrival of the first media packet that belongs to no stream.
+    unknown_media_at: Option<Instant>,
     now: Instant,
     created_at: Instant,
     expires_at: Instant,
@@ -129,6 +140,9 @@ impl WhipReceiver {
             Some(WhipStream {
                 mid,
                 description,
+                payload_types: media.remote_pts().to_vec(),
+                ssrc: None,
+                last_packet_at: None,
                 has_frames: false,
                 answers_nacks,
                 repair_window: None,
@@ -138,11 +152,13 @@ impl WhipReceiver {
         };
         let receiver = Self {
             streams: offered_streams.into_iter().filter_map(build_stream).collect(),
+            is_browser: is_browser(offer_text),
             rtc,
             synchronizer: Synchronizer::new(reports_capture_time(offer_text)),
             events: VecDeque::new(),
             next_remb_at: now,
             first_frames_due_at: None,
+            unknown_media_at: None,
             now,
             created_at: now,
             expires_at: now + IDLE_TIMEOUT,
@@ -186,37 +202,100 @@ impl WhipReceiver {
             && self.rtc.accepts(&input)
         {
             (self.now, self.expires_at) = (now, now + IDLE_TIMEOUT);
-            let mut windows = self.streams.iter_mut().flat_map(|stream| &mut stream.repair_window);
-            if let Some((ssrc, sequence)) = parse_rtp_header(datagram)
-                && let Some((_, window)) = windows.find(|(known_ssrc, _)| *known_ssrc == ssrc)
+            let header = parse_rtp_header(datagram);
+            if let Some(header) = header
+                && let Some(stream) = self.record_packet(header.ssrc)
+                && let Some(window) = &mut stream.repair_window
             {
                 let contents = datagram.to_vec();
-                window.push_packet(sequence, WhipDatagram { source, destination, contents });
-            } else {
-                self.rtc.handle_input(input)?;
-                self.enable_nacks_without_rtx();
+                window.push_packet(header.sequence, WhipDatagram { source, destination, contents });
+                return Ok(());
+            }
+            self.rtc.handle_input(input)?;
+            self.update_ssrcs();
+            if let Some(header) = header
+                && self.record_packet(header.ssrc).is_none()
+                && self.map_unknown_ssrc(header)?
+            {
+                return self.handle_datagram(now, source, destination, datagram);
             }
         }
         Ok(())
     }
 
-    /// str0m sends NACKs only to a stream with RTX. OBS has none, and resends the original packet.
-    fn enable_nacks_without_rtx(&mut self) {
-        for stream in self.streams.iter_mut().filter(|stream| stream.repair_window.is_none()) {
-            if stream.answers_nacks
-                && let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(stream.mid, None)
-                && rtp_stream.rtx().is_none()
+    /// Returns the stream whose media has `ssrc`.
+    fn record_packet(&mut self, ssrc: u32) -> Option<&mut WhipStream> {
+        let stream = self.streams.iter_mut().find(|stream| stream.ssrc == Some(ssrc))?;
+        stream.last_packet_at = Some(self.now);
+        Some(stream)
+    }
+
+    /// Follows the SSRC that str0m expects for each stream.
+    fn update_ssrcs(&mut self) {
+        for (stream_index, stream) in self.streams.iter_mut().enumerate() {
+            let mut api = self.rtc.direct_api();
+            let Some(rtp_stream) = api.stream_rx_by_mid(stream.mid, None) else { continue };
+            let ssrc = *rtp_stream.ssrc();
+            if stream.ssrc.replace(ssrc) != Some(ssrc) {
+                // The sequence numbers and times of another SSRC have other origins.
+                stream.repair_window = None;
+                self.synchronizer.remove_stream(stream_index);
+                if stream.has_frames {
+                    stream.assembler.handle_loss(LossCause::MissingPackets);
+                }
+            }
+            // str0m sends NACKs only to a stream with RTX. OBS has none, and resends the original packet.
+            if stream.answers_nacks && stream.repair_window.is_none() && rtp_stream.rtx().is_none()
             {
                 rtp_stream.suppress_nack(false);
-                stream.repair_window = Some((*rtp_stream.ssrc(), RepairWindow::default()));
+                stream.repair_window = Some(RepairWindow::default());
             }
         }
+    }
+
+    /// str0m maps a new SSRC only by its MID. Maps it by its payload type (RFC 9143, section 9.2),
+    /// and returns whether that was possible.
+    fn map_unknown_ssrc(&mut self, header: RtpHeader) -> Result<bool, WhipError> {
+        let RtpHeader { ssrc, payload_type, .. } = header;
+        let has_type = |stream: &&WhipStream| stream.payload_types.contains(&payload_type.into());
+        let candidates = Vec::from_iter(self.streams.iter().filter(has_type));
+        // Bandwidth probes have padding, and may use the SSRC 0 or that of RTX.
+        if header.has_padding || ssrc == 0 || candidates.is_empty() {
+            return Ok(false);
+        }
+        let [stream] = candidates[..] else {
+            self.report_unknown_media(IngestWarning::UnknownSsrc { ssrc, payload_type })?;
+            return Ok(false);
+        };
+        if stream.last_packet_at.is_some_and(|time| self.now - time < SSRC_TIMEOUT) {
+            return Ok(false);
+        }
+        let (mid, mut api) = (stream.mid, self.rtc.direct_api());
+        let rtx = api.stream_rx_by_mid(mid, None).and_then(|rtp_stream| rtp_stream.rtx());
+        let is_video = stream.description.kind == TrackKind::Video;
+        // The old media would discard sequence numbers below those of its SSRC.
+        api.remove_media(mid);
+        api.declare_media(mid, if is_video { MediaKind::Video } else { MediaKind::Audio });
+        api.expect_stream_rx(ssrc.into(), rtx, mid, None).suppress_nack(rtx.is_none());
+        self.update_ssrcs();
+        Ok(self.record_packet(ssrc).is_some())
+    }
+
+    /// A connection has streams that can carry `warning` only once one of them has a frame.
+    fn report_unknown_media(&mut self, warning: IngestWarning) -> Result<(), WhipError> {
+        let first_packet_at = *self.unknown_media_at.get_or_insert(self.now);
+        if self.streams.iter().any(|stream| stream.has_frames) {
+            self.events.push_back(SourceEvent::Warning(warning));
+        } else if self.now - first_packet_at >= FIRST_FRAME_TIMEOUT {
+            return Err(WhipError::UnknownMedia(warning));
+        }
+        Ok(())
     }
 
     /// Passes one packet from a repair window to str0m. Returns false if none is due.
     fn release_packet(&mut self) -> Result<bool, WhipError> {
         let mut windows = self.streams.iter_mut().flat_map(|stream| &mut stream.repair_window);
-        let Some(packet) = windows.find_map(|(_, window)| window.poll_packet(self.now)) else {
+        let Some(packet) = windows.find_map(|window| window.poll_packet(self.now)) else {
             return Ok(false);
         };
         let WhipDatagram { source, destination, contents } = packet;
@@ -227,7 +306,7 @@ impl WhipReceiver {
 
     fn find_earliest_timeout(&self, rtc_timeout: Instant) -> Instant {
         let windows = self.streams.iter().flat_map(|stream| &stream.repair_window);
-        let timeouts = windows.filter_map(|(_, window)| window.poll_timeout());
+        let timeouts = windows.filter_map(RepairWindow::poll_timeout);
         let probe_timeouts = self.streams.iter().filter_map(|it| it.assembler.poll_timeout());
         timeouts.chain(probe_timeouts).fold(rtc_timeout.min(self.expires_at), Instant::min)
     }
@@ -347,16 +426,18 @@ impl WhipReceiver {
         if let Some(duration_us) = self.synchronizer.take_assumed_pause_us(stream_index) {
             self.events.push_back(SourceEvent::AssumedPause { stream_index, duration_us });
         }
-        if let Some(orientation) = data.ext_vals.video_orientation {
-            // The values are those on the wire (3GPP TS 26.114, section 7.4.5).
-            let quarter_turns = orientation as u8;
-            self.events.push_back(SourceEvent::Rotation { stream_index, quarter_turns });
-        }
         let assembler = &mut self.streams[stream_index].assembler;
         if frame_time.is_audio {
             assembler.frames.push(Ok((time_us, data.data.to_vec())));
         } else {
             assembler.handle_part(self.now, frame_time.rtp_timestamp, time_us, &data.data);
+        }
+        if let Some(orientation) = data.ext_vals.video_orientation {
+            // The previous picture, which this one may have completed, keeps its rotation.
+            self.queue_events();
+            // The values are those on the wire (3GPP TS 26.114, section 7.4.5).
+            let quarter_turns = orientation as u8;
+            self.events.push_back(SourceEvent::Rotation { stream_index, quarter_turns });
         }
     }
 }

@@ -41,6 +41,11 @@ pub(super) fn reports_capture_time(offer_text: &str) -> bool {
     offer_text.contains("http://www.webrtc.org/experiments/rtp-hdrext/video-timing")
 }
 
+/// Returns whether the encoder is libwebrtc or Firefox. A page can stop each of their tracks.
+pub(super) fn is_browser(offer_text: &str) -> bool {
+    reports_capture_time(offer_text) || offer_text.contains("\no=mozilla")
+}
+
 pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
     let lines = offer.media_lines.iter().filter(|line| line.typ.is_media());
     // OBS, which has no RTX, also resends audio without offering that. ffmpeg has RTX, and ignores

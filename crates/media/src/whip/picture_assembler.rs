@@ -9,6 +9,8 @@ use crate::ingest::LossCause;
 
 /// How long a picture that may be split waits for further slices.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The same for any other picture. An encoder that starts to split them sends the slices together.
+const MARKER_TIMEOUT: Duration = Duration::from_millis(2);
 
 /// A payload with the time of its first part, or a loss.
 pub(super) type AssembledFrame = Result<(i64, Vec<u8>), LossCause>;
@@ -71,22 +73,26 @@ impl PictureAssembler {
             {
                 self.splits_pictures = None;
             }
-            if self.splits_pictures == Some(false) {
-                self.finish_picture();
-            }
         }
     }
 
-    /// Discards the pending picture, which may lack its last slices.
+    /// Discards the pending picture if it may lack its last slices.
     pub fn handle_loss(&mut self, cause: LossCause) {
+        if self.splits_pictures == Some(false) {
+            self.finish_picture();
+        }
         (self.pending, self.follows_loss) = (None, true);
         self.payload.clear();
         self.frames.push(Err(cause));
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let pending = self.pending.as_ref().filter(|_| self.splits_pictures.is_none())?;
-        Some(pending.received_at + PROBE_TIMEOUT)
+        let timeout = match self.splits_pictures {
+            Some(true) => return None,
+            Some(false) => MARKER_TIMEOUT,
+            None => PROBE_TIMEOUT,
+        };
+        Some(self.pending.as_ref()?.received_at + timeout)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {

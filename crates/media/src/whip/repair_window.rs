@@ -62,11 +62,25 @@ impl<T> RepairWindow<T> {
     }
 }
 
-/// Returns the SSRC and the sequence number, which SRTP does not encrypt (RFC 5761, section 4).
-pub(super) fn parse_rtp_header(datagram: &[u8]) -> Option<(u32, u16)> {
+/// Fields that SRTP does not encrypt.
+#[derive(Clone, Copy)]
+pub(super) struct RtpHeader {
+    pub has_padding: bool,
+    pub payload_type: u8,
+    pub sequence: u16,
+    pub ssrc: u32,
+}
+
+/// Returns `None` for RTCP (RFC 5761, section 4) and other protocols.
+pub(super) fn parse_rtp_header(datagram: &[u8]) -> Option<RtpHeader> {
     match *datagram.first_chunk::<12>()? {
-        [128..192, ..192 | 224.., high, low, _, _, _, _, ssrc @ ..] => {
-            Some((u32::from_be_bytes(ssrc), u16::from_be_bytes([high, low])))
+        [first @ 128..192, second @ (..192 | 224..), high, low, _, _, _, _, ssrc @ ..] => {
+            Some(RtpHeader {
+                has_padding: first & 0x20 != 0,
+                payload_type: second & 0x7f,
+                sequence: u16::from_be_bytes([high, low]),
+                ssrc: u32::from_be_bytes(ssrc),
+            })
         }
         _ => None,
     }

@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use crate::ingest::MAX_LATENESS_US;
-
 /// A correction takes at most this fraction of the time by which a stream advances.
 const SLEW_DIVISOR: i64 = 10;
 /// Smaller errors are the jitter of the reports.
@@ -24,7 +22,7 @@ const MIN_STEP_US: i64 = 200_000;
 const PAUSE_CONFIRMATION_US: i64 = 100_000;
 /// Audio that arrives earlier than before an assumed pause by more than this was only delayed.
 const MAX_RESUMED_LEAD_US: i64 = 40_000;
-/// For this long, early audio also reverts a pause that was too long or confirmed by a report.
+/// For this long, early audio also reverts a pause that a report has confirmed.
 const PAUSE_REVERSAL_US: i64 = 5_000_000;
 
 #[derive(Clone, Copy)]
@@ -154,9 +152,7 @@ impl StreamClock {
 
     fn record_pause(&mut self, resumption: Resumption, pause_us: i64) {
         self.assumed_pause = Some((resumption, pause_us + self.unconfirmed_pause_us));
-        if pause_us <= MAX_LATENESS_US {
-            self.unconfirmed_pause_us += pause_us;
-        }
+        self.unconfirmed_pause_us += pause_us;
     }
 
     /// Records that a report shows a pause of the RTP time of `duration_us`.
@@ -255,6 +251,11 @@ impl Synchronizer {
         }
         self.streams.insert(stream_index, stream);
         stream_time_us + stream.offset_us
+    }
+
+    /// Makes the stream start again at the arrival of its next frame.
+    pub fn remove_stream(&mut self, stream_index: usize) {
+        self.streams.remove(&stream_index);
     }
 
     /// Returns the pauses in the stream's time that may be delays, if their total has changed.

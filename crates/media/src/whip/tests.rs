@@ -500,8 +500,7 @@ fn a_step_that_follows_a_late_first_picture_is_no_delay() {
 }
 
 #[test]
-#[should_panic(expected = "a truncated picture is emitted")]
-fn known_issue_the_first_picture_with_several_marked_slices_is_truncated() {
+fn the_first_picture_with_several_marked_slices_is_whole() {
     let (mut assembler, now) = (PictureAssembler::default(), Instant::now());
     assembler.handle_part(now, 0, 0, &join_units(&[SPS, PPS, IDR_SLICE]));
     for slice in [PREDICTED_SLICE, b"\x41\x40\x21"] {
@@ -509,4 +508,7 @@ fn known_issue_the_first_picture_with_several_marked_slices_is_truncated() {
     }
     let truncated = Ok((1, join_units(&[PREDICTED_SLICE]).to_vec()));
     assert!(!assembler.frames.contains(&truncated), "a truncated picture is emitted");
+    assembler.handle_part(now, 2, 2, &join_units(&[PREDICTED_SLICE]));
+    let whole = Ok((1, join_units(&[PREDICTED_SLICE, b"\x41\x40\x21"]).to_vec()));
+    assert_eq!(assembler.frames[1..], [whole]);
 }

@@ -5,7 +5,7 @@ use rand_chacha::ChaCha8Rng;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::codec::Codec;
-use crate::ingest::IngestPipeline;
+use crate::ingest::{IngestPipeline, IngestWarning};
 use crate::test_frames::*;
 
 const SESSION_START_US: u64 = 1_800_000_000_000_000;
@@ -44,7 +44,7 @@ fn assert_no_picture_passes_a_clear(duration_us: u64, compute_arrival_us: impl F
 
 #[test]
 fn steady_lateness_moves_no_picture_past_a_clear() {
-    for lateness_us in [0, 200_000, 2 * SECOND_US, 9 * SECOND_US] {
+    for lateness_us in [0, 200_000, 2 * SECOND_US, 9 * SECOND_US, 11 * SECOND_US, 300 * SECOND_US] {
         assert_no_picture_passes_a_clear(600 * SECOND_US, |capture_us| {
             capture_us + if capture_us < 5 * SECOND_US { 0 } else { lateness_us }
         });
@@ -53,9 +53,25 @@ fn steady_lateness_moves_no_picture_past_a_clear() {
 
 #[test]
 fn lateness_that_grows_for_long_moves_no_picture_past_a_clear() {
-    assert_no_picture_passes_a_clear(60 * SECOND_US, |capture_us| {
-        capture_us + capture_us.min(30 * SECOND_US) / 4
+    assert_no_picture_passes_a_clear(200 * SECOND_US, |capture_us| {
+        capture_us + capture_us.min(100 * SECOND_US) / 4
     });
+}
+
+#[test]
+fn an_encoder_that_skips_a_part_of_its_backlog_keeps_the_rest_of_its_lateness() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    for (times_s, lateness_s) in [(0..5, 0), (5..10, 9), (13..20, 6)] {
+        let mut added_delay_s = 0;
+        for time_us in (times_s.start * SECOND_US..times_s.end * SECOND_US).step_by(20_000) {
+            let now = SessionTimestamp(SESSION_START_US + time_us + lateness_s * SECOND_US);
+            let frame = build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
+            added_delay_s =
+                pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay.as_secs();
+        }
+        assert_eq!(added_delay_s, lateness_s);
+    }
 }
 
 #[test]
@@ -70,7 +86,7 @@ fn an_initial_burst_moves_no_picture_past_a_clear() {
 }
 
 #[test]
-fn drift_clock_slewing_ended_lateness_and_a_long_pause_delay_no_clear() {
+fn drift_clock_slewing_and_ended_lateness_delay_no_clear() {
     let cases: [fn(u64) -> [u64; 2]; 4] = [
         |time_us| [time_us + time_us / 1_000; 2],
         |time_us| [time_us, time_us + time_us.min(20 * SECOND_US) / 20],
@@ -78,7 +94,7 @@ fn drift_clock_slewing_ended_lateness_and_a_long_pause_delay_no_clear() {
             [(time_us + 2 * SECOND_US * u64::from(time_us > 5 * SECOND_US))
                 .min(time_us.max(20 * SECOND_US)); 2]
         },
-        |time_us| [time_us + 60 * SECOND_US * u64::from(time_us > 5 * SECOND_US); 2],
+        |time_us| [time_us, time_us + 60 * SECOND_US * u64::from(time_us > 5 * SECOND_US)],
     ];
     for (index, compute_arrival_us) in cases.into_iter().enumerate() {
         let pictures = map_pictures(600 * SECOND_US, compute_arrival_us);
@@ -88,9 +104,9 @@ fn drift_clock_slewing_ended_lateness_and_a_long_pause_delay_no_clear() {
 }
 
 #[test]
-fn a_slow_clock_delays_a_clear_by_a_bounded_time() {
+fn a_slow_clock_delays_a_clear_by_no_more_than_its_lateness() {
     let pictures = map_pictures(600 * SECOND_US, |time_us| [time_us * 10 / 9; 2]);
-    assert!(pictures.iter().all(|(.., delay_us)| *delay_us < 11 * SECOND_US));
+    assert!(pictures[25..].iter().all(|(time_us, _, delay_us)| *delay_us <= time_us / 9));
 }
 
 /// Sends two WHIP streams for 30 s. Returns the index, the capture time, the shift of the timestamp
@@ -178,8 +194,7 @@ fn steady_lateness_delays_a_clear_by_no_more_than_its_length() {
 }
 
 #[test]
-#[should_panic(expected = "the jump delays the other stream")]
-fn known_issue_a_forward_jump_of_one_whip_stream_delays_the_others() {
+fn a_forward_jump_of_one_whip_stream_delays_no_other() {
     let mut pipeline = IngestPipeline::with_independent_streams();
     pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
     for time_us in (0..20 * SECOND_US).step_by(20_000) {
@@ -194,13 +209,48 @@ fn known_issue_a_forward_jump_of_one_whip_stream_delays_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "the step ends the wait for the lateness")]
-fn known_issue_a_clock_step_forgets_the_lateness_of_an_encoder() {
-    let pictures = map_pictures(20 * SECOND_US, |capture_us| {
+fn a_step_of_the_session_clock_moves_no_late_picture_past_a_clear() {
+    let convert_time = |time_us| time_us + 60 * SECOND_US * u64::from(time_us > 22 * SECOND_US);
+    let pictures = map_pictures(40 * SECOND_US, |capture_us| {
         let time_us = capture_us + 7 * SECOND_US * u64::from(capture_us > 5 * SECOND_US);
-        [time_us, time_us + 60 * SECOND_US * u64::from(capture_us > 15 * SECOND_US)]
+        [time_us, convert_time(time_us)]
     });
-    let [before_us, after_us] = [350, 450].map(|index| pictures[index].2);
-    assert_eq!(before_us, 7 * SECOND_US);
-    assert!(after_us >= before_us, "the step ends the wait for the lateness");
+    for &(capture_us, timestamp_us, delay_us) in &pictures {
+        // The step happens between two arrivals.
+        let latest_capture_us = convert_time(capture_us + 40_000);
+        assert!(timestamp_us <= latest_capture_us + delay_us, "capture_us={capture_us}");
+    }
+    assert_eq!(pictures.last().unwrap().2, 7 * SECOND_US);
+}
+
+#[test]
+fn a_new_connection_keeps_the_lateness_only_of_an_encoder_whose_time_continues() {
+    let send_frames = |pipeline: &mut IngestPipeline, start_s: u64, transit_s: u64, lateness| {
+        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+        let times_us = (start_s * SECOND_US..(start_s + 5) * SECOND_US).step_by(20_000);
+        let delays = times_us.map(|time_us| {
+            let now = SessionTimestamp(SESSION_START_US + time_us + transit_s * SECOND_US);
+            let frame = build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
+            if let Some(lateness) = lateness {
+                pipeline.inherit_lateness(now, &frame, lateness);
+            }
+            pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay.as_secs()
+        });
+        Vec::from_iter(delays)
+    };
+    let mut first = IngestPipeline::default();
+    send_frames(&mut first, 0, 0, None);
+    assert_eq!(first.find_lateness(0), None);
+    send_frames(&mut first, 5, 15, None);
+    first.take_warning();
+    send_frames(&mut first, 10, 15, None);
+    assert_eq!(first.take_warning(), Some(IngestWarning::LateEncoder));
+    // The encoder continues, falls further behind, catches up, restarts, or is another on the next day.
+    for (start_s, transit_s, expected_s) in
+        [(20, 15, 15), (20, 18, 18), (35, 0, 0), (1, 34, 0), (600, 86_400, 0)]
+    {
+        let mut second = IngestPipeline::default();
+        let delays_s = send_frames(&mut second, start_s, transit_s, first.find_lateness(0));
+        assert_eq!(delays_s.iter().min(), Some(&expected_s), "start_s={start_s}");
+    }
 }
