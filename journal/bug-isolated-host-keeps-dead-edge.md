@@ -2,9 +2,11 @@
 
 **Found by:** An independent tester (a model). The subscriber got no frame for 20 s, and was listed only as `unprotected`.
 
-**Cause, from reading:** The planner ignores the dead links of a host with under half of its links, which it expects to go down. The leader keeps that host up,
-because one peer still reaches it.
+**Cause:** The planner ignored the dead links of a host with under half of its links, which it expected to go down. The leader keeps that host up,
+because a peer still reaches it.
 
-**Fix:** None was tried yet.
+**Fix:** A host is not isolated while usable links connect it to most hosts, over any number of hops.
 
-**Test:** `known_issue_a_host_that_loses_most_links_one_by_one_keeps_a_dead_edge`.
+**Cost:** The edges of a host that loses all links but one move after 1 s, even if it is about to be declared down.
+
+**Test:** `subscriber_that_loses_most_links_one_by_one_is_reported_as_shed`, `subscriber_that_loses_most_links_one_by_one_moves_to_its_last_supplier`.

@@ -60,7 +60,7 @@ Entries of both sources that describe the same thing share a row.
 | Video that fits is shed by declared bitrates; Wi-Fi pauses, jitter and loss | Partly [fixed](bug-jitter-and-loss-lower-uplink-estimate.md); the rest is open |
 | A link that drops large datagrams | [Fixed](bug-black-hole-opens-no-tunnel.md) |
 | A route alternates between two trees | Fixed in the planner |
-| A relay node's downlink is not planned | Open |
+| A relay node's downlink is not planned | Fixed: `bug-relay-downlink-not-planned.md` |
 | A restarted follower that stays behind never becomes ready | [Read](director-leads.md), not reproduced |
 | Hosts never learn new replica addresses | [Fixed](bug-host-keeps-old-replicas.md) |
 | `pipe:` stays off after an error | [Fixed](bug-pipe-refused-after-slow-join.md) |

@@ -40,8 +40,9 @@ pub struct HostCapacity {
     pub ceiling_bps: i64,
     /// The host declines a video lease above this bitrate, unless the parent has failed.
     pub lease_limit_bps: i64,
-    /// Whether most links of the host are unusable, for a performer also those to relay nodes. The
-    /// host is then about to recover or to be declared down, so its edges do not move.
+    /// Whether most links of the host are unusable, and the others lead neither to most hosts nor, for
+    /// a performer, to a relay node. The host is then about to recover or to be declared down, so its
+    /// edges do not move.
     is_isolated: bool,
 }
 
@@ -143,7 +144,28 @@ impl Network {
             network.hosts[host].is_isolated = usable_count * 2 < reported_count.max(1);
         }
         (0..count).for_each(|host| network.fall_back_to_relays(host));
+        for host in network.find_majority_component() {
+            network.hosts[host].is_isolated = false;
+        }
         network
+    }
+
+    /// Returns the hosts that usable links connect to more than half of all hosts. The leader keeps
+    /// them up, however few links they have.
+    fn find_majority_component(&self) -> Vec<HostIndex> {
+        let mut unvisited = Vec::from_iter(0..self.hosts.len());
+        while let Some(root) = unvisited.pop() {
+            let (mut component, mut visited_count) = (vec![root], 0);
+            while let Some(&host) = component.get(visited_count) {
+                visited_count += 1;
+                component
+                    .extend(unvisited.extract_if(.., |peer| self.get_link(host, *peer).is_usable));
+            }
+            if component.len() * 2 > self.hosts.len() {
+                return component;
+            }
+        }
+        Vec::new()
     }
 
     /// An isolated performer that a relay node reaches stays up, so its edges must leave the lost
@@ -172,7 +194,7 @@ impl Network {
         self.links[host * self.hosts.len() + peer]
     }
 
-    /// Returns whether the link is unusable although both ends reach most of their other peers.
+    /// Returns whether the link is unusable although neither end is isolated.
     pub fn is_link_broken(&self, host: HostIndex, peer: HostIndex) -> bool {
         !(self.get_link(host, peer).is_usable
             || self.hosts[host].is_isolated

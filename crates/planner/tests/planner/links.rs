@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Rendition, Track};
+use trackmesh_protocol::manifest::{Rendition, Track, TrackKind};
 use trackmesh_protocol::plan::{DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -397,8 +397,7 @@ fn subscriber_that_a_full_relay_node_could_protect_lacks_capacity_and_no_link() 
 }
 
 #[test]
-#[should_panic(expected = "the subscription is not reported as shed")]
-fn known_issue_a_host_that_loses_most_links_one_by_one_keeps_a_dead_edge() {
+fn subscriber_that_loses_most_links_one_by_one_is_reported_as_shed() {
     let mut session = create_session_with_route(0, &[(1, 0, None), (2, 1, None)]);
     for peer in [0, 3, 1] {
         session.get_measurement_mut(HostId(2)).links.get_mut(&HostId(peer)).unwrap().reachable =
@@ -407,4 +406,40 @@ fn known_issue_a_host_that_loses_most_links_one_by_one_keeps_a_dead_edge() {
     }
     let shed_count = session.count_degradations(DegradationState::Shed);
     assert_eq!(shed_count, 1, "the subscription is not reported as shed");
+}
+
+#[test]
+fn subscriber_that_loses_most_links_one_by_one_moves_to_its_last_supplier() {
+    let mut session = create_session_with_route(0, &[(1, 0, None), (4, 0, None), (2, 1, None)]);
+    for peer in [0, 3, 1] {
+        session.get_measurement_mut(HostId(2)).links.get_mut(&HostId(peer)).unwrap().reachable =
+            false;
+    }
+    session.settle_plan();
+    assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(4));
+}
+
+#[test]
+fn slow_downlink_of_a_relay_node_sheds_only_what_no_other_one_can_forward() {
+    for relay_count in [1, 2] {
+        let mut session =
+            create_settled_session(Parameters { relay_count, private_count: 2, ..REFERENCE });
+        let relay = HostId(40);
+        session.get_measurement_mut(relay).downlink_estimate_bps = Some(15_000_000);
+        session.settle_plan();
+        let routes = session.plan.streams.values().map(|routes| &routes.current);
+        let relayed = routes.filter(|route| route.find_index(relay).is_some());
+        let relayed_bps: u64 = relayed.map(|route| route.wire_bitrate_bps()).sum();
+        assert!(relayed_bps <= 13_500_000, "relay_count={relay_count} relayed_bps={relayed_bps}");
+        let shed = session.plan.degradations.iter().filter(|it| it.state == DegradationState::Shed);
+        let shed = Vec::from_iter(shed);
+        assert_eq!(shed.is_empty(), relay_count == 2, "shed={shed:?}");
+        for entry in shed {
+            let kind = session.manifest.tracks[&entry.track].kind;
+            assert_eq!((kind, entry.cause), (TrackKind::Video, DegradationCause::DownlinkCapacity));
+        }
+        session.get_measurement_mut(relay).downlink_estimate_bps = None;
+        session.settle_plan();
+        assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    }
 }
