@@ -24,8 +24,10 @@ silent lease would drop the working lease of a track with few frames.
 
 **Cost:** An orphan of an idle track sends one probe each 300 ms.
 
-**Still open:** An independent tester (a model) showed that the fix reaches only depth 2. If the host with the link is deeper and its backup is
-not the publisher, its parent is not starved, and all subscribers freeze until a director replans. Taking any member's starved request as a
-decline may fix that, and was not tried: `known_issue_a_publisher_that_reaches_only_a_deep_subscriber_is_not_bypassed`.
+**Deeper hosts:** An independent tester (a model) showed that this fix reached only depth 2. If the host with the link was deeper and its backup was
+not the publisher, all subscribers froze until a director replanned. Now a publisher that reaches none of the hosts that it supplies or protects
+advertises its frames to the other members. One that then gets a lease advertises them to the publisher's children, and keeps that lease while
+the publisher advertises, because its parent's fragments have passed through itself. Taking any member's starved request as a decline was
+not built: an orphan probes one member each 300 ms, and never its grandchildren.
 
-**Test:** `a_host_that_keeps_one_of_four_links_resumes_within_2_s`.
+**Test:** `a_host_that_keeps_one_of_four_links_resumes_within_2_s`, `a_publisher_that_reaches_only_a_deep_subscriber_is_bypassed`.

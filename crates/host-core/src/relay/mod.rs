@@ -149,10 +149,12 @@ impl Relay {
                 else {
                     return;
                 };
-                if stream
-                    .resolve_segment(links.now, segment, peer)
-                    .is_some_and(|route| stream.positions.contains_key(&route))
+                if let Some(route) = stream.resolve_segment(links.now, segment, peer)
+                    && let Some(position) = stream.positions.get_mut(&route)
                 {
+                    if let Some(upstream) = &mut position.upstream {
+                        upstream.handle_advertisement(links.now, peer);
+                    }
                     if stream.window.cursor().is_none() {
                         stream.window.start_at(frame, message.origin_time);
                     }

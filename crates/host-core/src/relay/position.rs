@@ -236,6 +236,28 @@ impl RoutePosition {
         outputs.filter(move |output| now < output.released_until).map(|output| output.host)
     }
 
+    /// Returns whether this host is neither the parent nor the backup of `node`.
+    fn is_unrelated_to(&self, node: &RouteNode) -> bool {
+        ![node.parent, node.backup].contains(&Some(self.index))
+    }
+
+    /// Returns the reachable members that no parent or backup can tell of new frames, because the
+    /// publisher reaches none of the hosts that it supplies or protects. The publisher lists all
+    /// members, and one that it supplies instead lists the publisher's children.
+    pub fn list_stranded_hosts(&self, links: &Links) -> Vec<HostId> {
+        let nodes = self.route.nodes[1..].iter().filter(|node| node.host != links.local_host);
+        let reachable = nodes.filter(|node| links.is_reachable(node.host));
+        match &self.upstream {
+            None if reachable.clone().all(|node| self.is_unrelated_to(node)) => {
+                reachable.map(|node| node.host).collect()
+            }
+            Some(upstream) if upstream.replaces_publisher_children(links.now) => {
+                reachable.filter(|node| node.parent == Some(0)).map(|node| node.host).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the backups of this host's children that must detect its failure themselves.
     pub fn iter_distant_backups(&self, links: &Links) -> impl Iterator<Item = HostId> {
         let children =

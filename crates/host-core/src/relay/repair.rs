@@ -37,7 +37,8 @@ pub(super) enum RequestOutcome {
 }
 
 impl Stream {
-    /// Tells the protected hosts and the children that get no copy how far this host has received the stream.
+    /// Tells the protected hosts, the children that get no copy and any stranded members how far this
+    /// host has received the stream.
     pub fn send_advertisements(&self, links: &mut Links) {
         let (Some(position), Some((frame, newest))) =
             (self.get_current_position(), self.window.get_newest_frame())
@@ -51,6 +52,7 @@ impl Stream {
             .iter_protected_hosts()
             .chain(position.iter_declined_dormant_hosts())
             .chain(position.iter_suspended_hosts(links.now))
+            .chain(position.list_stranded_hosts(links))
         {
             if !links.is_absent(host) {
                 links.send_advertisement(host, newest.captured_at, &body);

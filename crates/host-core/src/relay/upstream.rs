@@ -125,6 +125,9 @@ pub(crate) struct Upstream {
     next_fetch_at: MonotonicTime,
     /// The number of probes, which selects the next of `alternatives`.
     probe_count: usize,
+    /// The sender and time of the latest advertisement from neither the parent nor the backup. See
+    /// `RoutePosition::list_stranded_hosts`.
+    unplanned_advertisement: Option<(HostId, MonotonicTime)>,
 }
 
 impl Upstream {
@@ -164,6 +167,7 @@ impl Upstream {
             lease_count: 0,
             next_fetch_at: MonotonicTime::MIN,
             probe_count: 0,
+            unplanned_advertisement: None,
         })
     }
 
@@ -219,6 +223,28 @@ impl Upstream {
         {
             lease.activity.record_fragment(now, frame);
         }
+    }
+
+    pub fn handle_advertisement(&mut self, now: MonotonicTime, from: HostId) {
+        let is_publisher_preferred =
+            from != self.publisher && self.find_unplanned_advertiser(now) == Some(self.publisher);
+        if from != self.parent && Some(from) != self.backup && !is_publisher_preferred {
+            self.unplanned_advertisement = Some((from, now));
+        }
+    }
+
+    fn find_unplanned_advertiser(&self, now: MonotonicTime) -> Option<HostId> {
+        let (host, time) = self.unplanned_advertisement?;
+        (now - time < DELIVERY_DEADLINE).then_some(host)
+    }
+
+    /// Returns whether this host holds a lease of a publisher that reaches none of its children. The
+    /// parent's fragments may then have passed through this host, so they show no recovery.
+    pub fn replaces_publisher_children(&self, now: MonotonicTime) -> bool {
+        self.find_unplanned_advertiser(now) == Some(self.publisher)
+            && self.lease.as_ref().is_some_and(|lease| {
+                lease.supplier == self.publisher && lease.activity.latest_frame.is_some()
+            })
     }
 
     pub fn is_supplied_by_parent(&self) -> bool {
@@ -373,8 +399,8 @@ impl Upstream {
 
     fn request_lease(&mut self, links: &Links, cause: RepairCause) -> Option<RepairAction> {
         let inherited_supplier = self.inherited_supplier.take();
-        let supplier = *inherited_supplier
-            .iter()
+        let supplier = *(self.find_unplanned_advertiser(links.now).iter())
+            .chain(&inherited_supplier)
             .chain(&self.backup)
             .chain(&self.alternatives)
             .find(|host| self.is_available(links, **host))?;
@@ -425,6 +451,7 @@ impl Upstream {
             None | Some(RepairCause::Lag) if is_parent_released => Some(RepairCause::Offload),
             cause => cause,
         };
+        let is_only_source = self.replaces_publisher_children(now);
         let lease = self.lease.as_mut()?;
         let supplier = lease.supplier;
         // The publisher has every frame, and what it had queued expires within one deadline.
@@ -435,8 +462,9 @@ impl Upstream {
             && now - lease.requested_at > links.get_round_trip(supplier) + stall_timeout;
         let healthy_time =
             self.parent_activity.latest - self.parent_activity.since.max(lease.requested_at);
-        let parent_has_recovered = healthy_time
-            >= SWITCH_BACK_DELAY * (1 << self.lease_count.min(MAX_SWITCH_BACK_DOUBLINGS));
+        let parent_has_recovered = !is_only_source
+            && healthy_time
+                >= SWITCH_BACK_DELAY * (1 << self.lease_count.min(MAX_SWITCH_BACK_DOUBLINGS));
         if has_stalled || !links.is_reachable(supplier) {
             self.exclude_host(now, supplier);
         } else if cause.is_none() && (parent_has_recovered || stream_idle_time > SEARCH_TIMEOUT) {

@@ -494,18 +494,31 @@ fn a_link_that_fails_while_the_encoder_is_idle_is_bypassed() {
 }
 
 #[test]
-#[should_panic(expected = "the track stays frozen")]
-fn known_issue_a_publisher_that_reaches_only_a_deep_subscriber_is_not_bypassed() {
-    let has_resumed = |backup: u8| {
+fn a_publisher_that_reaches_only_a_deep_subscriber_is_bypassed() {
+    let routes: [&[_]; 4] = [
+        &[(1, 0, None), (2, 0, None), (3, 1, Some(2)), (4, 3, Some(0))],
+        &[(1, 0, None), (2, 0, None), (3, 1, Some(2)), (4, 3, Some(1))],
+        &[(1, 0, None), (2, 1, Some(0)), (3, 2, Some(1)), (4, 3, Some(2))],
+        &[(1, 0, None), (2, 1, None), (3, 2, None), (4, 3, None)],
+    ];
+    for route in routes {
         let mut network = Network::new(5);
-        network.set_route(&[(1, 0, None), (2, 0, None), (3, 1, Some(2)), (4, 3, Some(backup))]);
+        network.set_route(route);
         network.publish_frames(10);
         network.drop_rule = Box::new(|source, destination, _| {
             source.min(destination) == 0 && source.max(destination) != 4
         });
-        network.publish_frames(150);
-        network.get_sequences(4).last() > Some(&150)
-    };
-    assert!(has_resumed(0));
-    assert!(has_resumed(1), "the track stays frozen");
+        network.publish_frames(200);
+        network.advance_time(500);
+        for host in 1..=4 {
+            let sequences = network.get_sequences(host);
+            let has_resumed = sequences.ends_with(&Vec::from_iter(70..210));
+            assert!(has_resumed, "route={route:?} host={host} sequences={sequences:?}");
+        }
+        network.drop_rule = Box::new(|_, _, _| false);
+        network.publish_frames(200);
+        let duplicate_count = network.get_counters(4).duplicate_fragments;
+        network.publish_frames(30);
+        assert_eq!(network.get_counters(4).duplicate_fragments, duplicate_count, "route={route:?}");
+    }
 }
