@@ -13,6 +13,8 @@ use crate::run::Run;
 const MAX_FREEZE_US: i64 = 500 * MILLISECOND_US;
 /// A shorter recovered period is too little evidence.
 const MIN_OBSERVATION_US: i64 = 2 * SECOND_US;
+/// The time in which the directors must stop planning with a host whose failure is the only fault.
+const MAX_REMOVAL_DELAY_US: i64 = 2 * SECOND_US;
 
 pub fn check_recovery(analysis: &Analysis, findings: &mut Findings) {
     let Some(recovery) = analysis.criteria.recovery else { return };
@@ -29,6 +31,7 @@ pub fn check_recovery(analysis: &Analysis, findings: &mut Findings) {
     }
     check_subscriptions(analysis, recovery, period, findings);
     check_routing(analysis, period, findings);
+    check_failed_hosts(run, findings);
     check_requests(analysis, period, findings);
     check_measurements(run, period, findings);
 }
@@ -89,6 +92,29 @@ fn check_routing(analysis: &Analysis, period: Interval, findings: &mut Findings)
         findings.require(Rule::Recovery, !stays_unrouted, period.end_us, || {
             format!("host={:?} stayed out of the plan after recovery", run.hosts[&host].name)
         });
+    }
+}
+
+/// No failed host stays `up`, which would keep it in the routes. Another fault may delay the verdict.
+fn check_failed_hosts(run: &Run, findings: &mut Findings) {
+    for (host, fault) in run.host_faults() {
+        let deadline_us = fault.start_us + MAX_REMOVAL_DELAY_US;
+        let window = Interval::new(fault.start_us - MAX_REMOVAL_DELAY_US, deadline_us);
+        let faults = run.faults.iter().filter(|other| other.interval.overlaps(window));
+        let fault_count = BTreeSet::from_iter(faults.map(|other| other.fault.fault)).len();
+        let latest_plan = run.plans().rfind(|(time_us, plan)| {
+            plan.session == run.hosts[&host].session && *time_us <= deadline_us
+        });
+        if let Some((_, plan)) =
+            latest_plan.filter(|_| fault_count == 1 && fault.end_us > deadline_us)
+        {
+            findings.require(
+                Rule::Recovery,
+                plan.unrouted_hosts.contains(&host),
+                deadline_us,
+                || format!("host={:?} stayed in the plan after its failure", run.hosts[&host].name),
+            );
+        }
     }
 }
 

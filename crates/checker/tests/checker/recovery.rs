@@ -65,6 +65,19 @@ fn recovery_rejects_a_host_that_stays_out_of_the_plan() {
 }
 
 #[test]
+fn recovery_rejects_a_failed_host_that_stays_in_the_plan() {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 2000, exclude_fault_period: true, allow_shedding: false });
+    run.add_plan(1000, PlanObservation::default());
+    run.add_fault(FaultScope::Host(RELAY), 3000..6000);
+    run.add_plan(6500, PlanObservation::default());
+    run.assert_violates(Rule::Recovery, r#"host="relay" stayed in the plan"#);
+    run.add_plan(4000, PlanObservation { unrouted_hosts: vec![RELAY], ..Default::default() });
+    run.assert_passes();
+}
+
+#[test]
 fn recovery_rejects_a_later_freeze() {
     let mut run = build_recovering_run();
     run.remove_deliveries(LEAF_VIDEO, 8000..8600);
