@@ -9,4 +9,10 @@ of 1.4 Mbps, all ahead of its media.
 An independent tester (a model) then found a worse regression: with 9 of 10 hosts behind one proxy of 1.4 Mbps, 4 to 33 of 240 edits were refused, and
 versions arrived up to 3.2 s late. The change was undone.
 
-**Still open:** The scenario `proxy-of-all-peers-41000328`, which is expected to fail.
+**Fix:** The peers reconnected within 0.8 s, but kept their proxied connections for 3 s more, and got every update twice. A connection that was
+opened for lack of a direct one now ends as soon as that is established, unless an update has been late on it. On 100 other seeds of that
+scenario, missed frames fell from 113 to 19, and freezes of 300 ms or more from 7 to 0. Seeds 2005207, 2007503, 7003917 and 31003798 pass too.
+
+**Cost:** A host whose new replica lags opens another proxied connection, 100 ms after a peer's next announcement.
+
+**Test:** `a_proxied_connection_ends_as_soon_as_a_lost_direct_one_is_established`, and the stored schedule `proxy-of-all-peers-41000328`.

@@ -7,11 +7,9 @@ Seeds 43000000 to 43009999, on a later build, gave 13 failures, three of which w
 | Scenario | Cause |
 |---|---|
 | `only-supplier-is-full-*` | The link to the publisher fails, and the route's only other member has no room for a copy. No director runs, or it sheds the subscription just before it fails. |
-| `unprotected-*` | The relay nodes or uplinks have no room for a backup, as the plan reports, and the parent fails while no director runs. |
-| `track-added-in-cut-*` | See `bug-subscription-saved-while-down.md`. |
-| `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping. |
+| `unprotected-*` | The relay nodes or uplinks have no room for a backup, as the plan reports, and the parent fails while no director runs. In seed 7000459, the directors fail during a transition, and every member of the route is full or holds its reserve for the same failure. |
+| `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping (2002758), or because the proxy that it has just chosen becomes slow, and is replaced after 1 s (2006007). |
 | `long-edit-list-*` | A track with 2,000 edits starts a new incarnation on a slow uplink. Its frames probably wait for the edit log. |
 | `repair-on-full-uplinks-*`, `untraced-freeze-*` | Repairs that take 0.5 to 0.9 s; not traced further. |
 
-**Not fixed:** A track that is added while its publisher is cut off needs the manifest, because encoders publish only what that lists. A peer
-could hold it in the sealed envelope, but the host would then apply a version beyond its signed checkpoint, which a restore could reuse. This was not built.
+**Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither `slow-director-link-*` seed.

@@ -11,8 +11,7 @@ of a down publisher hold its new routes in the sealed envelope that also carries
 **Cost:** A larger envelope, which the peers get again whenever those routes change. New video gets no dormant node
 at a host with a slow downlink, where it could harm running tracks.
 
-**Still open:** A track that is *added* while its publisher is cut off starts only once the publisher has the manifest,
-which only a director sends (campaign seeds 7004061 and 7008235).
+A track that is *added* in that time also needs the manifest; see `bug-track-added-while-publisher-down.md`.
 
 **Test:** `a_subscription_that_is_saved_while_one_of_its_hosts_is_suspect_gets_a_dormant_node`, and the stored schedule
 `subscriber-of-down-publisher-7003731`.

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode_wire};
-use crate::control::{Checkpoint, HostMessage};
+use crate::control::{Checkpoint, HostMessage, HostSnapshot};
 use crate::edit::Edit;
 use crate::ids::{HostId, Incarnation, TrackId};
 use crate::keys::SecretHash;
@@ -76,6 +76,9 @@ pub struct Renewal {
     pub routes: Vec<Arc<Route>>,
     /// The first revision after each recent start of the group, with that start's ID, in order.
     pub start_ids: Vec<(u64, u32)>,
+    /// Replaces the other fields if the host may lack one of its tracks, which it can publish only
+    /// once it has the manifest.
+    pub snapshot: Option<Box<HostSnapshot>>,
 }
 
 impl Renewal {

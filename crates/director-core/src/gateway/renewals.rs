@@ -1,4 +1,5 @@
-//! Gives a host the sealed renewal of each peer that was renewed, or got a subscriber, while it was down.
+//! Gives a host the sealed renewal of each peer that was renewed, or got a subscriber or a track, while
+//! it was down.
 //!
 //! Such a peer can publish again only once it knows its next incarnation and the verdicts of its
 //! edits, and it may return while no director runs.
@@ -6,13 +7,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trackmesh_protocol::control::DirectorMessage;
-use trackmesh_protocol::ids::{HostId, Incarnation, RouteId};
+use trackmesh_protocol::control::{Checkpoint, DirectorMessage, HostSnapshot};
+use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, TrackId};
 use trackmesh_protocol::proxy::{Envelope, MAX_RENEWAL_BYTES, Renewal};
 use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::SessionTimestamp;
 
-use super::visibility::{list_edits, list_tracks};
+use super::visibility::{build_snapshot, list_edits, list_tracks};
 use crate::{MemberStatus, Session};
+
+/// A host that is declared down within this time of the addition of a track may lack that track.
+const MAX_DETECTION_DELAY_US: u64 = 5_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct RenewalSender {
@@ -21,6 +26,10 @@ pub(super) struct RenewalSender {
     /// For each peer, the ended incarnation that was sent, whether all its edits had a verdict, and
     /// its newest route.
     sent: BTreeMap<HostId, (Incarnation, bool, Option<RouteId>)>,
+    /// `Manifest::next_track_id` at the previous poll.
+    next_track_id: Option<TrackId>,
+    /// The publishers that may lack one of their tracks, each with the time of its addition.
+    track_additions: BTreeMap<HostId, SessionTimestamp>,
 }
 
 impl RenewalSender {
@@ -29,16 +38,19 @@ impl RenewalSender {
             return None;
         }
         self.sent.retain(|peer, _| session.members.contains_key(peer));
+        self.record_track_additions(session);
         for (&peer, member) in session.members.iter() {
             let ended = member.get_ended_incarnation();
             if member.status != MemberStatus::Down || !session.may_link(host, peer) {
                 self.sent.remove(&peer);
                 continue;
             }
-            let routes = list_extended_routes(session, peer);
+            let needs_snapshot = self.track_additions.contains_key(&peer);
+            let routes = list_extended_routes(session, peer, needs_snapshot);
             // An envelope whose subscribers have been removed again must be replaced.
             if !member.is_publisher_unavailable
                 && routes.is_empty()
+                && !needs_snapshot
                 && !self.sent.contains_key(&peer)
             {
                 continue;
@@ -46,7 +58,7 @@ impl RenewalSender {
             let is_settled = session.edits.list_pending().all(|record| record.publisher != peer);
             let state = (ended, is_settled, routes.iter().map(|route| route.id).max());
             if self.sent.insert(peer, state) != Some(state)
-                && let Some(envelope) = seal_renewal(session, peer, ended, routes)
+                && let Some(envelope) = seal_renewal(session, peer, ended, routes, needs_snapshot)
             {
                 return Some(DirectorMessage::Renewal(envelope));
             }
@@ -54,10 +66,27 @@ impl RenewalSender {
         self.checked_revision = session.revision;
         None
     }
+
+    fn record_track_additions(&mut self, session: &Session) {
+        let (manifest, now) = (&session.manifest, session.updated_at);
+        self.track_additions.retain(|host, added_at| {
+            now.0.saturating_sub(added_at.0) < MAX_DETECTION_DELAY_US
+                || self.sent.contains_key(host)
+        });
+        if let Some(first_id) = self.next_track_id.replace(manifest.next_track_id) {
+            let tracks = manifest.tracks.range(first_id..);
+            self.track_additions.extend(tracks.map(|(_, track)| (track.publisher, now)));
+        }
+    }
 }
 
-/// Lists the current routes of `publisher`, which is down, if one has a subscriber that it never served.
-fn list_extended_routes(session: &Session, publisher: HostId) -> Vec<Arc<Route>> {
+/// Lists the current routes of `publisher`, which is down, if it may lack a track, or if one route has
+/// a subscriber that it never served.
+fn list_extended_routes(
+    session: &Session,
+    publisher: HostId,
+    may_lack_track: bool,
+) -> Vec<Arc<Route>> {
     let routes = session.plan.streams.values().map(|routes| &routes.current);
     let routes = routes.filter(|route| route.publisher() == publisher);
     let entries = &session.plan.degradations;
@@ -68,15 +97,31 @@ fn list_extended_routes(session: &Session, publisher: HostId) -> Vec<Arc<Route>>
             index.is_ok_and(|index| !entries[index].awaits_resumption)
         })
     });
-    routes.filter(|_| has_new_subscriber).cloned().collect()
+    routes.filter(|_| has_new_subscriber || may_lack_track).cloned().collect()
 }
 
-/// Omits `routes` if they do not fit.
+/// Returns the snapshot that `host` would get on a connection.
+fn build_signed_snapshot(session: &Session, host: HostId) -> Option<Box<HostSnapshot>> {
+    let mut snapshot = build_snapshot(session, host);
+    snapshot.proof.start_id = session.find_start_id(snapshot.revision).unwrap_or_default();
+    snapshot.proof.signature = session.derive_host_signer(host)?.sign_checkpoint(&Checkpoint {
+        incarnation: session.members[&host].peer.incarnation,
+        revision: snapshot.revision,
+        manifest_version: snapshot.manifest.version,
+        timestamp: snapshot.timestamp,
+        proof: snapshot.proof,
+        ..Checkpoint::default()
+    });
+    Some(Box::new(snapshot))
+}
+
+/// Omits the snapshot, and then `routes`, if they do not fit.
 fn seal_renewal(
     session: &Session,
     host: HostId,
     ended_incarnation: Incarnation,
     routes: Vec<Arc<Route>>,
+    needs_snapshot: bool,
 ) -> Option<Envelope> {
     let (tracks, edits) = (list_tracks(session, host).collect(), list_edits(session, host));
     let key = session.derive_proxy_keys(host)?.renewals;
@@ -86,6 +131,10 @@ fn seal_renewal(
     };
     let is_renewed = session.members[&host].is_publisher_unavailable;
     let start_ids = session.list_start_ids();
-    let renewal = Renewal { is_renewed, ended_incarnation, tracks, edits, routes, start_ids };
-    seal_envelope(&renewal).or_else(|| seal_envelope(&Renewal { routes: Vec::new(), ..renewal }))
+    let snapshot = needs_snapshot.then(|| build_signed_snapshot(session, host)).flatten();
+    let mut renewal =
+        Renewal { is_renewed, ended_incarnation, tracks, edits, routes, start_ids, snapshot };
+    seal_envelope(&renewal)
+        .or_else(|| renewal.snapshot.take().and_then(|_| seal_envelope(&renewal)))
+        .or_else(|| seal_envelope(&Renewal { routes: Vec::new(), ..renewal }))
 }

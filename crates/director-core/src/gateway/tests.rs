@@ -6,11 +6,12 @@ use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::DirectorMessage::*;
 use trackmesh_protocol::control::{Hello, HostMessage, Rejection, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::keys::Secret;
 
 use super::*;
 use crate::test_harness::*;
-use crate::{Action, EditTarget};
+use crate::{Action, EditTarget, MemberChange, MemberStatus, MemberUpdate};
 
 #[test]
 fn join_fences_the_earlier_incarnation_and_a_duplicate_join_fences_none() {
@@ -249,4 +250,31 @@ fn a_private_host_learns_which_other_hosts_have_joined() {
         matches!(messages[0], Update { update: SessionUpdate::PeerChanged { peer: None, .. }, .. }),
         "{messages:?}"
     );
+}
+
+#[test]
+fn a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track() {
+    for (delay_us, expects_snapshot) in [(SECOND_US, true), (10 * SECOND_US, false)] {
+        let mut replica = Replica::new(2);
+        let publisher = replica.connect_host(&create_join(0, 1)).unwrap();
+        let (host, incarnation) = (publisher.host, Incarnation(1));
+        let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
+        replica.drain_messages(&mut connection);
+        replica.change_manifest(
+            json!([{"op": "add_track", "track": "h0/screen", "kind": "video", "bitrate_bps": 500_000}]),
+        );
+        replica.drain_messages(&mut connection);
+        replica.timestamp.0 += delay_us;
+        let change = MemberChange::Status(MemberStatus::Down);
+        let updates = vec![MemberUpdate { host, incarnation, change }];
+        replica.apply_action(Action::UpdateMembers { session: SESSION_ID, updates }).unwrap();
+        replica.change_manifest(json!([{"op": "subscribe", "host": "h1", "track": "h0/audio"}]));
+        let key = replica.get_session().derive_proxy_keys(host).unwrap().renewals;
+        let snapshot = replica.drain_messages(&mut connection).iter().find_map(|message| {
+            let Renewal(envelope) = message else { return None };
+            key.open_envelope::<trackmesh_protocol::proxy::Renewal>(envelope)?.snapshot
+        });
+        let expected_proof = expects_snapshot.then_some(replica.create_checkpoint(0).proof);
+        assert_eq!(snapshot.map(|snapshot| snapshot.proof), expected_proof);
+    }
 }

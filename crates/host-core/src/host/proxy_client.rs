@@ -49,6 +49,8 @@ pub(super) struct ProxyClient {
     next_solicitation_at: MonotonicTime,
     /// When the direct connection was last unresponsive or late.
     needed_at: MonotonicTime,
+    /// Whether the proxied connection only stands in for a direct one that was not established.
+    awaits_reconnection: bool,
     /// The greatest revision that was announced to each peer.
     announced_revisions: BTreeMap<HostId, u64>,
 }
@@ -63,6 +65,7 @@ impl ProxyClient {
             announcement: None,
             next_solicitation_at: now + SOLICITATION_DELAY,
             needed_at: now,
+            awaits_reconnection: false,
             announced_revisions: BTreeMap::new(),
         }
     }
@@ -142,11 +145,14 @@ impl Member {
         if !is_direct || late.is_some() {
             client.needed_at = now;
         }
+        client.awaits_reconnection &= !(is_direct && late.is_some());
         paths.proxied.take_if(|proxied| {
             let link = self.endpoint.get_link_status(proxied.proxy);
             proxied.connection.handle_timeout(now)
                 || link.is_none_or(|link| link.suspected)
                 || now - client.needed_at >= PROXY_RETENTION
+                // After a director outage, the first host that connects is the proxy of all its peers.
+                || client.awaits_reconnection && is_direct
         });
         if is_direct || paths.proxied.is_some() {
             client.next_solicitation_at = now + SOLICITATION_DELAY;
@@ -177,7 +183,8 @@ impl Member {
         peer: HostId,
     ) {
         let Some(checkpoint) = self.checkpoint else { return };
-        let client = &self.proxy_client;
+        let client = &mut self.proxy_client;
+        client.awaits_reconnection = !outputs.director.direct.is_established();
         let hello = Hello { intent: HelloIntent::Resume(checkpoint), ..client.hello.clone() };
         outputs.director.proxied =
             Some(ProxiedConnection::open(now, peer, hello, client.next_sequence));

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trackmesh_protocol::control::DirectorMessage;
 use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::proxy::{Envelope, Renewal};
@@ -61,8 +62,8 @@ impl Member {
         }
     }
 
-    /// Continues on the current routes, unless the renewal has newer ones. The checkpoint stays, so a
-    /// director sends all else later.
+    /// Continues on the current routes, unless the renewal has newer ones. Without a snapshot the
+    /// checkpoint stays, so a director sends all else later.
     pub fn apply_renewal(
         &mut self,
         outputs: &mut Outputs,
@@ -73,6 +74,13 @@ impl Member {
         let Some(renewal) = renewal.filter(|_| self.lacks_edits(envelope.sequence)) else { return };
         // After a rollback, the ledger must stay as it is until the host joins the next epoch.
         if !self.checkpoint.is_some_and(|checkpoint| renewal.follows_checkpoint(&checkpoint)) {
+            return;
+        }
+        if let Some(snapshot) = renewal.snapshot {
+            let message = DirectorMessage::Snapshot(snapshot);
+            if self.handle_director_message(outputs, now, message).is_err() {
+                outputs.events.counters.malformed_messages += 1;
+            }
             return;
         }
         if !renewal.is_renewed {

@@ -23,6 +23,7 @@ fn create_renewal(network: &Network) -> Renewal {
         edits: Vec::new(),
         routes: Vec::new(),
         start_ids: Vec::new(),
+        snapshot: None,
     }
 }
 

@@ -80,13 +80,6 @@ fn schedules_of_the_former_generator_pass() {
 }
 
 #[test]
-#[should_panic(expected = "froze for")]
-fn known_issue_track_added_while_its_publisher_is_down_waits_for_a_director() {
-    let schedule = include_str!("track-added-while-down.toml");
-    assert_schedules_pass(vec![("track-added-while-down".into(), 7004061, schedule.into())]);
-}
-
-#[test]
 #[should_panic(expected = "starts at timestamp_us")]
 fn known_issue_timestamps_step_back_after_a_restore_with_all_clocks_behind() {
     let schedule = include_str!("restore-with-clocks-behind.toml");
