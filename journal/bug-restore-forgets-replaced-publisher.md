@@ -19,13 +19,30 @@ then found that only hosts with an invitation in the backup had an unknown proce
 for each host that has no running process at a restore. The control
 protocol has two more fields.
 
-**Limit:** If the replaced process returns first, its join and the restored state are exactly those of a history without the spare. Its
-edits are then `accepted` until the spare reaches a director: the replacement is one of the changes that the restore has lost.
-The same holds for a host or session that the backup lacks, as a tester (a model) showed: when the crew adds it again, the directors have
-the inputs of a name that is new. Only making every later host of the group `indeterminate` would cover that.
-
 **Test:** `a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_it_replaced`,
 `a_host_retains_that_another_process_may_have_run_at_its_join`,
 `a_restart_after_a_restore_does_not_show_that_no_spare_has_joined_in_the_lost_history`,
 `a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release`,
 `a_host_without_an_invitation_in_the_backup_may_have_joined_in_the_lost_history`.
+
+## Hosts, sessions and spares that only the lost commands had
+
+**Found by:** An independent tester (a model). A publisher and its subscriber were added after the backup and cut off. After the restore the
+crew added them again, and a spare's `blank` was `accepted` while the subscriber delivered over 40 frames in 2 s without it.
+
+**Cause:** An epoch assumed unknown processes only for the hosts of the restored manifest.
+
+**Fix:** A session that has had an epoch assumes one for each performer's name when that is first added. A restore that finds or is given
+a later state also takes every process that may run according to it, by the session's name. That covers a session which the backup lacks,
+and a spare whose predecessor returns first.
+
+**Cost:** In a restored session, each new guest's edits are `indeterminate`, and in force, until one `edit confirm-stopped`.
+
+**What remains:** without a later state, a session that the backup lacks has exactly the inputs of a new one, and a returning predecessor
+exactly those of a history without its spare. A rule that is right for both accepts no edit of any host of any session after a restore until
+the crew has confirmed that host, with no end, because a cut-off process can run for any time. That was not built. After a rollback of all disks
+even that fails: if no host of a surviving session reports it, the directors cannot tell it from a restart.
+
+**Test:** `a_host_that_the_backup_lacks_may_have_joined_in_the_lost_history`,
+`a_later_state_gives_a_restore_the_processes_of_a_session_that_the_backup_lacks`,
+`a_later_state_gives_a_restore_the_spare_of_a_process_that_returns_first`, `known_issue_a_session_that_no_surviving_state_has_starts_without_fences`.

@@ -73,7 +73,8 @@ impl DirectorState {
     }
 
     /// Replaces the tokens and invitations of this backup by those of `later`, a state of the same
-    /// group. A session or host that only one of the two states has keeps none.
+    /// group. A session or host that only one of the two states has keeps none. Also adds the
+    /// processes that may run according to `later`.
     pub fn replace_credentials(&mut self, later: &Self) -> Result<(), InvalidValue> {
         if later.clock_floor < self.clock_floor {
             let reason = format!("precedes that of the backup, {}", self.clock_floor);
@@ -81,6 +82,7 @@ impl DirectorState {
         }
         self.lineage = Lineage { backup_floor: Some(self.clock_floor), ..later.lineage.clone() };
         (self.clock_floor, self.tokens) = (later.clock_floor, later.tokens.clone());
+        self.merge_running_processes(later);
         let backup = self.clone();
         // A session that was created again under the same name is another one.
         let find_later_session = |session: &Session| {

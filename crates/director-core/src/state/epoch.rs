@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{Checkpoint, RetainedEdits, RetainedState};
 use trackmesh_protocol::edit::{Refusal, Verdict};
@@ -44,6 +44,10 @@ pub(super) struct RecoveryState {
     epoch_version: Option<u64>,
     /// What each host retained for tracks that the manifest lacks, until a change adds them again.
     pub retained_edits: OrdMap<HostId, OrdMap<String, RetainedEdits>>,
+    /// The folded names for which a process of the lost commands has been assumed. `None` until an
+    /// epoch of `RulesVersion::V4`.
+    #[serde(default)]
+    pub fenced_names: Option<OrdSet<String>>,
 }
 
 impl DirectorState {
@@ -214,6 +218,9 @@ impl Session {
     /// No lost command is later than `now`.
     fn start_epoch(&mut self, now: SessionTimestamp) {
         self.fence_lost_history();
+        if self.rules_version >= RulesVersion::V4 {
+            self.reset_fenced_names();
+        }
         self.skip_counters(now);
         self.revision = self.revision.max(now.0.saturating_sub(self.created_at.0)) + 1;
         self.epoch_revision = self.revision;

@@ -229,19 +229,33 @@ impl Session {
         exposures
     }
 
-    /// Lists the processes of deleted sessions, if one of them has the name of `publisher`.
+    /// Lists `earlier_processes` and those that the epoch has ended, if one of the former has the
+    /// name of `publisher`.
     fn list_earlier_exposures(&self, publisher: HostId) -> Vec<Exposure> {
         let Some(host) = self.manifest.hosts.get(&publisher) else { return Vec::new() };
-        let mut exposures = Vec::from_iter(self.earlier_processes.iter().map(|earlier| Exposure {
-            name: earlier.process.name.clone(),
-            is_publisher: fold_name(&earlier.process.name) == fold_name(&host.name),
+        if self.earlier_processes.is_empty() {
+            return Vec::new();
+        }
+        let folded_name = fold_name(&host.name);
+        let describe_exposure = |process: &Process| Exposure {
+            name: process.name.clone(),
+            is_publisher: fold_name(&process.name) == folded_name,
             has_stopped: false,
             awaited_host: None,
             witness: None,
-        }));
+        };
+        let processes = self.earlier_processes.iter().map(|earlier| &earlier.process);
+        let mut exposures = Vec::from_iter(processes.map(describe_exposure));
         if !exposures.iter().any(|exposure| exposure.is_publisher) {
-            exposures.clear();
+            return Vec::new();
         }
+        let fences = self.get_fences();
+        let expired = fences.iter().filter(|fence| {
+            fence.revision <= self.epoch_revision
+                && fence.sent_through == UNBOUNDED
+                && !fence.process.is_relay
+        });
+        exposures.extend(expired.map(|fence| describe_exposure(&fence.process)));
         exposures
     }
 

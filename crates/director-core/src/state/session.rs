@@ -82,7 +82,7 @@ pub struct Session {
     /// `None` until the first command of `RulesVersion::V3`.
     #[serde(default)]
     pub(super) fences: Option<Fences>,
-    /// Those of deleted sessions with the same name.
+    /// Those of deleted sessions with the same name, and of lost commands.
     #[serde(default)]
     pub(super) earlier_processes: EarlierProcesses,
     pub edits: EditStore,
@@ -227,6 +227,7 @@ impl Session {
             }
             Arc::make_mut(&mut self.invitations).retain(|id, _| manifest.hosts.contains_key(id));
         }
+        self.record_added_performers(&manifest);
         self.edits.prune_removed_tracks(&manifest);
         self.manifest = manifest;
         let record = ChangeRecord {

@@ -733,27 +733,79 @@ fn a_host_without_an_invitation_in_the_backup_may_have_joined_in_the_lost_histor
     assert!(is_subscriber_exposed(&replica));
 }
 
+/// Adds `h0` with a track and `h1`, and joins both from `instance`.
+fn add_joined_hosts(replica: &mut Replica, instance: u64) {
+    replica.change_manifest(json!([
+        {"op": "add_host", "host": "h0"},
+        {"op": "add_host", "host": "h1"},
+        {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
+    ]));
+    for index in 0..2 {
+        replica.invite_host(index);
+        replica.connect_host(&set_instance(create_join(index, 1), instance)).unwrap();
+    }
+}
+
+fn set_instance(mut join: Hello, id: u64) -> Hello {
+    let HelloIntent::Join { instance, .. } = &mut join.intent else { unreachable!() };
+    *instance = InstanceId(id);
+    join
+}
+
 #[test]
-#[should_panic(expected = "the process of the lost history is unknown")]
-fn known_issue_a_host_that_the_backup_lacks_has_no_fence() {
+fn a_host_that_the_backup_lacks_may_have_joined_in_the_lost_history() {
     let mut replica = Replica::new(0);
     let backup = replica.state.clone();
-    for is_restored in [false, true] {
-        if is_restored {
-            restore_backup(&mut replica, &backup, 1);
-        }
-        replica.change_manifest(json!([
-            {"op": "add_host", "host": "h0"},
-            {"op": "add_host", "host": "h1"},
-            {"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000},
-        ]));
-        for index in 0..2 {
-            replica.invite_host(index);
-            let mut join = create_join(index, 1);
-            let HelloIntent::Join { instance, .. } = &mut join.intent else { unreachable!() };
-            *instance = InstanceId(is_restored.into());
-            replica.connect_host(&join).unwrap();
-        }
+    add_joined_hosts(&mut replica, 0);
+    assert!(!is_subscriber_exposed(&replica));
+    restore_backup(&mut replica, &backup, 1);
+    add_joined_hosts(&mut replica, 1);
+    assert!(is_subscriber_exposed(&replica), "the process of the lost history is unknown");
+    let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+    replica.apply_action(action).unwrap();
+    assert!(!is_subscriber_exposed(&replica));
+
+    // The confirmation holds for the name.
+    let removals = ["h0", "h1"].map(|host| json!({"op": "remove_host", "host": host}));
+    replica.change_manifest(json!(removals));
+    add_joined_hosts(&mut replica, 1);
+    assert!(!is_subscriber_exposed(&replica));
+}
+
+#[test]
+fn a_later_state_gives_a_restore_the_processes_of_a_session_that_the_backup_lacks() {
+    for (instance, is_exposed) in [(0, false), (1, true)] {
+        let mut replica = Replica::new(0);
+        add_joined_hosts(&mut replica, 0);
+        let mut backup = DirectorState::default();
+        backup.replace_credentials(&replica.state).unwrap();
+        restore_backup(&mut replica, &backup, 1);
+        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+        add_joined_hosts(&mut replica, instance);
+        assert_eq!(is_subscriber_exposed(&replica), is_exposed);
     }
+}
+
+#[test]
+fn a_later_state_gives_a_restore_the_spare_of_a_process_that_returns_first() {
+    for (instance, is_exposed) in [(0, false), (1, true)] {
+        let (mut replica, mut backup, _) = create_replica_with_backup();
+        let rejoin = create_rejoin(&replica, RetainedEdits::default());
+        replica.connect_host(&set_instance(create_join(0, 2), instance)).unwrap();
+        backup.replace_credentials(&replica.state).unwrap();
+        restore_backup(&mut replica, &backup, 1);
+        replica.connect_host(&rejoin).unwrap();
+        assert_eq!(is_subscriber_exposed(&replica), is_exposed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the process of the lost history is unknown")]
+fn known_issue_a_session_that_no_surviving_state_has_starts_without_fences() {
+    let mut replica = Replica::new(0);
+    add_joined_hosts(&mut replica, 0);
+    restore_backup(&mut replica, &DirectorState::default(), 1);
+    replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+    add_joined_hosts(&mut replica, 1);
     assert!(is_subscriber_exposed(&replica), "the process of the lost history is unknown");
 }
