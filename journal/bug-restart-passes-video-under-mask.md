@@ -16,5 +16,20 @@ to a host's first incarnation would stop test sources that flag no keyframe.
 
 **Test:** `a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_format`.
 
-**Still open:** Another tester (a model) masked the track of a first incarnation before its encoder connected, and 120 VP8 frames passed.
-No fix was tried. Test: `known_issue_a_first_incarnation_passes_masked_frames_before_a_keyframe`.
+## A first incarnation
+
+**Found by:** Another tester (a model). The track was masked before its encoder connected between two keyframes, and 120 VP8 frames passed.
+
+**Cause:** The rule above holds only after a restart.
+
+**Fix:** One inter frame has too few fixed bits to prove its format, but one frame that lacks them disproves it. A connection therefore counts as
+encoded video while *each* of its payloads has the syntax of an inter frame of VP8, VP9, AV1, length-prefixed H.264 or H.265, or a block of
+Matroska, FLV or IVF. This needs no timeout.
+
+**Rejected:** Applying the rule of a restart to every connection, or to each that opens under a mask. Both withhold random filler without keyframes for 15 s.
+
+**Cost:** By estimate, 3% of the connections whose first bytes are random, and that start under a mask without a keyframe, lose their first frame.
+A test source without keyframes whose constant header is that of VP9 or a Matroska block counts as video.
+
+**Test:** `a_first_incarnation_withholds_masked_inter_frames_before_a_keyframe`, `real_inter_frames_pass_only_until_a_mask`,
+`random_filler_passes_a_mask_without_any_keyframe`.

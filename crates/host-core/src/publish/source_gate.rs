@@ -11,7 +11,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::FrameAnnotations;
 use super::edit_ledger::EditLedger;
 use super::synthetic_payload::{has_raw_pixels, is_padding};
-use super::video_signature::{has_long_start_code, has_video_signature};
+use super::video_signature::{has_inter_frame_syntax, has_long_start_code, has_video_signature};
 
 const MAX_REFUSED_IDR_COUNT: u32 = 2;
 /// The pictures from a recovery point on are taken to refer to none that is older than this.
@@ -88,8 +88,10 @@ pub(super) struct SourceGate {
     flags_keyframes: bool,
     /// Whether the connection has sent raw pixels. None of its later frames is `Opaque`.
     has_sent_pixels: bool,
-    /// Whether the latest frame may continue encoded video whose keyframe preceded this incarnation.
+    /// Whether the latest frame may continue encoded video whose keyframe preceded its connection.
     may_be_encoded: bool,
+    /// Whether each payload of the connection has been a possible inter frame. `None` before the first.
+    has_only_inter_frames: Option<bool>,
     /// Whether any connection has flagged a keyframe.
     has_flagged_keyframe: bool,
     /// Whether an edit has touched the frames since the latest keyframe.
@@ -105,6 +107,7 @@ impl SourceGate {
     /// Prepares for a connection whose format may be another.
     pub fn start_connection(&mut self) {
         (self.flags_keyframes, self.has_sent_pixels) = (false, false);
+        self.has_only_inter_frames = None;
         self.previous_codec = self.codec.take().or(self.previous_codec);
         if self.format == StreamFormat::Opaque {
             self.format = StreamFormat::Unknown;
@@ -126,6 +129,11 @@ impl SourceGate {
         self.flags_keyframes |= keyframe;
         self.has_flagged_keyframe |= keyframe;
         self.previous_codec.take_if(|_| keyframe);
+        if !payload.is_empty() {
+            let may_continue = self.has_only_inter_frames.unwrap_or_else(|| !is_padding(payload));
+            self.has_only_inter_frames =
+                Some(may_continue && !keyframe && has_inter_frame_syntax(payload));
+        }
         let codec = self.codec.or(self.previous_codec);
         let is_h264 = match (codec, self.format) {
             (Some(VideoCodec::Other), _) => false,
@@ -148,7 +156,8 @@ impl SourceGate {
                 self.may_be_encoded = is_restarted
                     && annotations.awaits_first_keyframe
                     && !self.has_flagged_keyframe
-                    && (self.may_be_encoded || !is_padding(payload));
+                    && (self.may_be_encoded || !is_padding(payload))
+                    || self.has_only_inter_frames == Some(true);
                 self.classify_unknown_payload(payload, keyframe)
             };
         }

@@ -3,6 +3,7 @@
 //! Each signature has about 32 bits or more, so that no checksum or counter matches it.
 
 const START_CODE: [u8; 3] = [0, 0, 1];
+const IVF_HEADER_BYTES: usize = 12;
 const TRANSPORT_PACKET_BYTES: usize = 188;
 
 /// Returns whether `payload` is a keyframe, an image or a container in a format other than Annex B
@@ -46,6 +47,52 @@ pub(super) fn has_long_start_code(payload: &[u8]) -> bool {
     }
 }
 
+/// Returns whether `payload` has the syntax of a frame between two with a signature. About 3% of
+/// random payloads have it too, but each frame of such a stream does.
+pub(super) fn has_inter_frame_syntax(payload: &[u8]) -> bool {
+    let is_vp9 = match payload {
+        // Profiles 0 to 2, error resilient or without a reset of the frame context.
+        [0x85 | 0x87 | 0x95 | 0x97 | 0xa5 | 0xa7, ..]
+        | [0x84 | 0x86 | 0x94 | 0x96 | 0xa4 | 0xa6, 0..=0x7f, ..] => true,
+        // Profile 3.
+        [0xb2..=0xb3, ..] => true,
+        // `show_existing_frame`.
+        [header] | [header, _] => header & 0xc0 == 0x80,
+        _ => false,
+    };
+    let has_start_code = matches!(payload, [0, 0, 1, ..] | [0, 0, 0, 1, ..]);
+    is_vp9
+        || has_start_code
+        || is_vp8_inter_frame(payload)
+        || std::iter::successors(skip_av1_unit(payload), |rest| skip_av1_unit(rest))
+            .any(<[u8]>::is_empty)
+        || has_length_prefixed_unit(payload, |unit| {
+            matches!(unit, [0x01 | 0x21 | 0x41 | 0x61, 0x80..=0xff, ..])
+                || matches!(unit, [0..=0x12, 1..=7, 0x80..=0xff, ..])
+        })
+        || is_container_block(payload)
+}
+
+/// The frame tag has the type, a version of up to 3 and the size of the first partition.
+fn is_vp8_inter_frame(payload: &[u8]) -> bool {
+    let [first, second, third, partitions @ ..] = payload else { return false };
+    let partition_bytes = u32::from_le_bytes([*first, *second, *third, 0]) as usize >> 5;
+    first & 0x09 == 1 && (1..=partitions.len()).contains(&partition_bytes)
+}
+
+/// Recognizes a Matroska block, an FLV video tag, and an IVF frame by its size field.
+fn is_container_block(payload: &[u8]) -> bool {
+    match payload {
+        [0xa3, ..] => true,
+        [9, high, middle, low, rest @ ..] if rest.get(4..7) == Some(&[0; 3]) => {
+            u32::from_be_bytes([0, *high, *middle, *low]) as usize + 15 == payload.len()
+        }
+        _ => payload.split_at_checked(IVF_HEADER_BYTES).is_some_and(|(header, frame)| {
+            header.starts_with(&(frame.len() as u32).to_le_bytes()) && is_vp8_inter_frame(frame)
+        }),
+    }
+}
+
 /// Recognizes H.265, MPEG-1, MPEG-2 and MPEG-4 part 2 by two of their start codes.
 fn has_sequence_header(payload: &[u8]) -> bool {
     let has_unit = |header: &[u8]| {
@@ -61,19 +108,26 @@ fn has_sequence_header(payload: &[u8]) -> bool {
 }
 
 /// Recognizes H.264 and H.265 as MP4 stores them, and as WebCodecs encodes them by default.
-fn is_length_prefixed_keyframe(mut payload: &[u8]) -> bool {
-    let mut has_intra_slice = false;
+fn is_length_prefixed_keyframe(payload: &[u8]) -> bool {
+    has_length_prefixed_unit(payload, |unit| {
+        matches!(
+            unit,
+            [0x25 | 0x45 | 0x65, 0x80..=0xff, ..] | [0x26 | 0x28 | 0x2a, 1, 0x80..=0xff, ..]
+        )
+    })
+}
+
+/// Requires lengths that add up to that of `payload`.
+fn has_length_prefixed_unit(mut payload: &[u8], predicate: impl Fn(&[u8]) -> bool) -> bool {
+    let mut has_unit = false;
     while let Some((length, rest)) = payload.split_first_chunk()
         && let Some((unit, rest)) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)
         && !unit.is_empty()
     {
-        has_intra_slice |= matches!(
-            unit,
-            [0x25 | 0x45 | 0x65, 0x80..=0xff, ..] | [0x26 | 0x28 | 0x2a, 1, 0x80..=0xff, ..]
-        );
+        has_unit |= predicate(unit);
         payload = rest;
     }
-    has_intra_slice && payload.is_empty()
+    has_unit && payload.is_empty()
 }
 
 /// Requires a sequence header, and OBU sizes that add up to the length of `payload`.

@@ -288,23 +288,77 @@ fn a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_fo
     }
 }
 
+/// Connects between two keyframes to a first incarnation. Returns whether each of `payloads` passes
+/// a mask that starts at the one with `masked_index`.
+fn publish_without_keyframe(payloads: &[Vec<u8>], masked_index: usize) -> Vec<bool> {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    for (index, payload) in payloads.iter().enumerate() {
+        if index == masked_index {
+            send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION));
+        }
+        let annotations = FrameAnnotations {
+            starts_connection: index == 0,
+            awaits_first_keyframe: true,
+            ..Default::default()
+        };
+        let (now, core) = (network.now, &mut network.hosts[0].core);
+        let metadata = PublishMetadata::default();
+        _ = core.publish_annotated_frame(now, "camera", None, metadata, payload, &annotations);
+        network.advance_time(40);
+    }
+    let sequences = list_sequences_with_payload(&network);
+    (0..payloads.len() as u64).map(|sequence| sequences.contains(&sequence)).collect()
+}
+
 #[test]
-#[should_panic(expected = "a VP8 frame passed the mask")]
-fn known_issue_a_first_incarnation_passes_masked_frames_before_a_keyframe() {
-    let mut network = Network::new(1);
-    let mut mask = build_edit(&network, 1, Some(0), EditOperation::Mask(REGION));
-    mask.verdict = Verdict::Accepted { target: mask.target.unwrap() };
-    network.hosts[0] = network.start_host(0, 1, vec![mask]);
-    network.advance_time(40);
-    let annotations = FrameAnnotations {
-        starts_connection: true,
-        awaits_first_keyframe: true,
-        ..Default::default()
-    };
-    let metadata = PublishMetadata { keyframe: false, timestamp_us: None };
-    let payload = [VIDEO_FORMATS[5].2, &build_random_bytes(2000)].concat();
-    let (now, core) = (network.now, &mut network.hosts[0].core);
-    let result =
-        core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations);
-    assert!(result.is_err(), "a VP8 frame passed the mask");
+fn a_first_incarnation_withholds_masked_inter_frames_before_a_keyframe() {
+    let vp8_frame = [VIDEO_FORMATS[5].2, &build_random_bytes(2000)].concat();
+    let others = VIDEO_FORMATS.iter().filter(|(name, ..)| *name != "VP8");
+    for payload in others.map(|(_, _, dependent)| dependent.to_vec()).chain([vp8_frame]) {
+        let payloads = vec![payload; 3];
+        assert_eq!(publish_without_keyframe(&payloads, 0), [false; 3], "payloads={payloads:?}");
+    }
+}
+
+#[test]
+fn real_inter_frames_pass_only_until_a_mask() {
+    for options in [
+        "libvpx",
+        "libvpx -deadline realtime -error-resilient 1",
+        "libvpx-vp9",
+        "libvpx-vp9 -deadline realtime -error-resilient 1",
+        "libvpx-vp9 -pix_fmt yuv444p",
+    ] {
+        let command = format!("-v error -f lavfi -i testsrc2=64x48 -frames 40 -c:v {options}");
+        let output = std::process::Command::new("ffmpeg")
+            .args(command.split(' ').chain(["-f", "ivf", "-"]))
+            .output()
+            .expect("the test needs ffmpeg");
+        assert!(output.status.success(), "options={options} output={output:?}");
+        let (mut frames, mut rest) = (Vec::new(), &output.stdout[32..]);
+        while let Some((header, tail)) = rest.split_first_chunk::<12>() {
+            let frame;
+            (frame, rest) = tail.split_at(u16::from_le_bytes([header[0], header[1]]).into());
+            frames.push(frame.to_vec());
+        }
+        let expected = Vec::from_iter((0..39).map(|index| index < 20));
+        assert_eq!(publish_without_keyframe(&frames[1..], 20), expected, "options={options}");
+    }
+}
+
+#[test]
+fn random_filler_passes_a_mask_without_any_keyframe() {
+    let random = build_random_bytes(100 * 2000);
+    let headers: [fn(u64) -> Vec<u8>; 4] = [
+        |index| index.to_le_bytes().into(),
+        |index| index.to_be_bytes().into(),
+        |index| format!(r#"{{"sequence": {index}}}"#).into(),
+        |_| Vec::new(),
+    ];
+    for build_header in headers {
+        let fillers = (0..).zip(random.chunks(2000));
+        let payloads = fillers.map(|(index, filler)| [&build_header(index), filler].concat());
+        assert_eq!(publish_without_keyframe(&Vec::from_iter(payloads), 0), [true; 100]);
+    }
 }
