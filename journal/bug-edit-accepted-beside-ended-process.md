@@ -40,5 +40,16 @@ expect exactly the publisher in `exposed_hosts`, and `accepted` after the confir
 `a_session_that_is_created_again_awaits_the_processes_of_the_deleted_one`,
 `a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history`.
 
-**Still open:** An independent tester (a model) started a second process beside the first. It never takes the key's lock, so its later crash and restart leave the
-edits `indeterminate`, where 0.2.0 accepted them. No fix was tried. Test: `known_issue_a_process_that_started_beside_its_predecessor_cannot_prove_its_restart`.
+## A process that started beside its predecessor
+
+**Found by:** An independent tester (a model), as a regression. Its later crash and restart left the edits `indeterminate`, where 0.2.0 accepted them.
+
+**Cause:** It never held the key's lock, so no later process could prove its end.
+
+**Fix:** There are four lock files. A process takes the first free one, and writes its ID and the lock's identity into it. It reports the last holder
+of each free lock as exited, unless the identity shows that the file is a copy or from before a reboot.
+
+**Rejected:** Taking the one lock once the predecessor has gone. That fails if the predecessor hangs, or if the crash comes first.
+
+**Test:** `a_restart_proves_the_crash_of_a_process_that_started_beside_its_predecessor`,
+`a_process_proves_the_end_of_exactly_the_holders_whose_locks_are_free`.

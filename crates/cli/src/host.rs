@@ -147,7 +147,7 @@ async fn serve_host(
     let options = HostOptions {
         invitation,
         private_key,
-        instance: instance_lock.as_ref().map(|lock| lock.instance),
+        instance: instance_lock.as_ref().map(|lock| lock.instance.clone()),
         listen_address,
         advertised_addresses: arguments.advertise,
         uplink_limit_bps,

@@ -18,11 +18,15 @@ pub struct ExitRecord {
 
 impl ExitRecord {
     /// A missing or damaged file proves nothing, which only makes some verdicts more cautious.
-    pub fn open(path: Option<PathBuf>) -> Self {
+    /// `history` is what the process knows without it.
+    pub fn open(path: Option<PathBuf>, mut history: ProcessHistory) -> Self {
         let text = path.as_deref().and_then(|path| read_text_file(path).ok()).unwrap_or_default();
         let ids = text.lines().filter_map(|line| line.parse().ok());
-        let exited_ids = ids.take(MAX_EXITED_PROCESSES).collect();
-        let history = ProcessHistory { id: Some(rand::random()), exited_ids };
+        let recorded_ids = Vec::from_iter(ids.take(MAX_EXITED_PROCESSES));
+        history.exited_ids.retain(|id| !recorded_ids.contains(id));
+        history.exited_ids.extend(recorded_ids);
+        history.exited_ids.truncate(MAX_EXITED_PROCESSES);
+        history.id.get_or_insert_with(rand::random);
         Self { path, history, has_joined: false }
     }
 }

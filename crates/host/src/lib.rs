@@ -47,7 +47,7 @@ use clock::Clock;
 use director_link::DirectorLink;
 use driver::Driver;
 use exit_record::ExitRecord;
-pub use instance_lock::InstanceLock;
+pub use instance_lock::{Instance, InstanceLock};
 use network::{Discovery, resolve_static_addresses};
 use socket::MediaSocket;
 use trace::TraceWriter;
@@ -62,7 +62,7 @@ pub struct HostOptions {
     pub invitation: Invitation,
     pub private_key: PrivateKey,
     /// From an [`InstanceLock`] that this process holds, if it has one.
-    pub instance: Option<InstanceId>,
+    pub instance: Option<Instance>,
     /// The UDP address to bind. `[::]` also accepts IPv4.
     pub listen_address: SocketAddr,
     /// The UDP addresses at which peers reach this host. If empty, they are discovered, unless
@@ -124,14 +124,16 @@ impl Host {
             None => ingest::TrackOrderStore::default(),
         };
         let lateness = options.lateness_file.map(ingest::LatenessStore::open).transpose()?;
-        let exit_record = ExitRecord::open(options.exit_file);
+        let instance = (options.instance)
+            .unwrap_or(Instance { id: InstanceId(rand::random()), history: Default::default() });
+        let exit_record = ExitRecord::open(options.exit_file, instance.history);
         let config = HostConfig {
             session: invitation.session,
             invitation: invitation.secret,
             private_key,
             addresses,
             uplink_limit_bps,
-            instance: options.instance.unwrap_or(InstanceId(rand::random())),
+            instance: instance.id,
             process_history: exit_record.history.clone(),
             seed: rand::random(),
             trace: trace.is_some(),

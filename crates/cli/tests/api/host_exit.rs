@@ -89,8 +89,7 @@ async fn a_host_under_nohup_outlives_a_hangup() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restart is not recognized")]
-async fn known_issue_a_process_that_started_beside_its_predecessor_cannot_prove_its_restart() {
+async fn a_restart_proves_the_crash_of_a_process_that_started_beside_its_predecessor() {
     let cluster = Cluster::start().await;
     let invitation = invite_guest(&cluster).await;
     let mut first = start_guest_process(&cluster, "env", invitation.trim()).await;
