@@ -9,6 +9,9 @@ picture. The output counts its 3 s from the latest such message about the pictur
 
 A tester (a model) showed that this also held a picture whose successors were withheld or refused, so those now end the messages.
 
+The compositor page did not get the message at first. The clock messages of `/v1/composition` now carry it, and the page keeps exactly the picture that it names
+("a still picture stays until its source ends" in `web/tests/compositor/hold.test.js`).
+
 **Rejected:** an open connection as the sign of an encoder's life, because one that hangs would stay on air. Repeating the picture as skipped macroblocks
 changes the encoder's stream.
 

@@ -63,6 +63,7 @@ async function startCompositor() {
       clock.addSample(message.timestamp_us - delayMs * 1000);
       stage?.sendClock();
       audio?.sendClock();
+      for (const picture of message.still_pictures ?? []) stage?.confirmPicture(picture);
     } else {
       composition = message;
       const { slotError } = playComposition(message);

@@ -18,9 +18,17 @@ export interface Composition {
   absent_hosts: string[];
 }
 
+/** The picture at `timestamp_us` was still the current one of `track` `age_us` ago. */
+export interface StillPicture {
+  track: string;
+  timestamp_us: number;
+  age_us: number;
+}
+
 /** A message on `/v1/composition`. */
 export type HostMessage =
-  { type: "clock"; timestamp_us: number } | ({ type: "composition" } & Composition);
+  | { type: "clock"; timestamp_us: number; still_pictures?: StillPicture[] }
+  | ({ type: "composition" } & Composition);
 
 export interface HostListener {
   onMessage(message: HostMessage): void;
@@ -80,6 +88,7 @@ export type VideoRequest =
   | { type: "clock"; playoutUs: number }
   | ({ type: "settings" } & SourceSettings)
   | { type: "edits"; edits: AppliedEdit[] }
+  | { type: "still_picture"; picture: StillPicture }
   | { type: "acknowledge_pictures" };
 
 export type VideoReply =

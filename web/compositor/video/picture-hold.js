@@ -18,6 +18,9 @@ export class PictureHold {
   #heldMs = 0;
   #sinceArrivalMs = 0;
   #hasReceivedFrame = false;
+  #frameTimestampUs = NaN;
+  /** @type {Map<number, number>} By timestamp, the time since a picture was known to be current. */
+  #stillAgesMs = new Map();
   /** @type {AppliedEdit[]} */
   #editsInForce = [];
   /** @type {Map<string, AppliedEdit>} In force at some time after the frame. By `serializeEdit`. */
@@ -26,6 +29,7 @@ export class PictureHold {
   /** True if the frame must go or, without a frame, if none is to be expected soon. */
   get hasExpired() {
     if (this.isPublisherAbsent) return this.#heldMs >= MIN_HOLD_MS;
+    if (this.#stillAgesMs.has(this.#frameTimestampUs)) return false;
     return this.#hasReceivedFrame
       ? this.#heldMs >= MAX_HOLD_MS
       : this.#sinceArrivalMs >= FIRST_FRAME_TIMEOUT_MS;
@@ -35,6 +39,15 @@ export class PictureHold {
   advanceTime(elapsedMs) {
     this.#heldMs += elapsedMs;
     this.#sinceArrivalMs += elapsedMs;
+    for (const [timestampUs, ageMs] of this.#stillAgesMs) {
+      if (ageMs + elapsedMs < MAX_HOLD_MS) this.#stillAgesMs.set(timestampUs, ageMs + elapsedMs);
+      else this.#stillAgesMs.delete(timestampUs);
+    }
+  }
+
+  /** @param {import("../messages.js").StillPicture} picture */
+  confirmPicture({ timestamp_us: timestampUs, age_us: ageUs }) {
+    this.#stillAgesMs.set(timestampUs, ageUs / 1000);
   }
 
   recordArrival() {
@@ -60,6 +73,7 @@ export class PictureHold {
    * @param {number} playoutUs
    */
   replaceFrame(timestampUs, playoutUs) {
+    this.#frameTimestampUs = timestampUs;
     this.#heldMs = Math.max(0, Math.min(this.#sinceArrivalMs, (playoutUs - timestampUs) / 1000));
     this.#discardEndedEdits(timestampUs);
   }
@@ -79,7 +93,8 @@ export class PictureHold {
    */
   setEdits(editsInForce) {
     this.#editsInForce = editsInForce;
-    if (this.hasExpired) this.#laterEdits.clear();
+    // A cut may yet decode a still picture that is only buffered.
+    if (this.hasExpired && this.#stillAgesMs.size === 0) this.#laterEdits.clear();
     for (const edit of editsInForce) this.#laterEdits.set(serializeEdit(edit), edit);
   }
 

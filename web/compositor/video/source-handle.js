@@ -1,5 +1,5 @@
 /** @import { AppliedEdit } from "../../common/protocol.js" */
-/** @import { Picture, Playback, SourceSettings, VideoReply, VideoRequest } from "../messages.js" */
+/** @import { Picture, Playback, SourceSettings, StillPicture, VideoReply, VideoRequest } from "../messages.js" */
 
 /** The page's end of the worker that runs one video track. */
 export class SourceHandle {
@@ -40,6 +40,11 @@ export class SourceHandle {
   /** @param {AppliedEdit[]} edits Those in force now, on the session clock. */
   setEdits(edits) {
     this.#sendRequest({ type: "edits", edits });
+  }
+
+  /** @param {StillPicture} picture */
+  confirmPicture(picture) {
+    this.#sendRequest({ type: "still_picture", picture });
   }
 
   sendClock() {

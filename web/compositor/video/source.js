@@ -94,6 +94,7 @@ class VideoSource {
     else if (request.type === "acknowledge_pictures") this.#unacknowledgedCount -= 1;
     else if (request.type === "settings") this.#applySettings(request);
     else if (request.type === "edits") this.#hold.setEdits(request.edits);
+    else if (request.type === "still_picture") this.#hold.confirmPicture(request.picture);
     this.#advancePlayback();
   }
 

@@ -81,6 +81,11 @@ export class Stage {
     this.#edits.clear();
   }
 
+  /** @param {import("../messages.js").StillPicture} picture */
+  confirmPicture(picture) {
+    this.#sources.get(picture.track)?.confirmPicture(picture);
+  }
+
   /** Passes the clock to the workers, and replaces those that have failed. */
   sendClock() {
     const sources = [...this.#sources.values()];

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { buildFrame, encodeAccessUnits } from "./h264-streams.js";
 import { Show, listColorChanges } from "./show.js";
@@ -8,6 +9,8 @@ const TRACK = "host-00/camera";
 const MASK = { type: "mask", x: 0.2, y: 0.4, width: 0.2, height: 0.3 };
 /** A picture that goes sooner than this after it appeared has not simply expired. */
 const HOLD_LIMIT_MS = 2800;
+/** Exceeds the 3 s for which a picture is held without a report that it is current. */
+const STILL_TIME_MS = 4500;
 
 /** Shows a red picture on the page of `viewer`. `frame` is what the publisher repeats. */
 async function startRedSource(context, viewer = "host-02") {
@@ -83,4 +86,13 @@ test("the picture of a dead publisher expires, and a later cut does not bring it
   await show.setLayout("host-02", { slots: [{ name: "other", source: TRACK, label: "Other" }] });
   await compositor.page.getByText("Other").waitFor();
   assert.deepEqual(listColorChanges(await compositor.listPictures()), ["red", "transparent"]);
+});
+
+test("a still picture stays until its source ends", async (context) => {
+  const { publisher, compositor } = await startRedSource(context);
+  publisher.send = () => {};
+  await sleep(STILL_TIME_MS);
+  assert.deepEqual(listColorChanges(await compositor.listPictures()), ["red"]);
+  publisher.terminate();
+  assert.deepEqual((await waitForEmptySlot(compositor)).colors, ["red", "transparent"]);
 });

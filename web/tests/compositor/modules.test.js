@@ -204,3 +204,20 @@ test("an unsubscribed source goes 100 ms later, whatever cuts precede or follow"
   ]);
   assert.deepEqual(shown, ["first", "first", "first", ""]);
 });
+
+test("a held picture stays while its publisher reports it as current", () => {
+  for (const [reportedUs, isHeld] of [
+    [1000, true],
+    [2000, false],
+  ]) {
+    const hold = new PictureHold();
+    hold.recordArrival();
+    hold.replaceFrame(1000, 1000);
+    hold.advanceTime(10_000);
+    hold.confirmPicture({ timestamp_us: reportedUs, age_us: 500_000 });
+    hold.advanceTime(2400);
+    assert.equal(hold.hasExpired, !isHeld);
+    hold.advanceTime(100);
+    assert(hold.hasExpired);
+  }
+});

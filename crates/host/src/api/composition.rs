@@ -11,12 +11,14 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use futures_util::StreamExt;
 use tokio::time::{MissedTickBehavior, interval};
-use trackmesh_protocol::api::{Composition, CompositorMessage, Problem};
+use trackmesh_protocol::api::{Composition, CompositorMessage, Problem, StillPicture};
 
 use super::frames::limit_incoming_messages;
 use crate::handle::{HostError, HostHandle};
 
 const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
+/// An older report of a still picture has been in earlier messages.
+const MAX_STILL_PICTURE_AGE: Duration = Duration::from_secs(1);
 
 /// WebSocket: receives this host's layout and subscriptions whenever they change, and the session
 /// clock 4 times a second, as JSON text messages.
@@ -54,12 +56,9 @@ async fn send_updates(
             send_message(&mut socket, CompositorMessage::Composition(composition)).await?;
         }
         tokio::select! {
-            _ = clock_timer.tick() => match host.get_session_timestamp().await {
+            _ = clock_timer.tick() => match read_clock(host).await {
                 Err(HostError::NotJoined) => {}
-                timestamp_us => {
-                    let clock = CompositorMessage::Clock { timestamp_us: timestamp_us? };
-                    send_message(&mut socket, clock).await?;
-                }
+                clock => send_message(&mut socket, clock?).await?,
             },
             next = manifests.next() => manifest = next.ok_or(HostError::Stopped)?,
             message = socket.recv() => if message.transpose()?.is_none() {
@@ -67,6 +66,24 @@ async fn send_updates(
             },
         }
     }
+}
+
+async fn read_clock(host: &HostHandle) -> Result<CompositorMessage, HostError> {
+    let still_pictures = host.call(|state, now| {
+        let pictures = (state.still_pictures.iter())
+            .flat_map(|(track, pictures)| pictures.iter().map(move |picture| (track, picture)));
+        let recent = pictures.filter(|(_, (_, time))| now - *time < MAX_STILL_PICTURE_AGE);
+        Vec::from_iter(recent.map(|(track, (timestamp, time))| StillPicture {
+            track: track.clone(),
+            timestamp_us: *timestamp,
+            age_us: (now - *time).as_micros() as u64,
+        }))
+    });
+    let still_pictures = still_pictures.await?;
+    Ok(CompositorMessage::Clock {
+        timestamp_us: host.get_session_timestamp().await?,
+        still_pictures,
+    })
 }
 
 async fn send_message(socket: &mut WebSocket, message: CompositorMessage) -> anyhow::Result<()> {

@@ -38,8 +38,20 @@ pub enum ReaderMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum CompositorMessage {
-    Clock { timestamp_us: SessionTimestamp },
+    Clock {
+        timestamp_us: SessionTimestamp,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        still_pictures: Vec<StillPicture>,
+    },
     Composition(Composition),
+}
+
+/// A picture that was still the current one of `track` `age_us` ago, according to its publisher.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StillPicture {
+    pub track: String,
+    pub timestamp_us: SessionTimestamp,
+    pub age_us: u64,
 }
 
 /// The part of the manifest from which one host composes its broadcast.
