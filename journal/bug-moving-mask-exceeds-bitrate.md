@@ -25,11 +25,22 @@ and at least 8 above black, it encodes that picture again as a keyframe.
 | `testsrc2` | 0.4 Mbps | | 0.70 Mbps, 9 keyframes |
 | `testsrc2` at a quarter of its brightness | 0.4 Mbps | | 1.04 Mbps, 26 keyframes |
 
-**Cost:** One more decoding of each output while a mask moves, and the bitrate of the last two rows. Chroma is not checked.
+**Cost:** One more decoding of each output while a mask moves, and the bitrate of the last two rows.
 
 **Test:** `a_moving_mask_keeps_no_dark_content`.
 
-**Still open:** An independent tester (a model) dragged a mask over dark 720p video of 1.5 Mbps. It sent 2.3 Mbps, and 110 to 123 of 200 pictures decoded behind an
-uplink of 2.2 Mbps, against all before. The check stays, because the earlier bug showed hidden content. Dark blue text also stayed visible in 23 of 217 pictures.
-Not tried: a byte budget that skips input pictures, and checking chroma. Tests: `known_issue_a_moving_mask_over_dark_content_exceeds_the_bitrate`,
-`known_issue_a_moving_mask_keeps_the_color_of_dark_content`.
+## Those keyframes exceeded the bitrate, and dark color stayed
+
+**Found by:** An independent tester (a model) dragged a mask over dark 720p video of 1.5 Mbps. It sent 2.3 Mbps, and 110 to 123 of 200 pictures decoded behind an
+uplink of 2.2 Mbps, against all before. Dark blue text also stayed visible in 23 of 217 pictures.
+
+**Cause:** The check's keyframes had no budget, and it read only luma.
+
+**Fix:** It reads all three planes. From its first failure until the masks are still, the stage leaves out input pictures while the output is over 150 ms
+ahead of its bitrate. No later picture refers to those, so the publisher sets no `gap`. A requested or scheduled keyframe is never left out.
+
+**Cost:** A lower frame rate while a mask moves over dark content.
+
+**Test:** `a_moving_mask_over_dark_content_keeps_to_the_bitrate`, `a_moving_mask_keeps_no_color_of_dark_content`,
+`a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe`. `a_moving_mask_keeps_no_dark_content` read the twelfth picture, which may now be
+left out; it reads every picture whose mask covers the sample.

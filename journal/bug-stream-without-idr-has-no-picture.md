@@ -10,8 +10,9 @@ not get the stage's pictures. OpenH264 and Chromium refuse to start there, so th
 pictures up to the recovery point's `frame_num`. They show nothing until the next recovery point, because the pictures before it are incomplete and may
 have differences from hidden ones.
 
-**Remains:** with a B-pyramid, the real references are not the latest `frame_num` values, and the decoder fails on the marking that follows. That needs a model of the
-decoded picture buffer, fed with the headers of earlier pictures.
+**B-pyramids:** the real references are not the latest `frame_num` values, and both decoders fail on the marking that follows. After such a failure the stage and the page read only
+the slice headers, which show the references at the next recovery point, and start there with made-up pictures that leave exactly those. That costs one more interval.
+OpenH264's error concealment was rejected from its source: it marks every picture that descends from a concealed one as damaged.
 
 **Test:** `web/tests/encoders/recovery-points.test.js`, `decoding_can_start_at_a_recovery_point`,
-`a_stream_without_an_idr_picture_starts_at_a_recovery_point_that_no_edit_precedes`, `known_issue_the_stage_cannot_start_at_a_recovery_point_of_a_b_pyramid`.
+`a_stream_without_an_idr_picture_starts_at_a_recovery_point_that_no_edit_precedes`, `decoding_can_start_at_a_recovery_point_of_a_b_pyramid`.

@@ -68,6 +68,7 @@ pub struct StagePicture {
     pub rendition: u8,
     pub timestamp: SessionTimestamp,
     pub keyframe: bool,
+    /// Empty if the picture is left out to keep to the bitrate. No later one refers to it.
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
 }

@@ -45,9 +45,12 @@ impl Decoder {
     }
 
     /// Returns a decoder that can continue with `recovery_point`. Until the stream has recovered,
-    /// its pictures are partly black.
-    pub fn with_black_references(recovery_point: &AccessUnit) -> anyhow::Result<Self> {
-        let references = recovery_point.build_black_references();
+    /// its pictures are partly black. See `AccessUnit::build_black_references` for `references`.
+    pub fn with_black_references(
+        recovery_point: &AccessUnit,
+        references: Option<u64>,
+    ) -> anyhow::Result<Self> {
+        let references = recovery_point.build_black_references(references);
         let mut decoder = Self::new()?;
         for picture in references.context("decoding cannot start at this H.264 recovery point")? {
             decoder.decode_picture(&picture.to_annex_b())?;

@@ -17,6 +17,7 @@ use openh264_sys2::{
 use trackmesh_protocol::stage::PictureSize;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use crate::byte_budget::ByteBudget;
 use crate::decoder::DisplayFormat;
 use crate::mask_refresh::Refresh;
 use crate::mask_verifier::MaskVerifier;
@@ -39,6 +40,10 @@ pub struct Encoder {
     pub settings: EncoderSettings,
     /// Has decoded every picture since a keyframe.
     verifier: Option<MaskVerifier>,
+    /// Whether a picture since the last encoded one has hidden more.
+    needs_verification: bool,
+    /// From the first picture that fails the verifier's check, until the masks are still.
+    budget: Option<ByteBudget>,
 }
 
 /// Calls a method of `encoder.codec`, and returns an error unless its status is 0.
@@ -57,7 +62,14 @@ impl Encoder {
         // SAFETY: The function only writes to `codec`.
         let status = unsafe { library.WelsCreateSVCEncoder(&raw mut codec) };
         ensure!(status == 0 && !codec.is_null(), "cannot create an encoder: status={status}");
-        let encoder = Self { library, codec, settings, verifier: None };
+        let encoder = Self {
+            library,
+            codec,
+            settings,
+            verifier: None,
+            needs_verification: false,
+            budget: None,
+        };
         let (mut parameters, mut log_level) = (SEncParamExt::default(), WELS_LOG_QUIET);
         // SAFETY: `codec` is valid until `drop`, and each pointer has the type that its method
         // expects and outlives the call.
@@ -70,7 +82,8 @@ impl Encoder {
         Ok(encoder)
     }
 
-    /// Returns an access unit, and whether it is an IDR picture. The first one always is.
+    /// Returns an access unit, and whether it is an IDR picture. The first one always is. The access
+    /// unit is empty if the picture is left out.
     pub fn encode_picture(
         &mut self,
         picture: &Picture,
@@ -79,10 +92,17 @@ impl Encoder {
         force_keyframe: bool,
         refresh: Refresh,
     ) -> anyhow::Result<(Vec<u8>, bool)> {
-        self.verifier.take_if(|_| refresh == Refresh::Idle);
+        if refresh == Refresh::Idle {
+            (self.verifier, self.budget) = (None, None);
+        }
+        self.needs_verification |= refresh == Refresh::Verify;
         let force_keyframe = force_keyframe
             || refresh == Refresh::Keyframe
-            || refresh == Refresh::Verify && self.verifier.is_none();
+            || self.needs_verification && self.verifier.is_none();
+        if !force_keyframe && self.budget.as_ref().is_some_and(|it| it.is_exceeded(timestamp)) {
+            return Ok((Vec::new(), false));
+        }
+        let needs_verification = std::mem::take(&mut self.needs_verification);
         let (payload, keyframe) =
             self.call_encoder(picture, timestamp, frame_rate, force_keyframe)?;
         if keyframe && refresh != Refresh::Idle {
@@ -91,9 +111,13 @@ impl Encoder {
         let black_luma = self.settings.display_format.get_black_luma();
         if let Some(verifier) = &mut self.verifier
             && verifier.record_picture(picture, &payload, black_luma)?
-            && refresh == Refresh::Verify
+            && needs_verification
         {
+            self.budget.get_or_insert_default();
             return self.encode_picture(picture, timestamp, frame_rate, true, Refresh::Keyframe);
+        }
+        if let Some(budget) = &mut self.budget {
+            budget.record_picture(timestamp, payload.len(), self.settings.bitrate_bps);
         }
         Ok((payload, keyframe))
     }

@@ -3,12 +3,14 @@
 //! A host runs it as a child process, so that a codec that crashes or hangs stops nothing else.
 //! The host decides what to encode; [`trackmesh_protocol::stage`] has the messages.
 
+mod byte_budget;
 mod decoder;
 mod encoder;
 mod hidden_area;
 mod mask_refresh;
 mod mask_verifier;
 mod picture;
+mod recovery;
 mod transcoder;
 
 use std::io::{self, BufRead, Read, Write};

@@ -11,7 +11,7 @@ use crate::hidden_area::HiddenArea;
 const MIN_PIXELS: u32 = 16;
 /// By plane, how many luma pixels one sample spans in each direction.
 pub const SUBSAMPLING: [u32; 3] = [1, 2, 2];
-const NEUTRAL_CHROMA: u8 = 128;
+pub const NEUTRAL_CHROMA: u8 = 128;
 
 /// Rows have no padding, and the width and the height are even.
 pub struct Picture {

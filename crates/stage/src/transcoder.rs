@@ -13,6 +13,7 @@ use crate::encoder::{Encoder, EncoderSettings};
 use crate::hidden_area::HiddenArea;
 use crate::mask_refresh::MaskRefresh;
 use crate::picture::Picture;
+use crate::recovery::Recovery;
 
 /// The size of the largest decoded picture buffer.
 const MAX_REORDER_DEPTH: usize = 16;
@@ -37,6 +38,8 @@ struct PendingPicture {
 pub struct Transcoder {
     /// `None` until an IDR picture or a recovery point.
     decoder: Option<Decoder>,
+    /// While the pictures are incomplete, and so have no outputs.
+    recovery: Option<Recovery>,
     /// The decoded pictures that a later job's picture may precede; `None` if one has no output.
     reorder_buffer: BTreeMap<SessionTimestamp, Option<PendingPicture>>,
     /// The least depth that the order of timestamps has required so far.
@@ -74,10 +77,13 @@ impl Transcoder {
             self.recent_timestamps.retain(|timestamp| *timestamp < job.timestamp);
             let access_unit = AccessUnit::parse(&job.payload);
             if !access_unit.is_keyframe() && access_unit.is_recovery_point() {
-                self.decoder = Some(Decoder::with_black_references(&access_unit)?);
-            } else if self.decoder.is_none() {
+                (self.recovery, self.decoder) = Some(Recovery::start(&access_unit)?).unzip();
+            } else if self.recovery.take().is_some() || self.decoder.is_none() {
                 self.decoder = Some(Decoder::new()?);
             }
+        } else if let (Some(recovery), Some(decoder)) = (&mut self.recovery, &mut self.decoder) {
+            recovery.advance(&AccessUnit::parse(&job.payload), decoder)?;
+            self.recovery.take_if(|recovery| recovery.is_complete());
         }
         for output in &job.outputs {
             if let Some(timestamp) = output.keyframe_from {
@@ -85,12 +91,19 @@ impl Transcoder {
             }
         }
         let decoder = self.decoder.as_mut().context("decoding starts at an IDR picture")?;
-        let Some(decoded) = decoder.decode_picture(&job.payload)? else {
+        if self.recovery.as_ref().is_some_and(Recovery::has_failed) {
+            return Ok(());
+        }
+        let result = decoder.decode_picture(&job.payload);
+        if result.is_err() && self.recovery.as_mut().is_some_and(Recovery::record_failure) {
+            return Ok(());
+        }
+        let Some(decoded) = result? else {
             // Later frames would be predicted from the previous group, which an edit may hide.
             ensure!(!job.is_idr, "the IDR frame at timestamp={} has no picture", job.timestamp);
             return Ok(());
         };
-        let pending = (!job.outputs.is_empty())
+        let pending = (!job.outputs.is_empty() && self.recovery.is_none())
             .then(|| Picture::copy_from(&decoded).rotate(job.quarter_turns));
         let pending = pending.map(|mut picture| {
             let display_format = decoder.display_format.clone();

@@ -250,7 +250,10 @@ fn a_moving_mask_keeps_no_dark_content() {
             job.masks = vec![Region { x: 0.0, y: 0.0, width, height: 0.5 }];
         }
         let pictures = transcode_jobs(&jobs[..12]);
-        let luma = decode_luma(pictures.iter().map(|it| &it.payload), SIZE)[11][48 * 328 + 70];
+        let indexes = (0..12).filter(|index| !pictures[*index].payload.is_empty());
+        let planes = decode_luma(pictures.iter().map(|it| &it.payload), SIZE);
+        let masked = indexes.zip(planes).filter(|(index, _)| *index >= 5);
+        let luma = masked.map(|(_, plane)| plane[48 * 328 + 70]).max().unwrap();
         assert!(luma < 24, "the mask shows the earlier picture: luma={luma}");
     }
 }
@@ -296,9 +299,15 @@ fn decoding_can_start_at_a_recovery_point() {
 }
 
 #[test]
-#[should_panic(expected = "the H.264 stream is damaged")]
-fn known_issue_the_stage_cannot_start_at_a_recovery_point_of_a_b_pyramid() {
-    check_start_at_recovery_point("-intra-refresh 1 -g 20");
+fn decoding_can_start_at_a_recovery_point_of_a_b_pyramid() {
+    for options in [
+        "-intra-refresh 1 -g 20",
+        "-intra-refresh 1 -g 23 -b-pyramid strict -x264-params b-adapt=0",
+        "-g 21 -x264-params open-gop=1:b-adapt=0",
+        "-preset slow -g 22 -bf 5 -x264-params open-gop=1",
+    ] {
+        check_start_at_recovery_point(&format!("{options} -frames 150"));
+    }
 }
 
 #[test]
@@ -320,8 +329,7 @@ fn a_picture_is_rotated_before_its_masks_apply() {
 }
 
 #[test]
-#[should_panic(expected = "the mask shows the earlier color")]
-fn known_issue_a_moving_mask_keeps_the_color_of_dark_content() {
+fn a_moving_mask_keeps_no_color_of_dark_content() {
     // Only the chroma of the stripes differs from black.
     let options = "-tune zerolatency -vf geq=16:128+24*not(mod(trunc(X/2)\\,5)):128";
     let (chroma_width, chroma_height) = (SIZE.width as usize / 2, SIZE.height as usize / 2);
@@ -332,10 +340,12 @@ fn known_issue_a_moving_mask_keeps_the_color_of_dark_content() {
             job.masks = vec![Region { x: 0.0, y: 0.0, width, height: 0.5 }];
         }
         let pictures = transcode_jobs(&jobs[..20]);
+        let indexes = Vec::from_iter((0..20).filter(|index| !pictures[*index].payload.is_empty()));
         let stream = Vec::from_iter(pictures.into_iter().flat_map(|picture| picture.payload));
         let options = "-f h264 -i - -fps_mode passthrough -vf extractplanes=u -f rawvideo -";
         let planes = run_ffmpeg(options, &stream);
-        for (index, plane) in planes.chunks(chroma_width * chroma_height).enumerate() {
+        assert_eq!(planes.len(), indexes.len() * chroma_width * chroma_height);
+        for (index, plane) in indexes.into_iter().zip(planes.chunks(chroma_width * chroma_height)) {
             let row = &plane[20 * chroma_width..][..index * chroma_width / 25];
             let deviation = row.iter().map(|chroma| chroma.abs_diff(128)).max().unwrap_or(0);
             assert!(deviation < 8, "the mask shows the earlier color: deviation={deviation}");
@@ -344,15 +354,17 @@ fn known_issue_a_moving_mask_keeps_the_color_of_dark_content() {
 }
 
 #[test]
-#[should_panic(expected = "the moving mask exceeds the bitrate")]
-fn known_issue_a_moving_mask_over_dark_content_exceeds_the_bitrate() {
+fn a_moving_mask_over_dark_content_keeps_to_the_bitrate() {
     let bitrate_bps = 80_000;
     let options = "-tune zerolatency -vf lutyuv=y=16+(val-16)/4";
     let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
     for (index, job) in jobs.iter_mut().enumerate() {
         job.masks = vec![Region { x: 0.007 * index as f64, y: 0.2, width: 0.3, height: 0.6 }];
     }
-    let byte_count: usize = transcode_jobs(&jobs).iter().map(|it| it.payload.len()).sum();
+    let pictures = transcode_jobs(&jobs);
+    let picture_count = decode_luma(pictures.iter().map(|it| &it.payload), SIZE).len();
+    assert!(picture_count >= FRAME_COUNT / 4, "picture_count={picture_count}");
+    let byte_count: usize = pictures.iter().map(|it| it.payload.len()).sum();
     let actual_bps = (byte_count * 8 * 25 / FRAME_COUNT) as u64;
     assert!(actual_bps < bitrate_bps * 5 / 4, "the moving mask exceeds the bitrate: {actual_bps}");
 }

@@ -1,6 +1,6 @@
 /** @import { AppliedEdit } from "../../common/protocol.js" */
 /** @import { EncodedFrame } from "../messages.js" */
-import { H264Adapter, buildReferenceFrames, isRecoveryPoint } from "./h264.js";
+import { H264Adapter, ReferenceTracker, buildReferenceFrames, isRecoveryPoint } from "./h264.js";
 
 /** Hardware decoders have few output buffers, so frames wait for their time in encoded form. */
 const MAX_DECODED_FRAMES = 3;
@@ -34,6 +34,8 @@ export class FrameQueue {
   #codec = null;
   /** The decoder has started at the latest recovery point, so its pictures are incomplete. */
   #isRecovering = false;
+  /** @type {ReferenceTracker | null} Has had each frame since decoding last tried to start. */
+  #tracker = null;
   #adapter = new H264Adapter();
   /** The timestamp of the frame that caused the unanswered request for a keyframe. */
   #requestTimestampUs = -Infinity;
@@ -161,6 +163,11 @@ export class FrameQueue {
       this.#requestTimestampUs = frame.timestamp_us;
       this.#listener.onKeyframeNeeded();
     }
+    if (frame.keyframe || isBlank || (this.#codec !== null && !this.#isRecovering)) {
+      this.#tracker = null;
+    } else {
+      (this.#tracker ??= new ReferenceTracker()).recordFrame(frame.payload);
+    }
   }
 
   /** @param {EncodedFrame} frame */
@@ -176,6 +183,7 @@ export class FrameQueue {
     if (this.#codec !== null) this.#decoder?.flush().catch(() => {});
     this.#processedFrames = [];
     this.#codec = null;
+    this.#tracker = null;
   }
 
   /** @param {EncodedFrame} frame */
@@ -191,7 +199,10 @@ export class FrameQueue {
       this.#codec = codec;
       this.#requestTimestampUs = -Infinity;
     }
-    for (const [index, data] of (needsReferences ? buildReferenceFrames(payload) : []).entries()) {
+    const references = needsReferences
+      ? buildReferenceFrames(payload, this.#tracker?.references)
+      : [];
+    for (const [index, data] of references.entries()) {
       const type = index === 0 ? "key" : "delta";
       this.#decoder.decode(new EncodedVideoChunk({ type, timestamp: index, data }));
     }

@@ -1,6 +1,7 @@
 // H.264 access units in Annex B form. Section numbers are those of ITU-T H.264.
 import { BitReader } from "./bitstream.js";
 import { buildReferencePictures, hasRecoveryMessage } from "./recovery-point.js";
+import { markReferences } from "./reference-marking.js";
 import { declareNoReordering, parseSequenceSet } from "./sequence-set.js";
 
 const NON_IDR_SLICE = 1;
@@ -12,6 +13,8 @@ const ACCESS_UNIT_DELIMITER = 9;
 const B_SLICE_TYPE = 1;
 /** Holds `slice_type` of any slice, and `pic_order_cnt_lsb` of a first one. */
 const SLICE_HEADER_PREFIX_BYTES = 12;
+/** Holds a slice header with its weights and its reference marking. */
+const SLICE_HEADER_BYTES = 256;
 const START_CODE = [0, 0, 0, 1];
 /** A stream that may use B-frames is taken to have none after this many frames without one. */
 const MIN_FRAMES_WITHOUT_B_SLICE = 30;
@@ -91,6 +94,37 @@ export class H264Adapter {
 }
 
 /**
+ * Finds the references at a recovery point from the frames since the previous one. With a B-pyramid
+ * they are not the latest pictures, and a decoder that was given those fails.
+ */
+export class ReferenceTracker {
+  /** @type {number[] | undefined} Undefined until a frame has had parameter sets. */
+  references;
+  /** @type {ReturnType<typeof parseSequenceSet>} */
+  #sequenceSet = null;
+  /** @type {Uint8Array[]} */
+  #pictureSets = [];
+
+  /** @param {Uint8Array} accessUnit Not a keyframe. */
+  recordFrame(accessUnit) {
+    const { headerUnits, slices } = splitAccessUnit(accessUnit);
+    const sequenceUnit = headerUnits.find((unit) => getUnitType(unit) === SEQUENCE_PARAMETER_SET);
+    if (sequenceUnit) {
+      this.#sequenceSet = parseSequenceSet(sequenceUnit);
+      this.#pictureSets = headerUnits.filter((unit) => getUnitType(unit) === PICTURE_PARAMETER_SET);
+    }
+    if (!this.#sequenceSet) return;
+    const slice = slices.subarray(0, SLICE_HEADER_BYTES);
+    this.references = markReferences(
+      this.references ?? [],
+      this.#sequenceSet,
+      this.#pictureSets,
+      slice,
+    );
+  }
+}
+
+/**
  * Returns whether decoding can start at a frame that is not a keyframe.
  *
  * @param {Uint8Array} accessUnit
@@ -109,8 +143,9 @@ export function isRecoveryPoint(accessUnit) {
  * Returns the access units, from an IDR picture on, that a decoder needs before a recovery point.
  *
  * @param {Uint8Array} accessUnit
+ * @param {number[]} [references] From a `ReferenceTracker`.
  */
-export function buildReferenceFrames(accessUnit) {
+export function buildReferenceFrames(accessUnit, references) {
   const { headerUnits, slices } = splitAccessUnit(accessUnit);
   const sequenceUnit = headerUnits.find((unit) => getUnitType(unit) === SEQUENCE_PARAMETER_SET);
   const sequenceSet = sequenceUnit && parseSequenceSet(sequenceUnit);
@@ -118,6 +153,7 @@ export function buildReferenceFrames(accessUnit) {
   const pictures = buildReferencePictures(
     sequenceSet,
     slices.subarray(0, SLICE_HEADER_PREFIX_BYTES),
+    references,
   );
   pictures[0].unshift(Uint8Array.from(sequenceUnit));
   return pictures.map((units) =>

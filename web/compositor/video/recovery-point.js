@@ -14,6 +14,8 @@ const I_SLICE_TYPE = 7;
 const PICTURE_SET_BITS = "00111000111000";
 /** `I_16x16` with DC prediction and no coefficients. */
 const GRAY_MACROBLOCK_BITS = "00100111";
+/** `dec_ref_pic_marking` with the operation 1 for the previous `frame_num`. */
+const REMOVE_PREVIOUS_MARKING_BITS = "101011";
 /** Keeps each step of the picture order count under half of its range. */
 const MIN_REFERENCE_COUNT = 4;
 /** Encoders use a `frame_num` of up to 8 bits. */
@@ -46,14 +48,18 @@ export function hasRecoveryMessage(unit) {
  *
  * @param {SequenceSet} sequenceSet
  * @param {Uint8Array} sliceHeader The start of the recovery point's first slice.
+ * @param {number[]} [references] As from `markReferences`. The default is the latest pictures.
  */
-export function buildReferencePictures(sequenceSet, sliceHeader) {
+export function buildReferencePictures(sequenceSet, sliceHeader, references) {
   const { frameNumberBitCount, orderCountBitCount, macroblockCount } = sequenceSet;
   const reader = new BitReader(sliceHeader);
   reader.skipCodes(3); // first_mb_in_slice, slice_type and pic_parameter_set_id
   let count = reader.readBits(frameNumberBitCount);
   let orderCount = reader.readBits(orderCountBitCount);
-  if (count < Math.max(MIN_REFERENCE_COUNT, sequenceSet.referenceFrameCount)) {
+  if (
+    count <
+    Math.max(MIN_REFERENCE_COUNT, sequenceSet.referenceFrameCount, (references?.at(-1) ?? 0) + 1)
+  ) {
     count += 2 ** frameNumberBitCount;
   }
   if (
@@ -73,10 +79,15 @@ export function buildReferencePictures(sequenceSet, sliceHeader) {
       encodeCounter(Math.floor((orderCount * index) / count), orderCountBitCount),
       sequenceSet.hasOrderCountDelta ? encodeUnsigned(0) : "",
     ].join("");
-    // The default reference list and marking, and slice_qp_delta, precede the macroblocks.
+    // The default reference list, the marking and slice_qp_delta precede the macroblocks.
     if (index > 0) {
+      const keepsPrevious = references?.includes(count - index) ?? true;
+      const marking = keepsPrevious ? "0" : REMOVE_PREVIOUS_MARKING_BITS;
       return [
-        encodeUnit(REFERENCE_SLICE_HEADER, `${header}0001${encodeUnsigned(macroblockCount)}`),
+        encodeUnit(
+          REFERENCE_SLICE_HEADER,
+          `${header}00${marking}1${encodeUnsigned(macroblockCount)}`,
+        ),
       ];
     }
     return [

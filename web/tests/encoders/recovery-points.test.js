@@ -10,6 +10,7 @@ import { EncoderSession, buildApiUrl } from "./session.js";
 
 const INTRA_REFRESH = "-intra-refresh 1";
 const OPEN_GOP = "-x264-params open-gop=1:bframes=2:b-adapt=0:b-pyramid=none";
+const B_PYRAMID = "-x264-params intra-refresh=1:bframes=3:b-adapt=0:b-pyramid=normal";
 
 /** Sends a white picture. Scene cut detection would insert IDR pictures. */
 function startEncoder(session, url, videoOptions) {
@@ -26,7 +27,7 @@ async function startHttpEncoder(session, videoOptions) {
   );
 }
 
-for (const videoOptions of [INTRA_REFRESH, OPEN_GOP]) {
+for (const videoOptions of [INTRA_REFRESH, OPEN_GOP, B_PYRAMID]) {
   test(`a later compositor page shows a stream with ${videoOptions}`, async (context) => {
     const session = await EncoderSession.startForTest(context);
     const layout = { slots: [{ name: "main", source: "host-00/camera" }] };

@@ -6,16 +6,28 @@ use std::collections::BTreeMap;
 
 use super::output_queue::MAX_QUEUE_LENGTH;
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FrameState {
+    #[default]
+    Continuous,
+    FollowsLoss,
+    /// It is not sent, and no reader needs it.
+    Skipped,
+}
+
 #[derive(Default)]
 pub(super) struct FrameChain {
-    /// From the latest sent frame on: each sequence number, and whether its frame follows a loss.
-    frames: BTreeMap<u64, bool>,
+    /// From the latest sent frame on: each sequence number, and the state of its frame.
+    frames: BTreeMap<u64, FrameState>,
 }
 
 impl FrameChain {
     /// Records a frame that belongs to the stream, whether it will be sent or not.
     pub fn record_frame(&mut self, sequence: u64, follows_loss: bool) {
-        *self.frames.entry(sequence).or_default() |= follows_loss;
+        let state = self.frames.entry(sequence).or_default();
+        if follows_loss {
+            *state = FrameState::FollowsLoss;
+        }
         if self.frames.len() > 2 * MAX_QUEUE_LENGTH {
             self.frames.pop_first();
         }
@@ -26,6 +38,13 @@ impl FrameChain {
         self.frames.retain(|other, _| *other > sequence);
     }
 
+    /// Leaves out the frame `sequence` without a gap, unless it follows a loss.
+    pub fn skip_frame(&mut self, sequence: u64) {
+        if let Some(state @ FrameState::Continuous) = self.frames.get_mut(&sequence) {
+            *state = FrameState::Skipped;
+        }
+    }
+
     pub fn get_last_sequence(&self) -> Option<u64> {
         self.frames.keys().next_back().copied()
     }
@@ -33,7 +52,8 @@ impl FrameChain {
     /// Returns the sequence number of the frame before `sequence`, if that frame has one, and
     /// forgets all frames before `sequence`.
     pub fn take_predecessor(&mut self, sequence: u64) -> Option<u64> {
-        let (predecessor, _) = self.frames.extract_if(..sequence, |_, _| true).last()?;
-        (self.frames.get(&sequence) == Some(&false)).then_some(predecessor)
+        let earlier = self.frames.extract_if(..sequence, |_, _| true);
+        let (predecessor, _) = earlier.filter(|(_, state)| *state != FrameState::Skipped).last()?;
+        (self.frames.get(&sequence) == Some(&FrameState::Continuous)).then_some(predecessor)
     }
 }

@@ -61,7 +61,9 @@ impl PublishedTrack {
             while let Some((sequence, mut queued)) =
                 self.streams[index].queue.pop_frame(context.links.now)
             {
-                if self.admit_queued_frame(context, index, &mut queued) {
+                if queued.content == Content::Skipped {
+                    self.streams[index].chain.skip_frame(sequence);
+                } else if self.admit_queued_frame(context, index, &mut queued) {
                     let QueuedFrame { frame, keyframe, payload, .. } = &queued;
                     self.send_frame(context, index, sequence, frame, *keyframe, payload);
                     self.streams[index].stage_output.is_decodable =
@@ -104,7 +106,7 @@ impl PublishedTrack {
                         .is_ok()
                     && stream.stage_output.admit_picture(*keyframe)
             }
-            Content::Awaited | Content::Lost => false,
+            Content::Awaited | Content::Skipped | Content::Lost => false,
         }
     }
 

@@ -45,6 +45,8 @@ pub(super) enum Content {
     /// Waits for the stage.
     Awaited,
     Encoded,
+    /// The stage has left the picture out, and no later one refers to it.
+    Skipped,
     Lost,
 }
 
@@ -116,7 +118,8 @@ impl OutputQueue {
         if let Some(queued) = frames.find(|queued| {
             queued.content == Content::Awaited && queued.frame.timestamp == picture.timestamp
         }) {
-            queued.content = Content::Encoded;
+            queued.content =
+                if picture.payload.is_empty() { Content::Skipped } else { Content::Encoded };
             (queued.keyframe, queued.payload) = (picture.keyframe, picture.payload);
         }
     }
@@ -147,7 +150,7 @@ impl OutputQueue {
             Content::Format => {
                 self.reordered_at.is_some() && first.frame.timestamp >= self.boundary
             }
-            Content::Source | Content::Encoded | Content::Lost => false,
+            Content::Source | Content::Encoded | Content::Skipped | Content::Lost => false,
         };
         if must_wait && now < *deadline && self.frames.len() <= MAX_QUEUE_LENGTH {
             return None;

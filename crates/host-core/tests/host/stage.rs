@@ -28,6 +28,7 @@ pub struct StageModel {
     is_decoding: bool,
     reorder_buffer: BTreeMap<SessionTimestamp, StageJob>,
     keyframe_requests: BTreeMap<u8, SessionTimestamp>,
+    skipped_timestamps: Vec<SessionTimestamp>,
 }
 
 impl StageModel {
@@ -52,7 +53,10 @@ impl StageModel {
                 let keyframe =
                     requests.extract_if(rendition..=rendition, |_, it| *it <= timestamp).count()
                         > 0;
-                let payload = vec![if job.masks.is_empty() { b'e' } else { b'm' }];
+                let letter = if job.masks.is_empty() { b'e' } else { b'm' };
+                let payload = Vec::from_iter(
+                    (!self.skipped_timestamps.contains(&timestamp)).then_some(letter),
+                );
                 pictures.push(StagePicture { rendition, timestamp, keyframe, payload });
             }
         }
@@ -651,5 +655,19 @@ fn a_stream_without_an_idr_picture_starts_at_a_recovery_point_that_no_edit_prece
             show.network.advance_time(INTERVAL_MS);
         }
         assert_eq!(show.describe_pictures(1, 33), expected);
+    }
+}
+
+#[test]
+fn a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe() {
+    for has_b_frames in [false, true] {
+        let mut show = Show::start(has_b_frames);
+        show.schedule_edit(MASK, 5, 20);
+        let input = StreamId { track: show.network.get_track_id(), rendition: 0 };
+        let skipped_timestamps = [7, 8, 10].map(|index| show.get_timestamp(index)).into();
+        show.stages.insert(input, StageModel { skipped_timestamps, ..Default::default() });
+        show.publish_until(26);
+        assert_eq!(show.describe_pictures(1, 13), "SssssMm..m.mm");
+        [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
     }
 }

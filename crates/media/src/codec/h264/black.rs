@@ -118,7 +118,13 @@ impl PictureSize {
 }
 
 /// Returns the black picture `index` of a progressive stream. Those after the first skip each macroblock.
-fn build_reference_slice(sps: &SeqParameterSet, size: PictureSize, index: u32) -> Vec<u8> {
+/// With `keeps_previous`, the picture before it remains a reference.
+fn build_reference_slice(
+    sps: &SeqParameterSet,
+    size: PictureSize,
+    index: u32,
+    keeps_previous: bool,
+) -> Vec<u8> {
     let (header, slice_type) = if index == 0 {
         (IDR_HEADER, I_SLICE_TYPE)
     } else {
@@ -146,8 +152,13 @@ fn build_reference_slice(sps: &SeqParameterSet, size: PictureSize, index: u32) -
         if index == 0 {
             return size.write_intra_picture(bits);
         }
-        // The default reference list and marking, `slice_qp_delta` and `mb_skip_run`.
-        bits.write::<3, _>(0_u8)?;
+        // The default reference list, and `adaptive_ref_pic_marking_mode_flag`.
+        bits.write::<3, _>(u8::from(!keeps_previous))?;
+        if !keeps_previous {
+            // The operation 1 for the previous `frame_num`, and the end of the list.
+            write_values(bits, &[1, 0, 0])?;
+        }
+        // `slice_qp_delta` and `mb_skip_run`.
         write_values(bits, &[0, size.count_macroblocks().iter().product()])
     })
 }
@@ -155,7 +166,10 @@ fn build_reference_slice(sps: &SeqParameterSet, size: PictureSize, index: u32) -
 impl AccessUnit {
     /// Returns black pictures, from an IDR picture on, that stand in for those before this recovery
     /// point. It must have the parameter sets of progressive 8-bit 4:2:0.
-    pub fn build_black_references(&self) -> Option<Vec<Self>> {
+    ///
+    /// `references` has a bit for each one that remains a reference, with bit 0 for the last. It
+    /// defaults to the latest ones, which is right unless the encoder marks references itself.
+    pub fn build_black_references(&self, references: Option<u64>) -> Option<Vec<Self>> {
         let mut sets = ParameterSetCache::default();
         sets.store_sets(self);
         let order = sets.parse_picture_order(self)?;
@@ -165,16 +179,19 @@ impl AccessUnit {
             .map(|count| count.saturating_add(1).saturating_mul(MACROBLOCK_PIXELS));
         let size =
             (width.max(height) <= MAX_PICTURE_PIXELS).then_some(PictureSize { width, height })?;
-        let needs_wrap = order.frame_number < sps.max_num_ref_frames.max(1);
+        let references = references.unwrap_or((1 << order.max_reference_count.min(16)) - 1) | 1;
+        let needs_wrap = order.frame_number <= references.ilog2();
         let count = order.frame_number + u32::from(needs_wrap) * order.frame_number_modulus;
-        let build_picture = |index| {
+        let build_picture = |index: u32| {
+            let keeps_previous =
+                references.checked_shr(count - index).is_some_and(|it| it & 1 == 1);
             let sets = (index == 0)
                 .then(|| [sequence_set.clone(), build_picture_set(sps.id().id().into())]);
             Self {
                 units: sets
                     .into_iter()
                     .flatten()
-                    .chain([build_reference_slice(&sps, size, index)])
+                    .chain([build_reference_slice(&sps, size, index, keeps_previous)])
                     .collect(),
             }
         };

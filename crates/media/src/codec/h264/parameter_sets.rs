@@ -26,6 +26,9 @@ pub struct PictureOrder {
     pub frame_number: u32,
     pub frame_number_modulus: u32,
     pub is_reference: bool,
+    /// The short-term references that its marking removes. Bit 0 is the previous `frame_num`.
+    pub removed_references: u64,
+    pub max_reference_count: u32,
     /// The values of `frame_num` that the next picture may have, unless the SPS allows any.
     pub next_frame_numbers: Option<[u32; 2]>,
 }
@@ -151,12 +154,24 @@ impl ParameterSetCache {
             Some(DecRefPicMarking::Adaptive(list)) if list.iter().any(is_reset) => Some([0, 1]),
             _ => Some([frame_number, (frame_number + 1) % frame_number_modulus]),
         };
+        let operations = match &header.dec_ref_pic_marking {
+            Some(DecRefPicMarking::Adaptive(list)) => &list[..],
+            _ => &[],
+        };
+        let removed_references = operations.iter().fold(0, |mask, operation| match *operation {
+            MemoryManagementControlOperation::ShortTermUnusedForRef {
+                difference_of_pic_nums_minus1: distance,
+            } => mask | 1_u64.checked_shl(distance).unwrap_or(0),
+            _ => mask,
+        });
         Some(PictureOrder {
             count,
             frame_interval_us,
             frame_number,
             frame_number_modulus,
             is_reference,
+            removed_references,
+            max_reference_count: sps.max_num_ref_frames.max(1),
             next_frame_numbers,
         })
     }

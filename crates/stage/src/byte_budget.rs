@@ -1,0 +1,24 @@
+//! Keeps an output to its bitrate while a moving mask takes keyframes that the rate control does not
+//! make up for.
+
+use trackmesh_protocol::time::SessionTimestamp;
+
+/// The output may be ahead of its bitrate by the bytes of this time.
+const MAX_DEBT_US: u64 = 150_000;
+
+#[derive(Default)]
+pub struct ByteBudget {
+    /// When an uplink at the bitrate has sent the recorded pictures.
+    sent_at: SessionTimestamp,
+}
+
+impl ByteBudget {
+    pub fn record_picture(&mut self, timestamp: SessionTimestamp, bytes: usize, bitrate_bps: u64) {
+        let transfer_us = bytes as u64 * 8_000_000 / bitrate_bps.max(1);
+        self.sent_at = SessionTimestamp(self.sent_at.max(timestamp).0.saturating_add(transfer_us));
+    }
+
+    pub fn is_exceeded(&self, timestamp: SessionTimestamp) -> bool {
+        self.sent_at.0.saturating_sub(timestamp.0) > MAX_DEBT_US
+    }
+}
