@@ -90,8 +90,8 @@ pub(super) struct SourceGate {
     has_sent_pixels: bool,
     /// Whether the latest frame may continue encoded video whose keyframe preceded its connection.
     may_be_encoded: bool,
-    /// Whether each payload of the connection has been a possible inter frame. `None` before the first.
-    has_only_inter_frames: Option<bool>,
+    /// Whether the connection has sent a payload that cannot be an inter frame.
+    has_other_syntax: bool,
     /// Whether any connection has flagged a keyframe.
     has_flagged_keyframe: bool,
     /// Whether an edit has touched the frames since the latest keyframe.
@@ -107,7 +107,7 @@ impl SourceGate {
     /// Prepares for a connection whose format may be another.
     pub fn start_connection(&mut self) {
         (self.flags_keyframes, self.has_sent_pixels) = (false, false);
-        self.has_only_inter_frames = None;
+        (self.has_other_syntax, self.may_be_encoded) = (false, false);
         self.previous_codec = self.codec.take().or(self.previous_codec);
         if self.format == StreamFormat::Opaque {
             self.format = StreamFormat::Unknown;
@@ -129,11 +129,9 @@ impl SourceGate {
         self.flags_keyframes |= keyframe;
         self.has_flagged_keyframe |= keyframe;
         self.previous_codec.take_if(|_| keyframe);
-        if !payload.is_empty() {
-            let may_continue = self.has_only_inter_frames.unwrap_or_else(|| !is_padding(payload));
-            self.has_only_inter_frames =
-                Some(may_continue && !keyframe && has_inter_frame_syntax(payload));
-        }
+        self.has_other_syntax = self.has_other_syntax
+            || keyframe
+            || !payload.is_empty() && !has_inter_frame_syntax(payload);
         let codec = self.codec.or(self.previous_codec);
         let is_h264 = match (codec, self.format) {
             (Some(VideoCodec::Other), _) => false,
@@ -153,11 +151,10 @@ impl SourceGate {
                 }
             } else {
                 // Most codecs have a signature only in their keyframes.
-                self.may_be_encoded = is_restarted
-                    && annotations.awaits_first_keyframe
-                    && !self.has_flagged_keyframe
-                    && (self.may_be_encoded || !is_padding(payload))
-                    || self.has_only_inter_frames == Some(true);
+                let follows_restart =
+                    is_restarted && annotations.awaits_first_keyframe && !self.has_flagged_keyframe;
+                self.may_be_encoded = (follows_restart || !self.has_other_syntax)
+                    && (self.may_be_encoded || !is_padding(payload));
                 self.classify_unknown_payload(payload, keyframe)
             };
         }

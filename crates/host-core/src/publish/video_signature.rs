@@ -67,7 +67,7 @@ pub(super) fn has_inter_frame_syntax(payload: &[u8]) -> bool {
         || std::iter::successors(skip_av1_unit(payload), |rest| skip_av1_unit(rest))
             .any(<[u8]>::is_empty)
         || has_length_prefixed_unit(payload, |unit| {
-            matches!(unit, [0x01 | 0x21 | 0x41 | 0x61, 0x80..=0xff, ..])
+            matches!(unit, [0x01 | 0x21 | 0x41 | 0x61, 0x80..=0xff, ..] | [6 | 9, ..])
                 || matches!(unit, [0..=0x12, 1..=7, 0x80..=0xff, ..])
         })
         || is_container_block(payload)

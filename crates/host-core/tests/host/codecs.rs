@@ -322,6 +322,13 @@ fn a_first_incarnation_withholds_masked_inter_frames_before_a_keyframe() {
 }
 
 #[test]
+fn a_first_inter_frame_that_resembles_padding_exempts_no_later_one() {
+    let bodies = [vec![0; 2000], build_random_bytes(2000), vec![0; 2000]];
+    let payloads = bodies.map(|body| [VIDEO_FORMATS[5].2, &body].concat());
+    assert_eq!(publish_without_keyframe(&payloads, 0), [true, false, false]);
+}
+
+#[test]
 fn real_inter_frames_pass_only_until_a_mask() {
     for options in [
         "libvpx",
