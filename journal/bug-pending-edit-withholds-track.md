@@ -20,4 +20,6 @@ its tracks was removed meanwhile, or if its edits exceed 63 KiB.
 
 **The window between renewal and verdict stays open.** A right verdict needs answers that follow the fence, so two commits. If the directors
 fail between them, the publisher can neither apply the edit, which may be refused, nor omit it, which may be in force. One commit from earlier
-answers would let a connected subscriber deliver frames without an edit in force, which trades a wait for a wrong answer. No fix was built.
+answers would let a connected subscriber deliver frames without an edit in force, which trades a wait for a wrong answer.
+A promise of each subscriber to deliver no such frame, collected before one commit, only moves the wait: if the directors then fail, the subscriber cannot tell whether
+the edit is in force, or whether the returned publisher has refused it. This is the blocking window of two-phase commit, and only a majority of some group closes it. No fix was built.

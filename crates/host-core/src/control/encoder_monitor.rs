@@ -111,6 +111,17 @@ impl EncoderMonitor {
         }
     }
 
+    /// Returns the refusal of the full quality of `track`, if it also leaves the stage no pictures
+    /// from which to derive renditions.
+    pub fn find_source_refusal(&self, now: MonotonicTime, track: &Track) -> Option<EncoderState> {
+        let source = self.encoders.iter().find(|it| it.find_rendition(track) == Some(0))?;
+        // The stage makes smaller pictures of a frame that exceeds the uplink.
+        let error = source.keyframe_error.as_ref().or(source.frame_error.as_ref());
+        let is_too_large = matches!(error, Some(PublishError::FrameExceedsUplink { .. }));
+        let state = source.get_state(now);
+        (!is_too_large && matches!(state, EncoderState::Refused { .. })).then_some(state)
+    }
+
     /// Forgets the encoders whose stream has left `manifest`.
     pub fn retain_streams(&mut self, manifest: &Manifest, host: HostId) {
         self.encoders.retain(|encoder| find_stream(manifest, host, encoder).is_some());

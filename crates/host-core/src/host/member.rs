@@ -427,7 +427,11 @@ impl Member {
         let inbound_losses = (self.peers.keys())
             .filter_map(|&peer| Some((peer, self.endpoint.get_link_status(peer)?.inbound_loss)));
         let mut encoders = self.encoder_monitor.list_states(now, &self.manifest, self.host);
-        encoders.extend(self.publisher.iter_derived_streams(now));
+        encoders.extend(self.publisher.iter_derived_streams(now).map(|(stream, state)| {
+            let track = self.manifest.tracks.get(&stream.track);
+            let refusal = track.and_then(|it| self.encoder_monitor.find_source_refusal(now, it));
+            (stream, refusal.unwrap_or(state))
+        }));
         HostMeasurement {
             links: self.iter_links().collect(),
             inbound_losses: inbound_losses.filter(|(_, loss)| loss.lost_count > 0).collect(),

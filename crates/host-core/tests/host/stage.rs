@@ -671,3 +671,14 @@ fn a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe() {
         [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
     }
 }
+
+#[test]
+fn a_rendition_of_the_stage_is_refused_with_its_source() {
+    let mut show = Show::start(false);
+    show.publish_until(13);
+    show.first_timestamp.0 -= 600_000;
+    show.publish_until(100);
+    let [source, rendition] = [0, 1].map(|rendition| show.get_encoder_state(rendition));
+    assert!(matches!(source, Some(EncoderState::Refused { .. })), "source={source:?}");
+    assert_eq!(rendition, source);
+}
