@@ -6,10 +6,10 @@ Seeds 43000000 to 43009999, on a later build, gave 13 failures, three of which w
 
 | Scenario | Cause |
 |---|---|
-| `only-supplier-is-full-*` | The link to the publisher fails, and the route's only other member has no room for a copy. No director runs, or it sheds the subscription just before it fails. |
+| `only-supplier-is-full-*` | The link to the publisher fails, and the route's only other member has no room for a copy. No director runs, or a scene change has just removed the subscriber's ancestors, and the director fails before its chain of moves ends. |
 | `unprotected-*` | The relay nodes or uplinks have no room for a backup, as the plan reports, and the parent fails while no director runs. In seed 7000459, the directors fail during a transition, and every member of the route is full or holds its reserve for the same failure. |
-| `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping (2002758), or because the proxy that it has just chosen becomes slow, and is replaced after 1 s (2006007). |
-| `long-edit-list-*` | A track with 2,000 edits starts a new incarnation on a slow uplink. Its frames probably wait for the edit log. |
+| `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping (51000747), or because the proxy that it has just chosen becomes slow, and is replaced after 1 s (2006007). |
+| `long-edit-list-*` | A track with 2,000 edits starts a new incarnation on a slow uplink. Its frames wait until each subscriber has the new log of about 50 kB, which uses only idle uplink (seeds 7004849 and 7006323 too). Reusing the previous incarnation's log was not tried. |
 | `repair-on-full-uplinks-*`, `untraced-freeze-*` | Repairs that take 0.5 to 0.9 s; not traced further. |
 
-**Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither `slow-director-link-*` seed.
+**Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither seed 2002758 nor 2006007.

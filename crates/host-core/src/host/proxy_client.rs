@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trackmesh_protocol::control::{Hello, HelloIntent, Rejection};
-use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::ids::{HostId, Incarnation, TrackId};
 use trackmesh_protocol::manifest::{HostRole, Manifest};
 use trackmesh_protocol::proxy::{Envelope, ProxyKeys};
 use trackmesh_protocol::time::MonotonicTime;
@@ -24,6 +24,11 @@ const SOLICITATION_DELAY: Duration = Duration::from_millis(250);
 const SOLICITATION_INTERVAL: Duration = Duration::from_secs(1);
 /// Outlasts a replica that answers pings although it has lost its leader.
 const PROXY_RETENTION: Duration = Duration::from_secs(3);
+/// A publisher pings this often while it lacks the route of a new subscription. No peer announces that
+/// update, which a staged subscription gets long after its manifest.
+const ROUTE_PING_INTERVAL: Duration = Duration::from_millis(150);
+/// A subscription that lacks a route for longer is probably shed.
+const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The hosts that announce an update to one peer. At least one must use another replica, and after
 /// a rolling restart of three replicas, one of them has two thirds of the hosts.
 const ANNOUNCER_COUNT: usize = 16;
@@ -51,6 +56,9 @@ pub(super) struct ProxyClient {
     needed_at: MonotonicTime,
     /// Whether the proxied connection only stands in for a direct one that was not established.
     awaits_reconnection: bool,
+    /// The new subscriptions to this host's tracks that are in none of its routes, each with the time
+    /// until which a route is expected.
+    awaited_routes: Vec<(TrackId, HostId, MonotonicTime)>,
     /// The greatest revision that was announced to each peer.
     announced_revisions: BTreeMap<HostId, u64>,
 }
@@ -66,6 +74,7 @@ impl ProxyClient {
             next_solicitation_at: now + SOLICITATION_DELAY,
             needed_at: now,
             awaits_reconnection: false,
+            awaited_routes: Vec::new(),
             announced_revisions: BTreeMap::new(),
         }
     }
@@ -133,8 +142,34 @@ impl Member {
         }
     }
 
+    /// Records the subscriptions to this host's tracks that the applied manifest has added.
+    pub fn record_new_subscriptions(&mut self, now: MonotonicTime) {
+        let Manifest { version, tracks, .. } = &*self.manifest;
+        for (id, track) in tracks.iter().filter(|(_, track)| track.publisher == self.host) {
+            let added = track.subscriptions.iter().filter(|(_, it)| it.since_version == *version);
+            let awaited = added.map(|(host, _)| (*id, *host, now + ROUTE_TIMEOUT));
+            self.proxy_client.awaited_routes.extend(awaited);
+        }
+    }
+
+    fn ping_while_awaiting_routes(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        let awaited_routes = &mut self.proxy_client.awaited_routes;
+        if awaited_routes.is_empty() {
+            return;
+        }
+        let routes = self.publisher.list_routes();
+        awaited_routes.retain(|&(track, host, expires_at)| {
+            let mut routes = routes.iter().filter(|route| route.stream.track == track);
+            now < expires_at && routes.all(|route| route.find_index(host).is_none())
+        });
+        if !awaited_routes.is_empty() {
+            outputs.director.direct.schedule_ping(now + ROUTE_PING_INTERVAL);
+        }
+    }
+
     /// Opens, closes or solicits the proxied connection. Call it on every timeout.
     pub fn update_proxied_connection(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
+        self.ping_while_awaiting_routes(outputs, now);
         let applied_revision = self.get_revision();
         let (client, paths) = (&mut self.proxy_client, &mut outputs.director);
         let is_answered = paths.proxied.as_ref().is_some_and(|it| it.connection.is_established());

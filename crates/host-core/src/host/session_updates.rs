@@ -223,6 +223,7 @@ impl Member {
                 });
                 if concerned_hosts.contains(&self.host) {
                     outputs.director.direct.schedule_ping(now + ROUTE_PING_DELAY);
+                    self.record_new_subscriptions(now);
                 }
             }
             SessionUpdate::PeerChanged { host, ended_incarnation, .. }

@@ -105,6 +105,18 @@ fn a_publisher_uses_a_peer_if_its_replica_fails_between_the_manifest_and_the_rou
 }
 
 #[test]
+fn a_publisher_uses_a_peer_if_its_replica_fails_while_a_subscription_is_staged() {
+    let mut network = Network::new(3);
+    network.hosts[0].answers_pings = false;
+    network.advance_time(1400);
+    network.send_update(1, create_subscription());
+    network.advance_time(200);
+    network.hosts[1].answers_pings = false;
+    let hello_ms = measure_hello_ms(&mut network, 2, 1).unwrap();
+    assert!(hello_ms < 850, "hello_ms={hello_ms}");
+}
+
+#[test]
 fn a_host_reaches_the_directors_over_two_hops() {
     let mut network = Network::new(3);
     network.drop_rule = Box::new(|source, destination, _| source + destination == 2);
