@@ -21,6 +21,7 @@ const LATENESS_WARNING_US: u64 = 10_000_000;
 /// The session clock slews by at most 1/20, and steps only by several seconds.
 const MIN_CLOCK_STEP_US: i64 = 1_000_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
+const MAX_READING_ERROR_US: i64 = 10;
 /// Exceeds the longest audio frame, and is shorter than an outage in which `frame_num` wraps.
 const MAX_CONTIGUOUS_INTERVAL_US: i64 = 130_000;
 
@@ -126,7 +127,10 @@ impl IngestPipeline {
         if let Some((last_time, last_timestamp)) = self.last_clock_reading.replace((time, now)) {
             let elapsed_us = time.0 - last_time.0;
             let step_us = now.0.wrapping_sub(last_timestamp.0).cast_signed() - elapsed_us;
-            self.clock.record_clock_adjustment(step_us);
+            // A faster loss takes back a jump of the monotonic clock, and is no loss on real time.
+            if step_us >= -MAX_READING_ERROR_US - elapsed_us / MAX_SLEW_DIVISOR {
+                self.clock.record_clock_adjustment(step_us);
+            }
             if step_us > MIN_CLOCK_STEP_US + elapsed_us / MAX_SLEW_DIVISOR {
                 self.clock.record_clock_step(now, step_us);
             }

@@ -104,6 +104,23 @@ fn drift_clock_slewing_and_ended_lateness_delay_no_clear() {
 }
 
 #[test]
+fn a_jump_of_the_monotonic_clock_delays_no_clear() {
+    let cases: [fn(u64) -> [u64; 2]; 2] = [
+        |time_us| [time_us + 3_600 * SECOND_US * u64::from(time_us > 5 * SECOND_US), time_us],
+        // The session clock follows a short jump, and gives it up at half its rate.
+        |time_us| {
+            let jump_us = 400_000 * u64::from(time_us > 5 * SECOND_US);
+            let returned_us = (time_us.saturating_sub(6 * SECOND_US) / 2).min(jump_us);
+            [time_us + jump_us, time_us + jump_us - returned_us]
+        },
+    ];
+    for (index, compute_arrival_us) in cases.into_iter().enumerate() {
+        let pictures = map_pictures(20 * SECOND_US, compute_arrival_us);
+        assert_eq!(pictures.last().unwrap().2, 0, "index={index}");
+    }
+}
+
+#[test]
 fn a_slow_clock_delays_a_clear_by_no_more_than_its_lateness() {
     let pictures = map_pictures(600 * SECOND_US, |time_us| [time_us * 10 / 9; 2]);
     assert!(pictures[25..].iter().all(|(time_us, _, delay_us)| *delay_us <= time_us / 9));
