@@ -20,6 +20,8 @@ const MAX_REPORT_LEAD_US: i64 = 1_000_000;
 const MIN_STEP_US: i64 = 200_000;
 /// Audio that gains less than half of this on real time during it has no backlog.
 const PAUSE_CONFIRMATION_US: i64 = 100_000;
+/// A resumption that no other stream has shown to be a pause by then is left to the next report.
+const RESUMPTION_TIMEOUT_US: i64 = 1_000_000;
 /// Audio that arrives earlier than before an assumed pause by more than this was only delayed.
 const MAX_RESUMED_LEAD_US: i64 = 40_000;
 /// For this long, early audio also reverts a pause that a report has confirmed.
@@ -66,13 +68,16 @@ struct ReportedOrigin {
     jump_count: u32,
 }
 
-/// Audio has resumed late after other streams had continued without it. Either a backlog follows,
-/// or its RTP time has paused, as when a browser changes its microphone.
+/// Audio has resumed late. Either it is delayed, or its RTP time has paused, as when a browser
+/// changes its microphone.
 #[derive(Clone, Copy)]
 struct Resumption {
     arrival_us: i64,
     age_us: i64,
     previous_age_us: i64,
+    /// Whether the delay would be that of this stream alone, because another has continued without
+    /// it or has resumed on time.
+    is_isolated: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -87,6 +92,7 @@ struct StreamClock {
     slewed_us: i64,
     /// Arrival time minus mapped time of the latest frame.
     age_us: i64,
+    min_age_us: i64,
     /// How far arrival time minus RTP time is above its minimum.
     lateness_us: i64,
     min_transit_us: Option<i64>,
@@ -124,13 +130,21 @@ impl StreamClock {
         let age_us = transit_us - self.offset_us;
         let previous_age_us = std::mem::replace(&mut self.age_us, age_us);
         let max_idle_us = std::mem::take(&mut self.max_idle_us);
-        if self.is_audio && age_us - previous_age_us > MIN_STEP_US.max(2 * max_idle_us) {
-            self.resumption = Some(Resumption { arrival_us, age_us, previous_age_us });
+        self.min_age_us = self.min_age_us.min(age_us);
+        if self.is_audio && age_us - previous_age_us > MIN_STEP_US {
+            let is_isolated = age_us - previous_age_us > 2 * max_idle_us;
+            self.resumption = Some(Resumption { arrival_us, age_us, previous_age_us, is_isolated });
             self.early_confirmation_us = 0;
         }
         self.resumption.take_if(|it| it.age_us - age_us > PAUSE_CONFIRMATION_US / 2);
-        if let Some(resumption) =
-            self.resumption.take_if(|it| arrival_us - it.arrival_us >= PAUSE_CONFIRMATION_US)
+        let is_expired = |it: &mut Resumption| {
+            !it.is_isolated && arrival_us - it.arrival_us >= RESUMPTION_TIMEOUT_US
+        };
+        if self.resumption.take_if(is_expired).is_some() {
+            self.confirm_pause(self.early_confirmation_us);
+        }
+        if let Some(resumption) = (self.resumption)
+            .take_if(|it| it.is_isolated && arrival_us - it.arrival_us >= PAUSE_CONFIRMATION_US)
         {
             let pause_us = age_us.min(resumption.age_us) - resumption.previous_age_us;
             self.offset_us += pause_us;
@@ -160,6 +174,12 @@ impl StreamClock {
         if self.reports_capture_time && duration_us > MAX_REPORT_DRIFT_US {
             let remainder_us = self.unconfirmed_pause_us - duration_us;
             self.unconfirmed_pause_us = if remainder_us > MIN_STEP_US { remainder_us } else { 0 };
+            // No other stream has shown this part. Without lateness, it is a step of the wall clock.
+            let missed_us = (-remainder_us).min(self.age_us - self.min_age_us);
+            if self.is_audio && missed_us > MAX_REPORT_DRIFT_US {
+                self.offset_us += missed_us;
+                self.age_us -= missed_us;
+            }
         }
     }
 
@@ -178,12 +198,12 @@ impl StreamClock {
         let since_report_us =
             frame.convert_to_microseconds(frame.count_ticks_since(report.rtp_timestamp));
         let rtp_origin_us = report.wall_clock_us + since_report_us - stream_time_us;
-        let origin_us = rtp_origin_us - self.offset_us;
         let pause_us = previous.map_or(0, |it| rtp_origin_us - it.rtp_origin_us);
         match self.resumption {
             Some(_) => self.early_confirmation_us = pause_us,
             None => self.confirm_pause(pause_us),
         }
+        let origin_us = rtp_origin_us - self.offset_us;
         let jumped = previous.filter(|it| (origin_us - it.origin_us).abs() > MAX_REPORT_DRIFT_US);
         self.reported = Some(ReportedOrigin {
             report_wall_clock_us: report.wall_clock_us,
@@ -242,6 +262,10 @@ impl Synchronizer {
             stream.newest_rtp_timestamp = frame.rtp_timestamp;
             stream.newest_ticks += advance_ticks;
             stream.detect_pause(frame.arrival_us, stream_time_us);
+            for resumption in self.streams.values_mut().flat_map(|other| &mut other.resumption) {
+                resumption.is_isolated |=
+                    2 * stream.lateness_us < resumption.age_us - resumption.previous_age_us;
+            }
             if stream.record_report(frame, stream_time_us) {
                 let reports = self.streams.values_mut().flat_map(|other| &mut other.reported);
                 reports.for_each(|reported| reported.is_outdated = true);
@@ -275,7 +299,9 @@ impl Synchronizer {
             let delay_us = step_us.min(stream.lateness_us - stream.unconfirmed_pause_us);
             if !self.reports_capture_time && delay_us > MIN_STEP_US / 2 {
                 let (arrival_us, previous_age_us) = (self.last_arrival_us, stream.age_us);
-                stream.record_pause(Resumption { arrival_us, age_us, previous_age_us }, delay_us);
+                let resumption =
+                    Resumption { arrival_us, age_us, previous_age_us, is_isolated: true };
+                stream.record_pause(resumption, delay_us);
             }
             return;
         }

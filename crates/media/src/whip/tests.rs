@@ -393,6 +393,78 @@ fn check_delayed_audio(end_ms: i64) {
     }
 }
 
+/// Sends like Chromium for 40 s, and no frames from 8 s for `outage_ms`. The RTP time of the audio
+/// pauses meanwhile if `is_paused`; otherwise all later frames are delayed. Returns the stream index,
+/// capture time, timestamp and added delay of each frame, in ms.
+fn map_frames_after_outage(stream_count: usize, outage_ms: i64, is_paused: bool) -> Vec<[i64; 4]> {
+    let (mut synchronizer, mut reports) = (Synchronizer::new(true), [None; 2]);
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    let mut frames = Vec::new();
+    for arrival_ms in (0..40_000).step_by(20).filter(|it| !(8_000..8_000 + outage_ms).contains(it))
+    {
+        let late_ms = if arrival_ms < 8_000 { 0 } else { outage_ms };
+        let capture_ms = if is_paused { arrival_ms } else { arrival_ms - late_ms };
+        for index in 0..stream_count {
+            let rtp_timestamp = 48 * [arrival_ms - late_ms, capture_ms][index] as u32;
+            if capture_ms % [5_000, 1_000][index] == 900 {
+                let wall_clock_us = (1_000_000 + capture_ms) * 1000;
+                reports[index] = Some(SenderReport { wall_clock_us, rtp_timestamp });
+            }
+            let (is_audio, arrival_us, report) = (index == 0, arrival_ms * 1000, reports[index]);
+            let frame =
+                RtpFrameTime { is_audio, arrival_us, rtp_timestamp, clock_rate: 48_000, report };
+            let time_us = synchronizer.map_frame(index, frame);
+            if let Some(duration_us) = synchronizer.take_assumed_pause_us(index) {
+                pipeline.handle_assumed_pause(index, duration_us);
+            }
+            let now = SessionTimestamp(60_000_000 + arrival_us.cast_unsigned());
+            let source = build_frame(index, time_us, build_payload(Codec::Opus, 1));
+            let mapped = pipeline.handle_frame(now, source).unwrap().unwrap();
+            let timestamp_ms = mapped.timestamp.0.cast_signed() / 1000 - 60_000;
+            let delay_ms = mapped.added_delay.as_millis() as i64;
+            frames.push([index as i64, capture_ms, timestamp_ms, delay_ms]);
+        }
+    }
+    frames
+}
+
+#[test]
+fn audio_that_resumes_together_with_the_video_is_on_time() {
+    for pause_ms in [500, 1_500, 4_000, 15_000] {
+        for frame @ [_, capture_ms, timestamp_ms, _] in map_frames_after_outage(2, pause_ms, true) {
+            let is_detecting = (0..200).contains(&(capture_ms - 8_000 - pause_ms));
+            assert!(is_detecting || (timestamp_ms - capture_ms).abs() < 100, "frame={frame:?}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_of_the_audio_clock_delays_no_clear_after_the_next_report() {
+    for (stream_count, shortest_ms) in [(1, 140), (2, 220)] {
+        for pause_ms in [shortest_ms, 500, 1_500, 4_000, 7_900, 15_000] {
+            let frames = map_frames_after_outage(stream_count, pause_ms, true);
+            for frame @ [_, capture_ms, timestamp_ms, delay_ms] in frames {
+                assert!(
+                    capture_ms < 15_000 + pause_ms || delay_ms == 0 && timestamp_ms == capture_ms,
+                    "stream_count={stream_count} pause_ms={pause_ms} frame={frame:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_delay_of_all_streams_is_no_pause() {
+    for stream_count in [1, 2] {
+        for outage_ms in [220, 500, 1_500, 4_000, 15_000] {
+            let frames = map_frames_after_outage(stream_count, outage_ms, false);
+            let exposed = frames.iter().find(|it| it[2] - it[3] > it[1] + 80);
+            assert_eq!(exposed, None, "stream_count={stream_count} outage_ms={outage_ms}");
+        }
+    }
+}
+
 #[test]
 fn media_lines_may_give_one_payload_type_different_h264_profiles() {
     let mut offer = build_offer(&[("video", 96, "H264/90000"); 2]);
