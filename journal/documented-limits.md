@@ -34,6 +34,7 @@ Entries of both sources that describe the same thing share a row.
 | A restarted publisher whose clock is behind its predecessor's is skipped for that lead | [Fixed](bug-restart-after-leading-timestamps.md) for default timestamps; forced for stated ones |
 | A split input loses its last picture | Forced: nothing shows that it is complete |
 | The page loses B-frames that start late | [Fixed](bug-page-late-b-frames.md) |
+| A buffering encoder's first audio frames lack lip sync | [Forced](connector-leads.md): the pictures of that time have been published |
 | WHIP's lip sync was unverified with GStreamer | [Fixed](bug-whip-synchronization.md) |
 | With one peer, a slow downlink reads as a slow uplink | Open |
 | The manual says that a host neither decodes nor encodes | Corrected |
@@ -88,7 +89,7 @@ Entries of both sources that describe the same thing share a row.
 - A host with repeated stalls froze a subscription for 8.8 s on separate machines; stalls of all uplinks, and starved CPUs. The run on 1,000 machines was not repeated.
 - A weak publisher's child that forwards nothing; preemption at a demand of 0.67; a queued subscription that starts after its 1 s limit.
 - A returning host stays `inactive` during a director outage. CPU time is not planned.
-- A buffering encoder's first audio frames lack lip sync. The media stage's delay was never measured against 400 ms.
+- The media stage's delay was never measured against 400 ms.
 - Three failures of which no record was kept.
 - The checker allows 500 ms for P2, trusts the plan's `shed` and `inactive` and the hosts' classification of duplicates, and counts frames instead of pictures.
   The campaign has 6 to 8 hosts, and no freeze limit in a quarter of its schedules. Some sweeps are `#[ignore]`d.

@@ -141,7 +141,7 @@ impl StreamClock {
             !it.is_isolated && arrival_us - it.arrival_us >= RESUMPTION_TIMEOUT_US
         };
         if self.resumption.take_if(is_expired).is_some() {
-            self.confirm_pause(self.early_confirmation_us);
+            self.apply_early_confirmation();
         }
         if let Some(resumption) = (self.resumption)
             .take_if(|it| it.is_isolated && arrival_us - it.arrival_us >= PAUSE_CONFIRMATION_US)
@@ -150,7 +150,7 @@ impl StreamClock {
             self.offset_us += pause_us;
             self.age_us -= pause_us;
             self.record_pause(resumption, pause_us);
-            self.confirm_pause(self.early_confirmation_us);
+            self.apply_early_confirmation();
         }
         if let Some((resumption, pause_us)) = &mut self.assumed_pause
             && (self.unconfirmed_pause_us > 0
@@ -167,6 +167,16 @@ impl StreamClock {
     fn record_pause(&mut self, resumption: Resumption, pause_us: i64) {
         self.assumed_pause = Some((resumption, pause_us + self.unconfirmed_pause_us));
         self.unconfirmed_pause_us += pause_us;
+    }
+
+    /// A report that has shown the pause before it was part of `offset_us` has not jumped.
+    fn apply_early_confirmation(&mut self) {
+        self.confirm_pause(self.early_confirmation_us);
+        if let Some(reported) = &mut self.reported
+            && self.early_confirmation_us > MAX_REPORT_DRIFT_US
+        {
+            reported.origin_us = reported.rtp_origin_us - self.offset_us;
+        }
     }
 
     /// Records that a report shows a pause of the RTP time of `duration_us`.
@@ -306,7 +316,9 @@ impl Synchronizer {
             return;
         }
         let reference = streams.clone().filter(|it| it.reported.is_some());
-        let Some(reference) = reference.min_by_key(|it| !it.is_audio) else { return };
+        // The origin of a reference that is resuming may still lack its pause.
+        let reference = reference.min_by_key(|it| !it.is_audio);
+        let Some(reference) = reference.filter(|it| it.resumption.is_none()) else { return };
         let excess_us = match (stream.find_origin_us(), reference.find_origin_us()) {
             (Some(origin_us), Some(reference_us)) => {
                 let error_us = origin_us - reference_us;
