@@ -6,10 +6,17 @@
 
 **Fix:** It sends one, sealed with its own key, before any message that makes the peer close the link or exit.
 
-**Cost and limits:** The link closes right afterwards, so a host that loses this datagram is like a partitioned one.
-
 **Test:** `a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy`,
 `a_host_exits_on_a_rejection_through_a_peer_only_if_the_directors_sealed_it`.
 
-**Still open.** Repeating the rejection at the replica would pass the expected-failure test and change nothing on real hosts, because the peer
-has closed its link by then, or has exited with the session. A fix needs a datagram outside any link, and was not built.
+## A lost rejection
+
+**Cause:** The peer closes the link right after the rejection, so nothing retransmitted it. Repeating it at the replica, as the expected-failure test
+asked, would have changed nothing on real hosts.
+
+**Fix:** The peer keeps the sealed rejection, and sends it outside any link in reply to that host's datagrams, at most twice a second.
+
+**Limits:** If the peer has exited with the session, or the host had no connection through it at its removal, nothing that the host reaches has a
+rejection for it. It is then a partitioned host, and exits when it reaches a director.
+
+**Test:** `a_host_that_loses_its_rejection_gets_it_again_after_its_link_has_closed`.

@@ -112,7 +112,12 @@ impl TrackDelivery {
     }
 }
 
+/// By track name, the publisher's incarnation and the timestamp of the last delivered frame.
+pub(crate) type DeliveredFrames = BTreeMap<Arc<str>, (Incarnation, SessionTimestamp)>;
+
 pub(crate) struct Delivery {
+    /// What the earlier incarnations of this process delivered.
+    pub earlier_frames: DeliveredFrames,
     /// This host's previous incarnation may have delivered the frames captured before this time.
     joined_at: MonotonicTime,
     pub manifest: Arc<Manifest>,
@@ -130,6 +135,7 @@ pub(crate) struct Delivery {
 impl Delivery {
     pub fn new(joined_at: MonotonicTime) -> Self {
         Self {
+            earlier_frames: DeliveredFrames::new(),
             joined_at,
             manifest: Arc::default(),
             manifest_applied_at: joined_at,
@@ -241,7 +247,12 @@ impl Delivery {
             captured_at: frame.captured_at,
             timestamp,
         };
-        if !track.accept_frame(position, header.frame_type) {
+        // After a restore, a restarted publisher may have taken its time from a clock that was behind.
+        let steps_back = track.last_delivered.is_none()
+            && self.earlier_frames.get(&track.name).is_some_and(|&(incarnation, last)| {
+                incarnation != position.incarnation && timestamp <= last
+            });
+        if steps_back || !track.accept_frame(position, header.frame_type) {
             return;
         }
         let last = track.last_delivered.replace(position);
@@ -348,6 +359,33 @@ impl Delivery {
                 && !self.is_subscribed(*host, route.stream.track)
                 && self.manifest.hosts.get(host).is_none_or(|host| host.role != HostRole::Relay)
         })
+    }
+
+    /// Returns what this process has delivered of the current tracks, under any incarnation.
+    pub fn list_last_frames(&self) -> DeliveredFrames {
+        let mut frames = self.earlier_frames.clone();
+        frames.retain(|name, _| self.manifest.find_track(name).is_some());
+        frames.extend(self.tracks.values().filter(|track| !track.is_replaced).filter_map(
+            |track| {
+                let last = track.last_delivered?;
+                Some((track.name.clone(), (last.incarnation, last.timestamp)))
+            },
+        ));
+        frames
+    }
+
+    /// Returns the greatest timestamp of `earlier_frames` from `publisher` up to `last_incarnation`.
+    pub fn find_earlier_timestamp(
+        &self,
+        publisher: HostId,
+        last_incarnation: Incarnation,
+    ) -> Option<SessionTimestamp> {
+        let tracks = self.manifest.tracks.values().filter(|track| track.publisher == publisher);
+        (tracks.filter_map(|track| self.earlier_frames.get(track.name.as_str())))
+            .filter_map(|&(incarnation, timestamp)| {
+                (incarnation <= last_incarnation).then_some(timestamp)
+            })
+            .max()
     }
 
     /// Returns the greatest timestamp received from `publisher` up to `last_incarnation`.

@@ -34,6 +34,11 @@ pub struct Envelope {
     pub ciphertext: Vec<u8>,
 }
 
+impl Envelope {
+    /// Tells the hosts in between that the envelope holds a rejection.
+    pub const REJECTION_SEQUENCE: u64 = u64::MAX;
+}
+
 /// Names one proxied connection. Each end contributes a fresh value, so that neither accepts a
 /// message of an earlier connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -78,7 +78,8 @@ impl ProxiedConnection {
 
     /// Poll it before `poll_envelope`.
     pub fn poll_rejection(&mut self, session: Option<&Session>) -> Option<Envelope> {
-        Some(self.keys.rejections.seal_envelope(0, &self.channel.poll_rejection(session)?))
+        let rejection = self.channel.poll_rejection(session)?;
+        Some(self.keys.rejections.seal_envelope(Envelope::REJECTION_SEQUENCE, &rejection))
     }
 
     pub fn poll_envelope(&mut self, session: Option<&Session>) -> Option<Envelope> {

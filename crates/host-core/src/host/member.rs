@@ -15,6 +15,7 @@ use trackmesh_transport::{Endpoint, EndpointConfig, InboundMessage, TransportEve
 use super::HostConfig;
 use super::proxy_client::ProxyClient;
 use super::proxy_server::ReturnPaths;
+use super::rejection_repeater::RejectionRepeater;
 use super::renewals::Renewals;
 use super::restart_survey::RestartSurvey;
 use crate::control::{
@@ -78,6 +79,7 @@ pub(super) struct Member {
     pub encoder_monitor: EncoderMonitor,
     pub proxy_client: ProxyClient,
     pub return_paths: ReturnPaths,
+    pub rejection_repeater: RejectionRepeater,
     pub renewals: Renewals,
     /// Whether the update that is being applied has ended an incarnation.
     pub has_unreported_fence: bool,
@@ -128,6 +130,7 @@ impl Member {
             encoder_monitor: EncoderMonitor::default(),
             proxy_client: ProxyClient::new(now, config.create_join_hello(), host, incarnation),
             return_paths: ReturnPaths::new(),
+            rejection_repeater: RejectionRepeater::default(),
             renewals: Renewals::default(),
             has_unreported_fence: false,
             addresses: ObservedAddresses::new(config.addresses.clone()),
@@ -181,7 +184,9 @@ impl Member {
             } = event
             {
                 let (mut links, relay, _) = self.split_media_path(outputs, now);
-                let timestamp = relay.delivery.find_newest_timestamp(peer, Incarnation(number - 1));
+                let ended = Incarnation(number - 1);
+                let timestamp = (relay.delivery.find_newest_timestamp(peer, ended))
+                    .max(relay.delivery.find_earlier_timestamp(peer, ended));
                 links.send_observation(peer, Observation::Timestamp(timestamp));
             }
             match event {

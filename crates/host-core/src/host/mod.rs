@@ -3,6 +3,7 @@
 mod member;
 mod proxy_client;
 mod proxy_server;
+mod rejection_repeater;
 mod rejoin;
 mod renewals;
 mod restart_survey;
@@ -23,6 +24,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{DatagramError, Transmit};
 
 use self::member::{Member, Outputs};
+use self::rejection_repeater::decode_repetition;
 use self::rejoin::EndedIncarnation;
 pub use self::traversal::{Neighbor, Topology};
 use crate::control::{DirectorPaths, compute_acknowledgement_bytes};
@@ -214,7 +216,8 @@ impl HostCore {
         }
     }
 
-    /// Returns an error, and changes nothing, if `datagram` is malformed or not authentic.
+    /// Returns an error if `datagram` is malformed or not authentic. Its only effect is then that a
+    /// rejected host at `source` gets its rejection again.
     pub fn handle_datagram(
         &mut self,
         now: MonotonicTime,
@@ -222,7 +225,19 @@ impl HostCore {
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
         let Some(member) = &mut self.member else { return Ok(()) };
+        let repetition = decode_repetition(datagram);
+        let keys = &member.proxy_client.keys.rejections;
+        if let Some(rejection) = repetition.as_ref().and_then(|it| keys.open_envelope(it)) {
+            self.handle_rejection(now, rejection);
+            return Ok(());
+        }
         let result = member.endpoint.handle_datagram(now, source, datagram);
+        if result.is_err()
+            && repetition.is_none()
+            && let Some(reply) = member.rejection_repeater.create_reply(now, source)
+        {
+            member.endpoint.send_raw_datagram(source, reply);
+        }
         member.process_transport_events(&mut self.outputs, now);
         if let Some(rejection) = member.proxy_client.rejection.take() {
             self.handle_rejection(now, rejection);

@@ -48,6 +48,11 @@ impl Member {
                     && self.manifest.hosts.contains_key(&envelope.host) =>
             {
                 let (host, next_proxy) = (envelope.host, next_proxy.filter(|_| !is_direct));
+                if let Some(address) =
+                    self.endpoint.get_reachable_address(host).filter(|_| host == peer)
+                {
+                    self.rejection_repeater.record_client(host, address);
+                }
                 let previous_path = self.return_paths.insert(host, (peer, next_proxy));
                 match next_proxy {
                     Some(proxy) => {
@@ -106,6 +111,7 @@ impl Member {
         hop_count: u8,
         envelope: Envelope,
     ) {
+        self.rejection_repeater.record_envelope(&envelope);
         if envelope.host == self.host {
             self.handle_own_envelope(outputs, now, &envelope);
         } else if let Some(&(peer, _)) = self.return_paths.get(&envelope.host) {

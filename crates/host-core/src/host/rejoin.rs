@@ -12,9 +12,11 @@ use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use super::member::Member;
+use crate::delivery::DeliveredFrames;
 
 pub(super) struct EndedIncarnation {
     pub state: RetainedState,
+    delivered_frames: DeliveredFrames,
     ended_at: MonotonicTime,
     /// The host's session clock at `ended_at`.
     timestamp: SessionTimestamp,
@@ -42,14 +44,16 @@ impl EndedIncarnation {
                 has_running_predecessor: member.has_running_predecessor,
                 final_timestamps: member.find_final_timestamps(),
             },
+            delivered_frames: member.relay.delivery.list_last_frames(),
             ended_at: now,
             timestamp,
             first_incarnation: member.first_incarnation,
         })
     }
 
-    /// Tells the next incarnation which timestamps this process has sent, and which edits it retains.
+    /// Tells the next incarnation what this process has sent and delivered, and which edits it retains.
     pub fn pass_state(&self, next: &mut Member) {
+        next.relay.delivery.earlier_frames.clone_from(&self.delivered_frames);
         next.lost_tracks.clone_from(&self.state.tracks);
         next.first_incarnation = self.first_incarnation;
         next.ended_sent_through = self.state.final_timestamps.sent_through;

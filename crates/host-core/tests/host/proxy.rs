@@ -171,6 +171,30 @@ fn a_host_exits_on_a_rejection_through_a_peer_only_if_the_directors_sealed_it() 
 }
 
 #[test]
+fn a_host_that_loses_its_rejection_gets_it_again_after_its_link_has_closed() {
+    for (key_index, is_authentic) in [(0, false), (1, true)] {
+        let mut network = Network::new(2);
+        network.hosts[1].core.handle_director_disconnected();
+        network.advance_time(1000);
+        network.isolate_hosts(&[1]);
+        let proof = get_key(key_index).derive_key_proof(&Secret("invitation".into()));
+        let keys = ProxyKeys::derive(proof.compute_hash(), network.get_host_id(1), Incarnation(1));
+        let sequence = trackmesh_protocol::proxy::Envelope::REJECTION_SEQUENCE;
+        let envelope = keys.rejections.seal_envelope(sequence, &Rejection::Removed);
+        network.hosts[0]
+            .core
+            .handle_director_message(network.now, DirectorMessage::Proxied(envelope));
+        let operations = Arc::from([Operation::RemoveHost { host: "h1".into() }]);
+        network.send_update(0, SessionUpdate::ManifestChanged { version: 2, operations });
+        network.advance_time(10_000);
+        network.isolate_hosts(&[]);
+        network.advance_time(3000);
+        let mut events = network.hosts[1].events.iter();
+        assert_eq!(events.any(|event| matches!(event, HostEvent::Rejected(_))), is_authentic);
+    }
+}
+
+#[test]
 fn a_host_uses_a_later_offer_if_its_proxy_does_not_answer() {
     let mut network = Network::new(3);
     network.send_update(2, create_subscription());

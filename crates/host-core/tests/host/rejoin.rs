@@ -172,3 +172,45 @@ fn a_host_retains_that_another_process_may_have_run_at_its_join() {
     send_message(&mut network, DirectorMessage::Snapshot(snapshot.into()));
     assert!(expire_host(&mut network).retained.unwrap().has_running_predecessor);
 }
+
+#[test]
+fn a_subscriber_that_joins_again_delivers_no_earlier_timestamp_of_a_restarted_publisher() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.advance_time(100);
+    let timestamp = SessionTimestamp(network.get_timestamp().0 + 900_000);
+    let metadata = trackmesh_protocol::frame::PublishMetadata {
+        keyframe: true,
+        timestamp_us: Some(timestamp),
+    };
+    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[0; 100]).unwrap();
+    network.advance_time(100);
+    assert_eq!(network.hosts[1].frames.len(), 1);
+
+    let mut peers = network.list_peers();
+    peers.values_mut().for_each(|peer| peer.incarnation = Incarnation(2));
+    let (host, incarnation) = (network.get_host_id(1), Incarnation(2));
+    let welcome =
+        DirectorMessage::Welcome { host, incarnation, timestamp: network.get_timestamp() };
+    let (peer, manifest) = (peers.get(&host).cloned(), network.manifest.clone());
+    let snapshot = HostSnapshot { revision: 1, manifest, peers, ..HostSnapshot::default() };
+    let expiry = DirectorMessage::Rejected(Rejection::Expired);
+    for message in [expiry, welcome, DirectorMessage::Snapshot(snapshot.into())] {
+        network.hosts[1].core.handle_director_message(network.now, message);
+    }
+    network.hosts[0] = network.start_host(0, 2, Vec::new());
+    let ended_incarnation = Incarnation(1);
+    network.send_update(
+        0,
+        trackmesh_protocol::control::SessionUpdate::PeerChanged { host, peer, ended_incarnation },
+    );
+    network.set_route(&[(1, 0, None)]);
+    network.advance_time(450);
+    for _ in 0..20 {
+        network.publish_frame(None, true, &[0; 100]).unwrap();
+        network.advance_time(100);
+    }
+    let frames = network.hosts[1].frames.iter();
+    let timestamps = Vec::from_iter(frames.map(|frame| frame.metadata.timestamp_us));
+    assert!(timestamps.len() > 5 && timestamps.is_sorted(), "timestamps={timestamps:?}");
+}

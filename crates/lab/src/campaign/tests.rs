@@ -80,8 +80,7 @@ fn schedules_of_the_former_generator_pass() {
 }
 
 #[test]
-#[should_panic(expected = "starts at timestamp_us")]
-fn known_issue_timestamps_step_back_after_a_restore_with_all_clocks_behind() {
+fn timestamps_increase_after_a_restore_with_all_clocks_behind() {
     let schedule = include_str!("restore-with-clocks-behind.toml");
     // The outcome depends on the order in which the hosts join.
     for seed in 44004096..44004112 {

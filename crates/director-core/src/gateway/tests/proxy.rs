@@ -174,6 +174,7 @@ fn a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy()
     let [envelope] = &revoked.receive_envelopes()[..] else { panic!("expected one envelope") };
     let rejection = derive_keys(1, 1, 1).rejections.open_envelope(envelope);
     assert_eq!(rejection, Some(trackmesh_protocol::control::Rejection::Removed));
+    assert_eq!(envelope.sequence, Envelope::REJECTION_SEQUENCE);
     let mut silent = Fixture::open();
     silent.replica.timestamp.0 += 3 * SECOND_US;
     for mut fixture in [revoked, silent] {
@@ -183,26 +184,4 @@ fn a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy()
         let envelope = fixture.seal_request(LEFT);
         assert_eq!(fixture.send_envelope(envelope), None);
     }
-}
-
-#[test]
-#[should_panic(expected = "the rejection is not repeated")]
-fn known_issue_a_proxied_host_that_loses_its_rejection_gets_no_other() {
-    let mut fixture = Fixture::open();
-    let message = Some(HostMessage::Hello(Box::new(fixture.replica.create_resume(1))));
-    let action = Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h1".into() };
-    fixture.replica.apply_action(action).unwrap();
-    let receive_rejection = |fixture: &mut Fixture| {
-        let envelopes = fixture.receive_envelopes();
-        envelopes.iter().find_map(|envelope| fixture.keys.rejections.open_envelope(envelope))
-    };
-    let expected = Some(trackmesh_protocol::control::Rejection::Removed);
-    assert_eq!(receive_rejection(&mut fixture), expected);
-    // The host has lost that envelope, so it continues its connection and then opens another.
-    let envelope = fixture.seal_request(None);
-    fixture.send_envelope(envelope);
-    (fixture.id, fixture.received_chunk_count) = (None, 0);
-    let envelope = fixture.seal_request(message);
-    fixture.send_envelope(envelope);
-    assert_eq!(receive_rejection(&mut fixture), expected, "the rejection is not repeated");
 }
