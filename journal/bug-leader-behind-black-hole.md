@@ -4,3 +4,10 @@
 - **Cause.** Entries had moved to their own connection, so the small heartbeats still passed.
 - **Fix.** The probe of a slow transfer fills a packet and shares the heartbeats' connection. The outage is now 1.5 s. It costs 1.5 KB per slow append every 500 ms.
 - **Test:** `a_leader_whose_full_size_packets_are_dropped_is_replaced`.
+
+## Heartbeats between the probes
+
+- **Found by** that test, which exceeded its 5 s on seed 35. Its runs vary because tokio wakes the receivers of a watch channel in random order.
+- **Cause.** A probe blocked the heartbeats for 1 s, and the next came 500 ms later. Followers that missed the election in one such second started over.
+- **Fix.** After a probe has timed out, each heartbeat to that replica waits for a probe until one passes. It costs a replica that returns one round trip.
+- **Test:** `a_leader_sends_no_heartbeat_between_failed_probes`.

@@ -40,8 +40,11 @@ machine has its old ID and a new boot ID. A group that serves in A therefore ser
 | Require `trust-disk` whenever a sole voter has rebooted | Not built: such a group would never recover from a power loss by itself |
 | Refuse to grow a group of one | Not built: after the restore that replaces the growth, the image serves alone just the same |
 
-**A snapshot with memory** starts no process, so the replica takes no floor, and can elect a candidate that lacks what it acknowledged. Its clocks
-and sockets are those of a pause during which the leader failed and the connections broke, where a majority must continue. The manual now says to
+**A snapshot with memory** starts no process, so the replica takes no floor, and can elect a candidate that lacks what it acknowledged. Compare run A, in which
+the leader fails at the moment of the snapshot, with run B, in which it first saves a change with this replica alone, and the replica then returns to the snapshot.
+Both survivors have the same memory, disks and messages in both, and must elect in A. A clock does not tell them apart: the monotonic one is part of the
+snapshot, and the system clock steps only when a time daemon corrects it, after an election that takes 700 ms. Only the hypervisor knows. Its generation ID
+was not tried, because no virtual machine was available, and not every hypervisor has one. The manual says to
 boot from the disk. The simulation models it by skipping the floor; no virtual machine was run.
 
 **Cost.** A group of one starts 1.5 s later. A group file that still lists removed replicas can make a restart of all replicas wait for them.

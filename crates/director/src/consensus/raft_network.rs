@@ -1,5 +1,6 @@
 //! openraft's network interface on top of [`Transport`].
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -42,6 +43,8 @@ type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 pub(super) struct RaftClientFactory {
     pub transport: Arc<dyn Transport>,
     pub is_suspended: Arc<AtomicBool>,
+    /// `RaftClient::has_failed_probe` of each target. Its heartbeats have a client of their own.
+    pub probe_failures: HashMap<ReplicaId, Arc<AtomicBool>>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
@@ -51,6 +54,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
         RaftClient {
             transport: self.transport.clone(),
             is_suspended: self.is_suspended.clone(),
+            has_failed_probe: self.probe_failures.entry(target).or_default().clone(),
             target,
             address: node.addr.clone(),
         }
@@ -61,6 +65,8 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
 pub(super) struct RaftClient {
     transport: Arc<dyn Transport>,
     is_suspended: Arc<AtomicBool>,
+    /// Whether a probe of the target has timed out, and none has passed since.
+    has_failed_probe: Arc<AtomicBool>,
     target: ReplicaId,
     address: String,
 }
@@ -87,7 +93,11 @@ impl RaftClient {
     /// packets therefore stops the heartbeats as well as the entries, and the followers elect.
     async fn probe_target(&self) -> Result<(), Unreachable<TypeConfig>> {
         let request = Request::ProbePath { padding: Bytes::from_static(&[0; PROBE_BYTES]) };
+        let started_at = tokio::time::Instant::now();
         let result = call_replica(&*self.transport, &self.address, request, RPC_TIMEOUT).await;
+        let has_timed_out = result.is_err() && started_at.elapsed() >= RPC_TIMEOUT;
+        self.has_failed_probe.fetch_or(has_timed_out, Ordering::Relaxed);
+        self.has_failed_probe.fetch_and(result.is_err(), Ordering::Relaxed);
         result.map_err(|error| Unreachable::new(&error))
     }
 
@@ -111,6 +121,12 @@ impl RaftClient {
         queued_bytes: usize,
     ) -> RpcResult<AppendResult<TypeConfig>> {
         self.check_not_suspended()?;
+        // Heartbeats that passed between two probes would keep the followers from electing.
+        if matches!(request, RaftRequest::Heartbeat(_))
+            && self.has_failed_probe.load(Ordering::Relaxed)
+        {
+            self.probe_target().await?;
+        }
         let timeout = RPC_TIMEOUT + compute_transfer_time(queued_bytes);
         let result: Result<_, AppendRejection> = tokio::select! {
             biased;

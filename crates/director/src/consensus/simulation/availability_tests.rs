@@ -1,9 +1,11 @@
 //! A connected majority makes progress while a fault lasts.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::storage::RaftStateMachine;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::Cluster;
@@ -258,21 +260,66 @@ fn random_faults_lose_no_write_while_the_round_trip_changes() {
     }
 }
 
+/// Makes the links of the leader drop full-size packets. Returns the index of a follower.
+async fn send_entry_into_black_hole(cluster: &Cluster, byte_count: usize) -> usize {
+    let [leader, follower, _] = list_from_leader(cluster);
+    let address = cluster.machines[leader].address.clone();
+    cluster.network.state.lock().bytes_per_second = Some(1e8);
+    cluster.network.state.lock().black_hole_address = Some(address);
+    let replica = cluster.find_replica(leader).unwrap();
+    let command = EncodedCommand(vec![0; byte_count].into());
+    let commit = replica.commit_command(replica.get_leadership().term, command);
+    timeout(Duration::from_millis(200), commit).await.unwrap_err();
+    follower
+}
+
 #[test]
 fn a_leader_whose_full_size_packets_are_dropped_is_replaced() {
     for byte_count in [2000, 1_000_000] {
         check_scenario(3, async |cluster| {
-            let [leader, follower, _] = list_from_leader(cluster);
-            let address = cluster.machines[leader].address.clone();
-            cluster.network.state.lock().bytes_per_second = Some(1e8);
-            cluster.network.state.lock().black_hole_address = Some(address);
-            let replica = cluster.find_replica(leader).unwrap();
-            let command = EncodedCommand(vec![0; byte_count].into());
-            let commit = replica.commit_command(replica.get_leadership().term, command);
-            timeout(Duration::from_millis(200), commit).await.unwrap_err();
+            let follower = send_entry_into_black_hole(cluster, byte_count).await;
             assert_write_succeeds(cluster, follower, 5).await;
         });
     }
+}
+
+#[test]
+fn a_leader_sends_no_heartbeat_between_failed_probes() {
+    check_scenario(3, async |cluster| {
+        // Without votes the leader stays, as it does when the followers miss their chance to elect.
+        let heartbeat_times = Arc::new(Mutex::new(Vec::new()));
+        let times = heartbeat_times.clone();
+        cluster.network.state.lock().request_filter = Some(Box::new(move |_, _, request| {
+            let Request::Raft { request, .. } = request else { return true };
+            if matches!(request, RaftRequest::Heartbeat(_)) {
+                times.lock().push(Instant::now());
+            }
+            !matches!(request, RaftRequest::PreVote(_))
+        }));
+        send_entry_into_black_hole(cluster, 1_000_000).await;
+        sleep(Duration::from_secs(2)).await;
+        assert!(!std::mem::take(&mut *heartbeat_times.lock()).is_empty());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(heartbeat_times.lock().len(), 0);
+        cluster.network.state.lock().black_hole_address = None;
+        cluster.network.state.lock().request_filter = None;
+    });
+}
+
+#[test]
+#[should_panic(expected = "saved nothing within 3 s")]
+fn known_issue_a_group_with_one_distant_replica_stalls_when_a_near_one_stops() {
+    check_scenario(3, async |cluster| {
+        let [leader, near, distant] = list_from_leader(cluster);
+        let address = cluster.machines[distant].address.clone();
+        cluster.network.state.lock().distant_replica = Some((address, Duration::from_millis(200)));
+        sleep(Duration::from_secs(10)).await;
+        cluster.crash_replica(near);
+        for _ in 0..30 {
+            assert_write_succeeds(cluster, leader, 3).await;
+            sleep(Duration::from_millis(300)).await;
+        }
+    });
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::schedule::{repeat_until_accepted, run_growth_schedule};
 use super::tests::{check_scenario, read_seed_range, write_through};
 use super::value_list::ValueList;
 use crate::consensus::floor::FloorMutation;
-use crate::consensus::rpc::LeaderRequest;
+use crate::consensus::rpc::{LeaderRequest, RaftRequest, Request};
 use crate::consensus::{ConsensusError, ReplicaId};
 
 /// Returns the disk of the machine, whose group file stays as it is now.
@@ -320,4 +320,35 @@ fn a_replica_is_removed_with_a_round_trip_of_300_ms() {
         let replica = cluster.find_replica(leader).unwrap();
         assert_eq!(replica.remove_replica(&cluster.machines[follower].address).await, Ok(()));
     });
+}
+
+#[test]
+fn a_group_of_two_recovers_from_a_power_loss_while_its_leader_removes_itself() {
+    for passed_count in 0..4 {
+        check_scenario(2, async |cluster| {
+            cluster.stop_clients.cancel();
+            sleep(Duration::from_secs(3)).await;
+            let [leader, follower] = list_from_leader(cluster);
+            let mut append_count = 0;
+            cluster.network.state.lock().request_filter = Some(Box::new(move |_, _, request| {
+                let Request::Raft { request: RaftRequest::AppendEntries(append), .. } = request
+                else {
+                    return true;
+                };
+                append_count += append.entries.len();
+                append_count <= passed_count
+            }));
+            let address = cluster.machines[leader].address.clone();
+            cluster.find_replica(leader).unwrap().remove_replica(&address).await.ok();
+            (0..2).for_each(|index| cluster.crash_replica(index));
+            cluster.network.state.lock().request_filter = None;
+            (0..2).for_each(|index| cluster.start_replica(index));
+            println!("passed_count={passed_count}");
+            assert_write_succeeds(cluster, follower, 10).await;
+            if cluster.find_replica(follower).unwrap().get_membership().voter_ids().count() == 1 {
+                cluster.crash_replica(leader);
+                cluster.machines.remove(leader);
+            }
+        });
+    }
 }

@@ -44,6 +44,8 @@ pub struct NetworkState {
     pub black_hole_address: Option<String>,
     /// Added to the delay of every message.
     pub latency: Option<Duration>,
+    /// An address, and the latency that replaces `latency` on its links.
+    pub distant_replica: Option<(String, Duration)>,
     /// Held while the connection from a source to a destination carries a request.
     connection_locks: HashMap<(String, String, TrafficClass), Arc<tokio::sync::Mutex<()>>>,
 }
@@ -116,7 +118,14 @@ impl Network {
             self.state.lock().buffers_blocked_messages.then_some(())?;
             self.rng.sleep_up_to(200).await;
         }
-        let latency = self.state.lock().latency;
+        let latency = match &*self.state.lock() {
+            NetworkState { distant_replica: Some((address, latency)), .. }
+                if [source, destination].contains(&address.as_str()) =>
+            {
+                Some(*latency)
+            }
+            state => state.latency,
+        };
         OptionFuture::from(latency.map(tokio::time::sleep)).await;
         self.rng.sleep_up_to(if self.rng.sample_outlier(0.005) { 1500 } else { 10 }).await;
         (!self.rng.sample_outlier(0.002)).then_some(())
