@@ -11,3 +11,25 @@ replica serves nothing until it has the session time of a running one, or that o
 **Cost and limits.** A group of one still follows its only clock.
 
 **Tests.** `a_minority_of_wrong_system_clocks_does_not_move_the_session_clock`.
+
+## One replica's monotonic clock
+
+**Found by** an independent tester (a model). A time daemon slewed 3 s away on one follower, at chrony's default rate of 1/12, which Linux also applies to
+the monotonic clock. The session clock of all replicas gained those 3 s, and a scheduled `clear` aired early. A jump of an hour did the same.
+
+**Cause.** Each replica's session clock ran at the rate of its monotonic clock, and all took the most advanced one.
+
+**Not chosen.** Following the session time of the majority is not enough. The commands of the fast replica raise the clock floor, which every replica must
+follow, so each correction would leave its lead with the others.
+
+**Fix.** A replica keeps the gain out of its own clock. That runs at most 1/2,000 faster than `CLOCK_MONOTONIC_RAW`, which no daemon adjusts. A gap of over 6 s
+between two readings counts only once the group's reports show that the time has passed. Until then, for at most 1.5 s, requests and joins wait.
+
+The same tester found that a replica which resumed from a suspend stamped edits with its lagging clock until the next report. A suspend of over 1 s,
+which `CLOCK_BOOTTIME` shows, is such a gap too (`a_replica_does_not_use_its_clock_after_a_suspend_until_it_has_a_report`).
+
+**Cost and limits.** After such a pause a replica answers once it has a current report. A jump of under 6 s that also moves the raw clock still counts: the
+replica's hosts are connected throughout, so it cannot stop telling the time at every short pause. Other systems than Linux have no limit on the rate.
+
+**Tests.** `a_slew_of_one_monotonic_clock_does_not_move_the_session_clock`, `a_jump_of_one_monotonic_clock_does_not_move_the_session_clock`,
+`a_replica_has_the_session_time_after_a_pause`. Open: `known_issue_a_short_jump_of_one_monotonic_clock_moves_the_session_clock`.

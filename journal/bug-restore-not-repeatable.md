@@ -10,7 +10,7 @@
 
 A kill between the creation of the group file and the last rename still left files to delete by hand. The group file now appears atomically. If its
 initial state is still in the subdirectory and no replica has run there, a repetition removes both. A lock on the data directory keeps it from taking a running command for killed.
-An error in the sync of the group file's directory removes that file; only a tester's script with injected errors shows it. An error in the last rename removes the file that the first one moved (`a_move_whose_last_rename_fails_leaves_no_file_that_blocks_its_repetition`).
+An error in the sync of the group file's directory removes that file (`a_restore_that_cannot_sync_its_group_file_can_be_repeated`). An error in the last rename removes the file that the first one moved (`a_move_whose_last_rename_fails_leaves_no_file_that_blocks_its_repetition`).
 
 **Cost.** None.
 

@@ -18,19 +18,36 @@ because that group had run last. A state now records the clock floors of each re
 **Failed attempt.** Refusing to restore without either the option or a flag that waives it was safe everywhere. It was dropped because the documented
 command, and each script that has it, would have failed at the moment of a disaster.
 
-**Cost and limits.** A restore copies and replays each directory that it finds. If the later state is only on another machine, the command has the same
-inputs as if none existed. It could then only refuse, or revoke everything, so it says that the revocations are undone. A session that ended after the
+**Cost and limits.** A restore copies and replays each directory that it finds. A session that ended after the
 backup returns without its credentials, as intended.
 
 **Tests.** `a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state`,
-`a_restore_keeps_the_revocations_of_a_data_directory_that_was_moved_away`, `known_issue_a_restore_undoes_revocations_that_only_another_machine_holds`.
+`a_restore_keeps_the_revocations_of_a_data_directory_that_was_moved_away`.
 
 ## A later group that may be a drill
 
 **Found by** an independent tester (a model). After an earlier restore or a rollback of all disks, the search skipped the latest data directory without
 a word, and a token that was revoked there worked again. Release 0.2.0 lost that revocation too, but always warned.
 
-**Change.** The command names each skipped directory that ran later than the one that it used. The revocation is still lost, so the bug stays open.
-Not tried: dropping each credential that such a group started with and no longer has.
+**Cause.** A state held only the valid credentials. One that is missing from a fork may be revoked, or may never have been there.
 
-**Tests.** `a_restore_names_a_later_data_directory_whose_revocations_it_skips`, `known_issue_a_restore_undoes_the_revocations_of_an_earlier_restore_of_an_older_backup`.
+**Fix.** From rules version 4 on, the state records the hash and time of the last 65,536 revocations, also those by a replaced invitation, a removed host and an
+ended session. A restore applies those that follow the backup, from each directory that ran after the one that gave the credentials, and passes them on.
+Comparing a fork with the credentials that it started with was not built: a rollback has no such start, and a second restore would lose the difference.
+
+**Cost.** A drill beside the live directory that ran after the live group's last command, and revoked something, revokes it in the restore too. The command lists
+each such credential, and `--latest-backup-file` turns the search off. Revocations by release 0.2.0 are kept only from a directory that continues the backup.
+
+**Tests.** `a_restore_keeps_the_revocations_of_an_earlier_restore_of_an_older_backup`, `each_end_of_an_invitation_is_a_revocation_unless_the_restored_group_ran_later`.
+`a_restore_takes_no_credentials_from_the_restore_of_an_older_backup` no longer revokes a token in its first restore, because it expected that revocation to be undone.
+
+## A later state on another machine
+
+**Fix.** The command cannot ask the former replicas, which the procedure has stopped, and hosts know no tokens. But a restored group forms only once each of its
+replicas runs. So each one that starts without data searches its own machine in the same way, and commits the revocations from before the restore.
+
+**Limits.** The credentials are valid between the start of the group and that commit, and a replica that is killed in between does not search again.
+If no machine of the new group has a later state, its inputs equal those of a group that revoked nothing. It could then only refuse every restore, or end
+every running host, so that case is forced.
+
+**Test.** `a_new_replica_repeats_the_revocations_that_only_its_machine_holds`. It replaces the expected failure whose later state was on no replica's machine.

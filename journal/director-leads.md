@@ -16,6 +16,3 @@ Each came from a review of the code or from an independent tester (a model).
 | `group_recovers_within_five_seconds_of_a_full_power_loss` fails now and then | Seeds 0 to 2,999 | No failure |
 | `a_dry_run_covers_hosts_that_are_not_up` fails under load | 120 runs, 24 at a time on 2 cores | No failure; the cause of the one failure is unknown |
 | The simulation lacks some faults | Read | Its schedules for a grown group draw disks from before the growth, flipped bits and one-sided cuts. The availability tests make such cuts last |
-
-`a_leader_whose_full_size_packets_are_dropped_is_replaced` exceeds its 5 s in some runs of seed 35, of 150 seeds: heartbeats pass between the probes that block them,
-so the followers can miss several chances to elect.

@@ -3,39 +3,69 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use trackmesh_director_core::{CheckpointSigner, DirectorState};
+use tokio::sync::oneshot;
+use trackmesh_director_core::{
+    Action, CheckpointSigner, DirectorState, RevocationGap, RevocationSource,
+};
 
 use crate::backup::Backup;
+use crate::consensus::Consensus;
 use crate::consensus::storage::Disk;
+use crate::driver::Driver;
 use crate::group::NewGroup;
+use crate::server::ServerConfig;
 
 /// Covers `data.old`, `old/data` and `director-2/data`.
 const SEARCH_DEPTH: usize = 2;
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-/// States of the group of a backup, each with its data directory.
-pub struct LaterStates {
-    /// The latest one that descends from the backup.
-    pub descendant: Option<(PathBuf, DirectorState)>,
-    /// The directories of those that ran after it, or after the backup, but may be drills.
-    pub skipped_directories: Vec<PathBuf>,
+/// The data directories that [`merge_later_states`] has used.
+pub struct MergedStates {
+    pub credential_directory: Option<PathBuf>,
+    /// Those that may be drills, each with the credentials that it has revoked.
+    pub revocation_directories: Vec<(PathBuf, Vec<String>)>,
 }
 
-/// Searches near the files of `new_group`.
-pub fn find_later_states(backup: &Backup<DirectorState>, new_group: &NewGroup) -> LaterStates {
-    let signer = CheckpointSigner::new(backup.tls.get_private_key());
-    let read_state = |directory: PathBuf| {
-        let result = read_copy(&directory);
-        let state =
-            result.inspect_err(|error| tracing::warn!("cannot read {directory:?}: {error:#}"));
-        Some((directory.clone(), state.ok()??))
+/// States of the group of a backup, each with its data directory.
+struct LaterStates {
+    /// The latest one that descends from the backup.
+    descendant: Option<(PathBuf, DirectorState)>,
+    /// Those that ran after it, or after the backup, but may be drills.
+    skipped: Vec<(PathBuf, DirectorState)>,
+}
+
+/// Gives `backup` the credentials of the latest state near the files of `new_group` that descends
+/// from it, and the revocations of those that ran later.
+pub fn merge_later_states(
+    backup: &mut Backup<DirectorState>,
+    new_group: &NewGroup,
+) -> anyhow::Result<MergedStates> {
+    let LaterStates { descendant, skipped } = find_later_states(backup, new_group);
+    let (backup_floor, state) = (backup.state.get_clock_floor(), &mut backup.state);
+    if let Some((_, later)) = &descendant {
+        state.replace_credentials(later)?;
+        state.copy_revocations(later);
+    }
+    let credential_floor = state.get_clock_floor();
+    state.set_revocation_gap(Some(RevocationGap { backup_floor, credential_floor }));
+    let merge_revocations = |(directory, later): (PathBuf, DirectorState)| {
+        let revocations = state.list_missed_revocations(&later.export_revocations());
+        let actions = state.list_revoking_actions(&revocations);
+        state.merge_revocations(&revocations);
+        (directory, actions.iter().map(describe_credential).collect())
     };
-    let states = (list_nearby_directories([&new_group.data_directory, &new_group.group_file])
-        .into_iter())
-    .filter(|directory| Disk::check_files_exist(directory).is_ok())
-    .filter_map(read_state)
-    .filter(|(_, state)| state.has_signer(signer));
-    let mut states = Vec::from_iter(states);
+    Ok(MergedStates {
+        credential_directory: descendant.map(|(directory, _)| directory),
+        revocation_directories: skipped.into_iter().map(merge_revocations).collect(),
+    })
+}
+
+fn find_later_states(backup: &Backup<DirectorState>, new_group: &NewGroup) -> LaterStates {
+    let signer = CheckpointSigner::new(backup.tls.get_private_key());
+    let directories = list_data_directories(&[&new_group.data_directory, &new_group.group_file]);
+    let mut states = Vec::from_iter(read_states(directories, signer, None));
     // A restore replaces the group before it only if it took all of that group's credentials.
     // Otherwise it may be a drill.
     states.sort_by_key(|(_, state)| (state.count_restores(), state.get_clock_floor()));
@@ -48,25 +78,115 @@ pub fn find_later_states(backup: &Backup<DirectorState>, new_group: &NewGroup) -
     let clock_floor =
         descendant.as_ref().map_or(&backup.state, |(_, state)| state).get_clock_floor();
     states.retain(|(_, state)| state.get_clock_floor() > clock_floor);
-    let skipped_directories = states.into_iter().map(|(directory, _)| directory).collect();
-    LaterStates { descendant, skipped_directories }
+    LaterStates { descendant, skipped: states }
 }
 
-fn list_nearby_directories(paths: [&Path; 2]) -> BTreeSet<PathBuf> {
-    let parents = paths.map(|path| Some(std::path::absolute(path).ok()?.parent()?.to_owned()));
-    let mut directories = BTreeSet::from_iter(parents.into_iter().flatten());
+/// Starts the search on the machine of a new replica of a restored group, whose directories the
+/// restore could not read. Call it before the data directory is created.
+pub(crate) fn start_revocation_search(
+    config: &ServerConfig,
+) -> Option<oneshot::Receiver<Vec<RevocationSource>>> {
+    if config.group.restored_at_us == 0 || Disk::exists_in(&config.data_directory) {
+        return None;
+    }
+    let signer = CheckpointSigner::new(config.group.tls.get_private_key());
+    let (data_directory, group_id) = (config.data_directory.clone(), config.group.group_id.clone());
+    let (sender, receiver) = oneshot::channel();
+    // The runtime would wait for a blocking task at shutdown.
+    std::thread::spawn(move || {
+        let mut directories = list_data_directories(&[&data_directory]);
+        directories.retain(|directory| {
+            Some(directory) != std::path::absolute(&data_directory).ok().as_ref()
+        });
+        let states = read_states(directories, signer, Some(&group_id));
+        sender.send(states.map(|(_, state)| state.export_revocations()).collect()).ok();
+    });
+    Some(receiver)
+}
+
+/// Commits the revocations that the `search` has found and the restore has undone.
+pub(crate) async fn repeat_revocations(
+    search: oneshot::Receiver<Vec<RevocationSource>>,
+    restored_at_us: i64,
+    consensus: Consensus<DirectorState>,
+    driver: Driver,
+) {
+    let Some(sources) = search.await.ok().filter(|sources| !sources.is_empty()) else { return };
+    loop {
+        if driver.wait_until_started().await.is_ok()
+            && let Ok(state) = consensus.read_linearizable(DirectorState::clone).await
+        {
+            let missed = sources.iter().flat_map(|source| state.list_missed_revocations(source));
+            // A later one is from a drill beside the running group.
+            let missed = missed.filter(|entry| entry.timestamp.0.cast_signed() <= restored_at_us);
+            let actions = state.list_revoking_actions(&Vec::from_iter(missed));
+            if actions.is_empty() {
+                return;
+            }
+            for action in actions {
+                let credential = describe_credential(&action);
+                if driver.submit_action(action).await.is_err() {
+                    break;
+                }
+                tracing::warn!(
+                    "revoked {credential}, as in a data directory from before the restore"
+                );
+            }
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Names what an action of [`DirectorState::list_revoking_actions`] revokes.
+fn describe_credential(action: &Action) -> String {
+    match action {
+        Action::RevokeToken { name } => format!("token={name:?}"),
+        Action::RevokeInvitation { session, host } => {
+            format!("the invitation of host={host:?} in session={session:?}")
+        }
+        _ => unreachable!("the action revokes no credential"),
+    }
+}
+
+/// Reads the states with `signer`, except those of the group `excluded_group_id`.
+fn read_states(
+    directories: Vec<PathBuf>,
+    signer: CheckpointSigner,
+    excluded_group_id: Option<&str>,
+) -> impl Iterator<Item = (PathBuf, DirectorState)> {
+    let read_state = move |directory: PathBuf| {
+        let result = read_copy(&directory, excluded_group_id);
+        let state =
+            result.inspect_err(|error| tracing::warn!("cannot read {directory:?}: {error:#}"));
+        Some((directory.clone(), state.ok()??))
+    };
+    directories
+        .into_iter()
+        .filter_map(read_state)
+        .filter(move |(_, state)| state.has_signer(signer))
+}
+
+fn list_data_directories(paths: &[&Path]) -> Vec<PathBuf> {
+    let get_parent = |path| Some(std::path::absolute(path).ok()?.parent()?.to_owned());
+    let mut directories = BTreeSet::from_iter(paths.iter().filter_map(get_parent));
     for _ in 0..SEARCH_DEPTH {
         let entries = directories.iter().flat_map(std::fs::read_dir).flatten().flatten();
         let children =
             Vec::from_iter(entries.map(|entry| entry.path()).filter(|path| path.is_dir()));
         directories.extend(children);
     }
-    directories
+    directories.into_iter().filter(|directory| Disk::check_files_exist(directory).is_ok()).collect()
 }
 
 /// Opening the files themselves would lock and modify them, and they may belong to another group.
-fn read_copy(data_directory: &Path) -> anyhow::Result<Option<DirectorState>> {
+fn read_copy(
+    data_directory: &Path,
+    excluded_group_id: Option<&str>,
+) -> anyhow::Result<Option<DirectorState>> {
     let disk = Disk::open_copy(data_directory)?;
     let group_id = disk.read_group_id()?;
+    if excluded_group_id == Some(&group_id) {
+        return Ok(None);
+    }
     disk.replay_log(&group_id)
 }

@@ -23,9 +23,19 @@ pub async fn run_director(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     trackmesh_support::raise_open_file_limit();
+    let revocation_search = later_state::start_revocation_search(config);
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
     let _stun_server = stun_server::start_udp_server(config.listen_address)?;
     let driver = Driver::start(server.consensus.clone(), messages, config);
+    if let Some(search) = revocation_search {
+        let (restored_at_us, consensus) = (config.group.restored_at_us, server.consensus.clone());
+        tokio::spawn(later_state::repeat_revocations(
+            search,
+            restored_at_us,
+            consensus,
+            driver.clone(),
+        ));
+    }
     let token_hash = config.group.administrator_token_hash();
     let router = api::create_router(
         server.consensus.clone(),

@@ -12,7 +12,7 @@ use trackmesh_director::backup::{
     Backup, read_backup_file, read_data_directory, write_backup_file,
 };
 use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
-use trackmesh_director::later_state::find_later_states;
+use trackmesh_director::later_state::merge_later_states;
 use trackmesh_director::operator::OperatorClient;
 use trackmesh_director::platform::Platform;
 use trackmesh_director::server::ServerConfig;
@@ -205,17 +205,15 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
                 replace_credentials(&mut backup, path)
                     .with_context(|| format!("cannot use latest_backup_file={path:?}"))?;
             } else {
-                let states = find_later_states(&backup, &new_group);
-                if let Some((directory, state)) = states.descendant {
-                    backup.state.replace_credentials(&state)?;
-                    source = Some(directory);
-                }
-                for directory in states.skipped_directories {
+                let states = merge_later_states(&mut backup, &new_group)?;
+                source = states.credential_directory;
+                for (directory, credentials) in states.revocation_directories {
                     println!(
-                        "The revocations in {} are not kept, because it may be a drill. If it was \
-                         the live group, restore again with its backup as --latest-backup-file.",
+                        "{} may be a drill, so only its revocations since release 0.2.1 are kept. If \
+                         it was the live group, restore again with its backup as --latest-backup-file.",
                         directory.display()
                     );
+                    credentials.iter().for_each(|credential| println!("  Revoked {credential}."));
                 }
             }
             backup.state.mark_restored();
@@ -226,8 +224,9 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
                     println!("The tokens and invitations are those of {}.", path.display())
                 }
                 None => println!(
-                    "No later data directory was found. Without --latest-backup-file, the tokens \
-                     and invitations that were revoked after the backup are valid again."
+                    "No later data directory was found that continues the backup. Without \
+                     --latest-backup-file, the tokens and invitations that were revoked after the \
+                     backup are valid again, unless a replica's machine holds their revocation."
                 ),
             }
         }
@@ -275,7 +274,10 @@ fn replace_credentials(backup: &mut Backup<DirectorState>, path: &Path) -> anyho
         latest.tls.compute_pin()? == backup.tls.compute_pin()?,
         "it belongs to another group than backup_file"
     );
-    Ok(backup.state.replace_credentials(&latest.state)?)
+    backup.state.replace_credentials(&latest.state)?;
+    backup.state.copy_revocations(&latest.state);
+    backup.state.set_revocation_gap(None);
+    Ok(())
 }
 
 fn print_new_group(new_group: &NewGroup) {

@@ -133,13 +133,15 @@ async fn the_metrics_reveal_that_the_last_host_has_failed() {
     let (mut process, _) = deployment.start_host();
     let url = format!("http://{}/metrics", deployment.replica_ports[0].address);
     let client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
-    let has_connections = async |count: usize| {
+    let has_gauges = async |expected: [&str; 3]| {
         let text = client.get(&url).send().await.unwrap().text().await.unwrap();
-        text.contains(&format!("_host_connections {count}\n")) && text.contains("_hosts_up 1\n")
+        expected.iter().all(|gauge| text.contains(&format!("_director_{gauge}\n")))
     };
-    wait_until(async || has_connections(1).await).await;
+    wait_until(async || has_gauges(["host_connections 1", "hosts_up 1", "hosts_down 0"]).await)
+        .await;
     process.kill().await.unwrap();
-    wait_until(async || has_connections(0).await).await;
+    wait_until(async || has_gauges(["host_connections 0", "hosts_up 0", "hosts_down 1"]).await)
+        .await;
 }
 
 #[tokio::test]

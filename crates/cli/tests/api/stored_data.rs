@@ -74,10 +74,38 @@ async fn a_restore_keeps_the_revocations_of_the_latest_backup_file() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restore has undone a revocation")]
-async fn known_issue_a_restore_undoes_revocations_that_only_another_machine_holds() {
-    let other_machine = tempfile::tempdir().unwrap();
-    check_restored_revocations(|_| other_machine.path().into(), "").await;
+async fn a_new_replica_repeats_the_revocations_that_only_its_machine_holds() {
+    let (archive, other_machine) =
+        (Archive::extract("director-0.2.0").await, tempfile::tempdir().unwrap());
+    let director = archive.start_director("group.toml", "data").await;
+    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
+    assert_eq!(send_request(revocation).await.0, 204);
+    director.stop().await;
+    std::fs::rename(archive.0.path().join("data"), other_machine.path().join("old")).unwrap();
+    let ports = [(); 2].map(|()| reserve_port().unwrap());
+    let addresses = ports.each_ref().map(|port| port.address);
+    archive
+        .run_command(&format!(
+            "restore --backup-file=backup --group-file=new.toml --token-file=admin.token \
+             --data-directory=data --replica={},{}",
+            addresses[0], addresses[1]
+        ))
+        .await;
+    let machines = [(addresses[0], archive.0.path()), (addresses[1], other_machine.path())];
+    let [director, _other_director] = machines.map(|(address, machine)| {
+        let mut command =
+            archive.build_command(&format!("--group-file=new.toml --listen={address}"));
+        let process = command.arg("--data-directory").arg(machine.join("data")).spawn().unwrap();
+        Director { process, address, token: archive.read_file("admin.token").trim().to_owned() }
+    });
+    wait_until(async || {
+        let Ok(reply) = director.build_request(Method::GET, "/v1/tokens").send().await else {
+            return false;
+        };
+        let text = reply.text().await.unwrap();
+        text.contains("earlier-crew") && !text.contains("show-crew")
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -95,7 +123,9 @@ async fn a_restore_takes_no_credentials_from_the_restore_of_an_older_backup() {
     for (name, backup, token_count) in [("a", "backup", 2), ("b", "newer", 1), ("c", "newer", 0)] {
         let director = archive.start_restored_director(backup, name).await;
         assert_eq!(director.count_tokens().await, token_count, "name={name}");
-        send_request(director.build_request(Method::DELETE, "/v1/tokens/earlier-crew")).await;
+        if name == "b" {
+            send_request(director.build_request(Method::DELETE, "/v1/tokens/earlier-crew")).await;
+        }
         director.stop().await;
     }
 }
@@ -123,17 +153,12 @@ async fn restore_beside_a_later_group(archive: &Archive) -> String {
 }
 
 #[tokio::test]
-async fn a_restore_names_a_later_data_directory_whose_revocations_it_skips() {
-    let output = restore_beside_a_later_group(&Archive::extract("director-0.2.0").await).await;
-    assert!(output.contains("second are not kept"), "output={output}");
-    assert_eq!(output.matches("are not kept").count(), 1, "output={output}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "a revoked token is valid again")]
-async fn known_issue_a_restore_undoes_the_revocations_of_an_earlier_restore_of_an_older_backup() {
+async fn a_restore_keeps_the_revocations_of_an_earlier_restore_of_an_older_backup() {
     let archive = Archive::extract("director-0.2.0").await;
-    restore_beside_a_later_group(&archive).await;
+    let output = restore_beside_a_later_group(&archive).await;
+    assert!(output.contains("second may be a drill"), "output={output}");
+    assert_eq!(output.matches("may be a drill").count(), 1, "output={output}");
+    assert!(output.contains(r#"Revoked token="earlier-crew""#), "output={output}");
     let director = archive.start_director("third.toml", "third").await;
     assert_eq!(director.count_tokens().await, 0, "a revoked token is valid again");
 }
@@ -172,6 +197,28 @@ async fn a_data_directory_on_a_read_only_file_system_gives_a_backup() {
     let output = command.current_dir(&archive.0).output().await.unwrap();
     assert!(output.status.success(), "output={output:?}");
     assert!(archive.read_backup("offline") == archive.read_backup("backup"));
+}
+
+/// In a user namespace without a mapping, no process may read a directory with mode 0300, so its
+/// sync fails after the group file has appeared in it.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_restore_that_cannot_sync_its_group_file_can_be_repeated() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let archive = Archive::extract("director-0.2.0").await;
+    let directory = archive.0.path().join("etc");
+    let set_mode = |mode| std::fs::set_permissions(&directory, PermissionsExt::from_mode(mode));
+    std::fs::create_dir(&directory).and_then(|()| set_mode(0o300)).unwrap();
+    let arguments = "restore --backup-file=backup --group-file=etc/new.toml --token-file=admin.token \
+        --data-directory=new --replica=127.0.0.1:7400";
+    let mut command = Command::new("unshare");
+    command.args(["--user", EXECUTABLE, "director"]).args(arguments.split(' '));
+    let output = command.current_dir(&archive.0).output().await.unwrap();
+    set_mode(0o700).unwrap();
+    let errors = String::from_utf8(output.stderr).unwrap();
+    assert!(errors.contains("cannot write group_file"), "errors={errors}");
+    archive.run_command(arguments).await;
 }
 
 /// Revokes a token and ends a session after the backup, moves the data directory, and restores.

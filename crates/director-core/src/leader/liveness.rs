@@ -76,6 +76,17 @@ pub(super) fn find_status_changes(
     evaluation.changes
 }
 
+/// Counts the hosts that are up although neither they nor a neighbor have shown that they run, as
+/// when all have failed. Their status stays, because they may have lost only the directors.
+pub(super) fn count_silent_hosts(now: MonotonicTime, hosts: &HostTrackers) -> usize {
+    let is_silent = |(id, host): &(&HostId, &HostTracker)| {
+        host.is_up
+            && host.measured_at.max(host.tracked_since) + REPORT_TIMEOUT <= now
+            && !hosts.values().any(|other| other.reaches_peer(now, **id))
+    };
+    hosts.iter().filter(is_silent).count()
+}
+
 fn reaches_all_peers(now: MonotonicTime, host: &HostTracker) -> bool {
     let measurement = host.get_fresh_measurement(now);
     measurement.is_some_and(|measurement| measurement.links.values().all(|link| link.reachable))

@@ -183,6 +183,11 @@ impl Leader {
         self.sessions.get(&session).map(|leader| leader.get_reports(now)).unwrap_or_default()
     }
 
+    /// Counts the hosts that have the status `Up` only because no host is left to report on them.
+    pub fn count_silent_hosts(&self, now: MonotonicTime) -> usize {
+        self.sessions.values().map(|leader| leader.count_silent_hosts(now)).sum()
+    }
+
     fn update_session<T>(
         &mut self,
         id: SessionId,

@@ -11,7 +11,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
-use super::liveness::{find_next_vote_time, find_status_changes};
+use super::liveness::{count_silent_hosts, find_next_vote_time, find_status_changes};
 use super::plan_input::{
     CONNECT_TIMEOUT, collect_measurements, collect_reports, estimate_drain_time,
     find_blocking_timeout, find_quality_change, has_additional_link, have_renditions_changed,
@@ -127,6 +127,10 @@ impl SessionLeader {
 
     pub fn get_reports(&self, now: MonotonicTime) -> Measurements {
         collect_reports(now, &self.hosts)
+    }
+
+    pub fn count_silent_hosts(&self, now: MonotonicTime) -> usize {
+        count_silent_hosts(now, &self.hosts)
     }
 
     pub fn get_measurements(&self, now: MonotonicTime) -> Measurements {

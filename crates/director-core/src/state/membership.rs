@@ -120,7 +120,7 @@ pub struct Uplink {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct StoredInvitation {
-    hash: SecretHash,
+    pub hash: SecretHash,
     /// Applies until the first use.
     expires_at: SessionTimestamp,
     /// The credentials of the first use.

@@ -19,6 +19,7 @@ mod packed_operations;
 #[cfg(test)]
 mod request_tests;
 mod retained_edits;
+mod revocations;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ pub use self::ended_sessions::EndedSession;
 use self::idempotency::RequestKey;
 pub use self::membership::{Member, MemberStatus, Uplink};
 pub use self::packed_operations::PackedOperations;
+pub use self::revocations::{Revocation, RevocationGap, RevocationSource};
 pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
 pub use self::token::{CrewToken, Role};
 use crate::command::{Action, Command, CommandError, CommandResult, Response};
@@ -77,6 +79,8 @@ pub struct DirectorState {
     is_restored: bool,
     #[serde(default)]
     lineage: credential_merge::Lineage,
+    #[serde(default)]
+    revocations: revocations::RevocationLog,
 }
 
 /// A response, and the session that the command concerned.
@@ -142,7 +146,7 @@ impl DirectorState {
                 validate_new_name(command, "token", &token.name, names)?;
                 self.create_token(*hash, token)
             }
-            Action::RevokeToken { name } => self.revoke_token(name),
+            Action::RevokeToken { name } => self.revoke_token(command, name),
             Action::CreateInvitation { session, host, hash, expires_at } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
                     let host = session.spell_name(Session::spell_host, host);
@@ -254,6 +258,7 @@ impl DirectorState {
         session.rules_version = command.rules_version;
         session.prepare_fences();
         let response = update(&mut session)?;
+        self.record_revoked_invitations(command.rules_version, id, Some(&session));
         self.sessions.insert(id, Arc::new(session));
         Ok((response, Some(id)))
     }
@@ -287,9 +292,11 @@ impl DirectorState {
             self.detach_processes(id);
         }
         self.record_ended_session(id);
+        self.record_revoked_invitations(command.rules_version, id, None);
         self.session_ids.remove(name);
         self.sessions.remove(&id);
-        self.remove_tokens(|token| token.role.get_session() == Some(name));
+        let hashes = self.remove_tokens(|token| token.role.get_session() == Some(name));
+        self.record_revocations(command.rules_version, hashes);
         Ok((Response::Done, Some(id)))
     }
 
@@ -306,20 +313,21 @@ impl DirectorState {
         Ok((Response::Done, None))
     }
 
-    fn revoke_token(&mut self, name: &str) -> Outcome {
-        match self.remove_tokens(|token| token.name == name) {
-            0 => Err(CommandError::not_found("token", name)),
-            _ => Ok((Response::Done, None)),
+    fn revoke_token(&mut self, command: &Command, name: &str) -> Outcome {
+        let hashes = self.remove_tokens(|token| token.name == name);
+        if hashes.is_empty() {
+            return Err(CommandError::not_found("token", name));
         }
+        self.record_revocations(command.rules_version, hashes);
+        Ok((Response::Done, None))
     }
 
-    /// Returns the number of tokens removed.
-    fn remove_tokens(&mut self, predicate: impl Fn(&CrewToken) -> bool) -> usize {
-        let tokens = self.tokens.clone();
-        for (hash, _) in tokens.iter().filter(|(_, token)| predicate(token)) {
-            self.tokens.remove(hash);
-        }
-        tokens.len() - self.tokens.len()
+    /// Returns the hashes of the removed tokens.
+    fn remove_tokens(&mut self, predicate: impl Fn(&CrewToken) -> bool) -> Vec<SecretHash> {
+        let tokens = self.tokens.iter().filter(|(_, token)| predicate(token));
+        let hashes = Vec::from_iter(tokens.map(|(hash, _)| *hash));
+        hashes.iter().for_each(|hash| drop(self.tokens.remove(hash)));
+        hashes
     }
 }
 

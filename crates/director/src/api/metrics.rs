@@ -1,7 +1,7 @@
 //! Prometheus metrics. They need no token, so they contain no session, host or track name.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, header};
@@ -20,6 +20,9 @@ use trackmesh_protocol::plan::DegradationState;
 use super::ApiState;
 use super::status::get_host_state;
 use crate::consensus::{ReplicaRole, ReplicaStatus};
+
+/// Covers a round trip between distant replicas.
+const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct RequestLabels {
@@ -71,13 +74,21 @@ pub(super) async fn get_metrics(State(api): State<ApiState>) -> impl IntoRespons
     let mut replica_gauges = list_replica_gauges(&api.consensus.get_status());
     let connection_count = api.driver.count_host_connections() as u64;
     replica_gauges.push(("host_connections", "Hosts connected to this replica", connection_count));
-    let session_gauges = list_session_gauges(&api.consensus.read_local(DirectorState::clone));
+    let silent_host_count = fetch_silent_host_count(&api).await.unwrap_or(0);
+    let state = api.consensus.read_local(DirectorState::clone);
+    let session_gauges = list_session_gauges(&state, silent_host_count);
     for (name, help, value) in replica_gauges.into_iter().chain(session_gauges) {
         registry.register(name, help, ConstGauge::new(value));
     }
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a String succeeds");
     ([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], body)
+}
+
+/// Returns `None` without a leader, which alone receives the hosts' reports.
+async fn fetch_silent_host_count(api: &ApiState) -> Option<u64> {
+    api.consensus.get_leadership().leader?;
+    tokio::time::timeout(LEADER_CALL_TIMEOUT, api.driver.fetch_silent_host_count()).await.ok()?.ok()
 }
 
 /// The name, help text and value of a gauge.
@@ -95,7 +106,7 @@ fn list_replica_gauges(status: &ReplicaStatus) -> Vec<GaugeSample> {
     ]
 }
 
-fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
+fn list_session_gauges(state: &DirectorState, silent_host_count: u64) -> Vec<GaugeSample> {
     let sum_sessions = |count: &dyn Fn(&Session) -> usize| {
         state.list_sessions().map(|session| count(session) as u64).sum::<u64>()
     };
@@ -113,10 +124,16 @@ fn list_session_gauges(state: &DirectorState) -> Vec<GaugeSample> {
     let subscription_count = sum_sessions(&|session| {
         session.manifest.tracks.values().map(|track| track.subscriptions.len()).sum()
     });
+    let up_count = count_hosts(HostState::Up);
+    let silent_host_count = silent_host_count.min(up_count);
     vec![
         ("sessions", "Sessions that have not ended", sum_sessions(&|_| 1)),
-        ("hosts_up", "Joined hosts that are up", count_hosts(HostState::Up)),
-        ("hosts_down", "Joined hosts that are unreachable", count_hosts(HostState::Down)),
+        ("hosts_up", "Joined hosts that are up", up_count - silent_host_count),
+        (
+            "hosts_down",
+            "Joined hosts that are unreachable",
+            count_hosts(HostState::Down) + silent_host_count,
+        ),
         ("subscriptions", "Subscriptions of all manifests", subscription_count),
         ("subscriptions_shed", "Not served", count_degraded(DegradationState::Shed)),
         (
@@ -160,7 +177,11 @@ mod tests {
             state.apply_command(&command).0.unwrap();
         }
         let count_down = |state: &DirectorState| {
-            list_session_gauges(state).into_iter().find(|gauge| gauge.0 == "hosts_down").unwrap().2
+            list_session_gauges(state, 0)
+                .into_iter()
+                .find(|gauge| gauge.0 == "hosts_down")
+                .unwrap()
+                .2
         };
         assert_eq!(count_down(&state), 1);
         let revocation = Action::RevokeInvitation { session: "show".into(), host: "aoi".into() };

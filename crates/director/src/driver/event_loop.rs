@@ -131,6 +131,9 @@ impl EventLoop {
                 };
                 reply.send(encode_wire(&measurements)).ok();
             }
+            (ShardMessage::CountSilentHosts(reply), Some(leader)) => {
+                reply.send(leader.core.count_silent_hosts(now)).ok();
+            }
             (_, None) => {}
         }
     }

@@ -6,6 +6,7 @@ mod credential_read;
 mod event_loop;
 mod leader_task;
 mod previews;
+mod replica_clock;
 mod replica_list;
 mod replica_messages;
 mod session_hub;
@@ -28,6 +29,7 @@ use self::admission::Admission;
 use self::credential_read::SharedRead;
 use self::event_loop::EventLoop;
 use self::previews::PreviewWorkers;
+use self::replica_clock::{ReplicaClock, sample_clocks};
 use self::replica_list::ReplicaLists;
 use self::replica_messages::{DriverMessage, MeasurementSource};
 use self::session_hub::SessionHub;
@@ -75,7 +77,7 @@ struct Shared {
     reports: mpsc::Sender<ForwardedReport>,
     platform: &'static dyn Platform,
     started_at: Instant,
-    clock: Mutex<GroupClock<ReplicaId>>,
+    clock: Mutex<ReplicaClock>,
     /// Set by `startup::run_startup`.
     started: SetOnce<()>,
     admission: Mutex<Admission>,
@@ -100,7 +102,7 @@ impl Driver {
             reports,
             platform: config.platform,
             started_at: Instant::now(),
-            clock: Mutex::new(GroupClock::new(MonotonicTime(0))),
+            clock: Mutex::new(ReplicaClock::new(sample_clocks(|| MonotonicTime(0)))),
             started: SetOnce::new(),
             admission: Mutex::default(),
             preview_workers: PreviewWorkers::default(),
@@ -177,6 +179,13 @@ impl Driver {
         self.request_measurements(session, MeasurementSource::Reports).await
     }
 
+    /// Asks the leader how many hosts are up only because no host is left to report on them.
+    pub async fn fetch_silent_host_count(&self) -> Result<u64, ConsensusError> {
+        let request = encode_wire(&DriverMessage::CountSilentHosts);
+        decode(&self.inner.consensus.call_leader(request).await?)
+            .map_err(ConsensusError::from_rejection)
+    }
+
     async fn request_measurements(
         &self,
         session: SessionId,
@@ -209,7 +218,14 @@ impl Driver {
         &self,
         update: impl FnOnce(&mut GroupClock<ReplicaId>, MonotonicTime) -> T,
     ) -> T {
-        update(&mut self.inner.clock.lock(), self.get_monotonic_time())
+        let mut clock = self.inner.clock.lock();
+        let now = clock.advance_time(sample_clocks(|| self.get_monotonic_time()));
+        update(&mut clock.group, now)
+    }
+
+    fn is_clock_verified(&self) -> bool {
+        self.update_clock(|_, _| ());
+        self.inner.clock.lock().is_verified()
     }
 }
 

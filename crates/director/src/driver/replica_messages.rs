@@ -30,6 +30,8 @@ pub(super) enum DriverMessage {
     GetMeasurements(SessionId, MeasurementSource),
     /// From each replica to all, so that their session clocks agree without writes.
     Clock(ClockReport),
+    /// The leader replies with the sum of its shards' `Leader::count_silent_hosts`.
+    CountSilentHosts,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,6 +49,7 @@ pub(super) enum ShardMessage {
         source: MeasurementSource,
         reply: oneshot::Sender<Vec<u8>>,
     },
+    CountSilentHosts(oneshot::Sender<usize>),
 }
 
 /// Passes notices to the host connections, and other messages to the shard of their session.
@@ -75,10 +78,27 @@ pub(super) async fn route_messages(
                 let message = ShardMessage::GetMeasurements { session, source, reply };
                 shards[find_shard(session)].send(message).await.ok();
             }
+            Ok(DriverMessage::CountSilentHosts) => {
+                let Some(reply) = reply else { continue };
+                tokio::spawn(count_silent_hosts(shards.clone(), reply));
+            }
             Ok(DriverMessage::Clock(report)) => handle_clock_report(&driver, sender, report),
             Err(error) => tracing::warn!(%sender, %error, "ignored a replica message"),
         }
     }
+}
+
+async fn count_silent_hosts(
+    shards: Vec<mpsc::Sender<ShardMessage>>,
+    reply: oneshot::Sender<Vec<u8>>,
+) -> Option<()> {
+    let mut host_count = 0;
+    for shard in shards {
+        let (sender, shard_count) = oneshot::channel();
+        shard.try_send(ShardMessage::CountSilentHosts(sender)).ok()?;
+        host_count += shard_count.await.ok()?;
+    }
+    reply.send(encode_wire(&host_count)).ok()
 }
 
 /// Sends all queued reports in one message. Without a leader it drops them; hosts repeat them.

@@ -19,6 +19,9 @@ impl Driver {
     /// Call it before reading the session clock or serving the state to a client.
     pub async fn wait_until_started(&self) -> Result<(), ConsensusError> {
         if self.is_started() {
+            while !self.is_clock_verified() {
+                sleep(POLL_INTERVAL).await;
+            }
             return Ok(());
         }
         // Its error names the cause if the replica has no leader.

@@ -161,3 +161,16 @@ fn crashed_private_host_goes_down_without_a_relay_node() {
     cluster.advance_ms(6000);
     assert_eq!(cluster.list_hosts(Down), [3]);
 }
+
+#[test]
+fn hosts_count_as_silent_only_once_no_host_reports_on_them() {
+    let mut cluster = Cluster::new(3);
+    for (index, expected_count) in [0, 0, 3].into_iter().enumerate() {
+        cluster.get_host(index as u32).has_director_link = false;
+        cluster.advance_ms(6000);
+        assert_eq!(cluster.leader.count_silent_hosts(cluster.now), expected_count);
+    }
+    cluster.get_host(0).has_director_link = true;
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.leader.count_silent_hosts(cluster.now), 0);
+}

@@ -1,0 +1,216 @@
+//! Keeps a gain of this machine's monotonic clock out of the session clock, which all replicas take
+//! from the most advanced one and never set back. See `journal/bug-one-replica-moves-session-clock.md`.
+
+use std::time::Duration;
+
+use trackmesh_director_core::{GroupClock, SessionClock};
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
+
+use crate::consensus::ReplicaId;
+
+/// The clock runs at most 1/2,000 faster than the oscillator, which is NTP's greatest correction of
+/// its frequency. A time daemon that slews an offset away runs it up to 1/12 faster.
+const MAX_GAIN_DIVISOR: i64 = 2000;
+/// Covers the time between the readings of the two clocks.
+const MAX_ALLOWANCE_US: i64 = 5000;
+/// A longer time between two readings is a pause or a jump. It exceeds the lag at which the session
+/// clock steps to the Unix time of the majority.
+const MAX_READING_GAP_US: i64 = 6_000_000;
+/// Three times the interval between the reports of a replica.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A gap was a pause if the other clocks have advanced by its length, less this.
+const MAX_VERIFICATION_ERROR_US: u64 = 1_000_000;
+
+/// One reading of the machine's clocks.
+#[derive(Clone, Copy)]
+pub(super) struct ClockSample {
+    pub monotonic: MonotonicTime,
+    /// Not subject to a time daemon.
+    pub raw_us: i64,
+    /// Also advances while the machine is suspended.
+    pub boot_us: i64,
+}
+
+/// A gap that does not count until the group's reports confirm it.
+#[derive(Clone, Copy)]
+struct UnverifiedGap {
+    /// The session clock if it was a pause.
+    paused_clock: SessionClock,
+    /// False after a suspend, which the hardware clock may measure in whole seconds.
+    is_exact: bool,
+    deadline: MonotonicTime,
+}
+
+pub(super) struct ReplicaClock {
+    pub group: GroupClock<ReplicaId>,
+    /// The time that `group` sees.
+    now: MonotonicTime,
+    last_sample: ClockSample,
+    /// How much the monotonic clock may still gain on the oscillator.
+    allowance_us: i64,
+    gap: Option<UnverifiedGap>,
+}
+
+impl ReplicaClock {
+    pub fn new(sample: ClockSample) -> Self {
+        let (now, allowance_us) = (sample.monotonic, MAX_ALLOWANCE_US);
+        Self { group: GroupClock::new(now), now, last_sample: sample, allowance_us, gap: None }
+    }
+
+    /// Returns the time to pass to `group`.
+    pub fn advance_time(&mut self, sample: ClockSample) -> MonotonicTime {
+        let last = std::mem::replace(&mut self.last_sample, sample);
+        let elapsed_us = sample.monotonic.0 - last.monotonic.0;
+        let limit_us = (sample.raw_us - last.raw_us)
+            + (sample.raw_us / MAX_GAIN_DIVISOR - last.raw_us / MAX_GAIN_DIVISOR)
+            + self.allowance_us;
+        let counted_us = elapsed_us.min(limit_us).max(0);
+        self.allowance_us = (limit_us - counted_us).clamp(0, MAX_ALLOWANCE_US);
+        let suspended_us = sample.boot_us - last.boot_us - elapsed_us;
+        let is_exact = suspended_us < MAX_VERIFICATION_ERROR_US.cast_signed();
+        if counted_us <= MAX_READING_GAP_US && is_exact {
+            self.now.0 += counted_us;
+        } else {
+            let gap_us = if is_exact { counted_us } else { counted_us + suspended_us };
+            let timestamp_us = self.group.get_timestamp(self.now).0.saturating_add_signed(gap_us);
+            let paused_clock = SessionClock::new(self.now, SessionTimestamp(timestamp_us));
+            self.gap = Some(UnverifiedGap {
+                paused_clock,
+                is_exact,
+                deadline: self.now + VERIFICATION_TIMEOUT,
+            });
+        }
+        self.verify_gap();
+        self.now
+    }
+
+    fn verify_gap(&mut self) {
+        let Some(gap) = self.gap.take() else { return };
+        let expected = gap.paused_clock.get_timestamp(self.now);
+        if self.group.get_timestamp(self.now).0 + MAX_VERIFICATION_ERROR_US >= expected.0 {
+            if gap.is_exact {
+                self.group.observe_lower_bound(self.now, expected);
+            }
+        } else if self.now < gap.deadline {
+            self.gap = Some(gap);
+        }
+    }
+
+    /// Returns false while the session clock may be behind by a pause of this process.
+    pub fn is_verified(&self) -> bool {
+        self.gap.is_none()
+    }
+}
+
+#[cfg(target_os = "linux")]
+pub(super) fn sample_clocks(read_monotonic_time: impl Fn() -> MonotonicTime) -> ClockSample {
+    use nix::time::ClockId;
+
+    let read_us = |id: ClockId| {
+        let time = id.now().expect("Linux has had both clocks since 2.6.39");
+        trackmesh_protocol::time::to_microseconds(time.into())
+    };
+    loop {
+        let raw_us = read_us(ClockId::CLOCK_MONOTONIC_RAW);
+        let (monotonic, boot_us) = (read_monotonic_time(), read_us(ClockId::CLOCK_BOOTTIME));
+        // A preemption between the readings would look like a gain.
+        if read_us(ClockId::CLOCK_MONOTONIC_RAW) - raw_us < MAX_ALLOWANCE_US / 2 {
+            return ClockSample { monotonic, raw_us, boot_us };
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn sample_clocks(read_monotonic_time: impl Fn() -> MonotonicTime) -> ClockSample {
+    let monotonic = read_monotonic_time();
+    ClockSample { monotonic, raw_us: monotonic.0, boot_us: monotonic.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_director_core::ClockReport;
+
+    use super::*;
+
+    const ORIGIN_US: i64 = 1 << 50;
+    const STEP_US: i64 = 100_000;
+
+    /// Runs three replicas for a minute. `read_sample` maps the real time to the monotonic and raw clocks of replica 0,
+    /// or to `None` while it is paused. Returns the greatest error of any verified session clock.
+    fn measure_max_error_us(read_sample: impl Fn(i64) -> Option<[i64; 2]>) -> i64 {
+        let create_sample = |time_us: i64, [monotonic_us, raw_us]: [i64; 2]| ClockSample {
+            monotonic: MonotonicTime(monotonic_us),
+            raw_us,
+            boot_us: monotonic_us.max(time_us),
+        };
+        let mut clocks = [(); 3].map(|()| ReplicaClock::new(create_sample(0, [0, 0])));
+        let (voters, mut max_error_us) = ([0, 1, 2].map(ReplicaId).into(), 0);
+        for time_us in (0..600).map(|step| step * STEP_US) {
+            let samples = [read_sample(time_us), Some([time_us; 2]), Some([time_us; 2])];
+            let running = Vec::from_iter((0..3).filter_map(|index| Some((index, samples[index]?))));
+            let unix_time = SessionTimestamp((ORIGIN_US + time_us).cast_unsigned());
+            for &(sender, sample) in &running {
+                let now = clocks[sender].advance_time(create_sample(time_us, sample));
+                let session_time = clocks[sender].group.get_timestamp(now);
+                if time_us > 0 && clocks[sender].is_verified() {
+                    max_error_us =
+                        max_error_us.max(session_time.0.abs_diff(unix_time.0).cast_signed());
+                }
+                for &(receiver, sample) in running.iter().filter(|_| time_us % (5 * STEP_US) == 0) {
+                    let now = clocks[receiver].advance_time(create_sample(time_us, sample));
+                    let report = ClockReport { unix_time, session_time: Some(session_time) };
+                    clocks[receiver].group.handle_report(
+                        now,
+                        &voters,
+                        ReplicaId(sender as u64),
+                        report,
+                    );
+                }
+            }
+        }
+        assert!(clocks.iter().all(ReplicaClock::is_verified));
+        max_error_us
+    }
+
+    #[test]
+    fn a_slew_of_one_monotonic_clock_does_not_move_the_session_clock() {
+        let error_us = measure_max_error_us(|time_us| Some([time_us + time_us / 12, time_us]));
+        assert!(error_us < 40_000, "error_us={error_us}");
+    }
+
+    #[test]
+    fn a_jump_of_one_monotonic_clock_does_not_move_the_session_clock() {
+        let add_jump = |time_us| time_us + if time_us > 10_000_000 { 3_600_000_000 } else { 0 };
+        let error_us = measure_max_error_us(|time_us| Some([add_jump(time_us); 2]));
+        assert!(error_us < 1000, "error_us={error_us}");
+    }
+
+    #[test]
+    #[should_panic(expected = "the session clock has moved")]
+    fn known_issue_a_short_jump_of_one_monotonic_clock_moves_the_session_clock() {
+        let add_jump = |time_us| time_us + if time_us > 10_000_000 { 3_000_000 } else { 0 };
+        let error_us = measure_max_error_us(|time_us| Some([add_jump(time_us); 2]));
+        assert!(error_us < 1000, "the session clock has moved by error_us={error_us}");
+    }
+
+    #[test]
+    fn a_replica_does_not_use_its_clock_after_a_suspend_until_it_has_a_report() {
+        for suspended_us in [3_200_000, 20_200_000] {
+            let error_us = measure_max_error_us(|time_us| match time_us - 10_000_000 {
+                ..0 => Some([time_us; 2]),
+                since_us => (since_us >= suspended_us).then_some([time_us - suspended_us; 2]),
+            });
+            assert!(error_us < 1000, "suspended_us={suspended_us} error_us={error_us}");
+        }
+    }
+
+    #[test]
+    fn a_replica_has_the_session_time_after_a_pause() {
+        for pause_us in [2_000_000, 20_200_000] {
+            let is_paused = |time_us| (10_000_000..10_000_000 + pause_us).contains(&time_us);
+            let error_us =
+                measure_max_error_us(|time_us| (!is_paused(time_us)).then_some([time_us; 2]));
+            assert!(error_us < 1000, "pause_us={pause_us} error_us={error_us}");
+        }
+    }
+}
