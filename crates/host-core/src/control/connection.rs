@@ -70,6 +70,10 @@ impl DirectorConnection {
         self.state == State::Established
     }
 
+    pub fn has_round_trip(&self) -> bool {
+        self.round_trip.is_some()
+    }
+
     /// Returns whether the connection is established and answers each ping before the next is due.
     pub fn is_responsive(&self, now: MonotonicTime) -> bool {
         let round_trip = self.round_trip.unwrap_or_default();

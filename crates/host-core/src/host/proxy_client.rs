@@ -187,7 +187,7 @@ impl Member {
                 || link.is_none_or(|link| link.suspected)
                 || now - client.needed_at >= PROXY_RETENTION
                 // After a director outage, the first host that connects is the proxy of all its peers.
-                || client.awaits_reconnection && is_direct
+                || client.awaits_reconnection && is_direct && paths.direct.has_round_trip()
         });
         if is_direct || paths.proxied.is_some() {
             client.next_solicitation_at = now + SOLICITATION_DELAY;

@@ -230,21 +230,20 @@ fn a_host_reconnects_when_its_proxy_returns_to_a_direct_connection() {
 }
 
 #[test]
-fn a_proxied_connection_ends_as_soon_as_a_lost_direct_one_is_established() {
-    let mut network = Network::new(2);
-    network.hosts[1].core.handle_director_disconnected();
-    assert!(measure_hello_ms(&mut network, 0, 1).is_some());
-    send_welcome(&mut network, 0, 1, &[]);
-    network.advance_time(50);
-    let get_proxy =
-        |network: &Network| network.hosts[1].core.get_status(network.now).director_proxy;
-    assert_eq!(get_proxy(&network), Some("h0".into()));
-    let (host, timestamp) = (network.get_host_id(1), network.get_timestamp());
-    let welcome = DirectorMessage::Welcome { host, incarnation: Incarnation(1), timestamp };
-    network.hosts[1].core.handle_director_connected(network.now, Default::default());
-    network.hosts[1].core.handle_director_message(network.now, welcome);
-    network.advance_time(300);
-    let request_count = list_requests(&network, 0, 1).len();
-    network.advance_time(2000);
-    assert_eq!(list_requests(&network, 0, 1).len(), request_count);
+fn a_proxied_connection_ends_as_soon_as_a_new_direct_one_answers_a_ping() {
+    for answers_pings in [true, false] {
+        let mut network = Network::new(2);
+        network.hosts[1].core.handle_director_disconnected();
+        assert!(measure_hello_ms(&mut network, 0, 1).is_some());
+        send_welcome(&mut network, 0, 1, &[]);
+        network.advance_time(50);
+        let (host, timestamp) = (network.get_host_id(1), network.get_timestamp());
+        let welcome = DirectorMessage::Welcome { host, incarnation: Incarnation(1), timestamp };
+        network.hosts[1].answers_pings = answers_pings;
+        network.hosts[1].core.handle_director_connected(network.now, Default::default());
+        network.hosts[1].core.handle_director_message(network.now, welcome);
+        network.advance_time(200);
+        let proxy = network.hosts[1].core.get_status(network.now).director_proxy;
+        assert_eq!(proxy.is_none(), answers_pings, "answers_pings={answers_pings}");
+    }
 }
