@@ -39,7 +39,18 @@ uplink of 2.2 Mbps, against all before. Dark blue text also stayed visible in 23
 **Fix:** It reads all three planes. From its first failure until the masks are still, the stage leaves out input pictures while the output is over 150 ms
 ahead of its bitrate. No later picture refers to those, so the publisher sets no `gap`. A requested or scheduled keyframe is never left out.
 
-**Cost:** A lower frame rate while a mask moves over dark content.
+With only that, nearly every picture that remained was a keyframe. The source of OpenH264 shows why the earlier attempt failed: it caps a keyframe's
+quantizer at 34 to 40, whatever the target. Only the least quantizer overrides that, so the stage now starts a new encoder with 42, 46 and then 51 while it has to leave out pictures.
+
+| The tester's drag over a fine grid, on a busy machine, one run each | kbps | Pictures of 200 | Longest freeze |
+|---|---|---|---|
+| Leaving out pictures | 1,467 | 47 | 0.88 s |
+| Also coarser quantizers | 1,448 | 107 | 0.44 s |
+| The same over dark `testsrc2` | 1,454 | 200 | 0.04 s |
+
+The tester's script demands 180 pictures, so it still fails over the grid. Keyframes of that content for each move do not fit the bitrate at this size.
+
+**Cost:** A coarser picture and a lower frame rate while a mask moves over dark content, and for up to 2 s after.
 
 **Test:** `a_moving_mask_over_dark_content_keeps_to_the_bitrate`, `a_moving_mask_keeps_no_color_of_dark_content`,
 `a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe`. `a_moving_mask_keeps_no_dark_content` read the twelfth picture, which may now be

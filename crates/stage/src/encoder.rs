@@ -25,6 +25,10 @@ use crate::picture::{Picture, SUBSAMPLING};
 
 /// The rate control overshoots, so it aims at this percentage of the declared bitrate.
 const TARGET_PERCENT: u64 = 92;
+const MIN_QUANTIZER: c_int = 12;
+/// The rate control never quantizes a keyframe coarser than 40, except by its least quantizer. So
+/// that rises through these values while the keyframes of a moving mask make pictures be left out.
+const COARSE_QUANTIZERS: [c_int; 3] = [42, 46, 51];
 
 /// A change of any field needs a new encoder.
 #[derive(Clone, PartialEq)]
@@ -44,6 +48,8 @@ pub struct Encoder {
     needs_verification: bool,
     /// From the first picture that fails the verifier's check, until the masks are still.
     budget: Option<ByteBudget>,
+    has_skipped_picture: bool,
+    min_quantizer: c_int,
 }
 
 /// Calls a method of `encoder.codec`, and returns an error unless its status is 0.
@@ -58,6 +64,14 @@ macro_rules! call_codec {
 
 impl Encoder {
     pub fn new(settings: EncoderSettings, frame_rate: f32) -> anyhow::Result<Self> {
+        Self::with_min_quantizer(settings, frame_rate, MIN_QUANTIZER)
+    }
+
+    fn with_min_quantizer(
+        settings: EncoderSettings,
+        frame_rate: f32,
+        min_quantizer: c_int,
+    ) -> anyhow::Result<Self> {
         let (library, mut codec) = (crate::load_library()?, null_mut());
         // SAFETY: The function only writes to `codec`.
         let status = unsafe { library.WelsCreateSVCEncoder(&raw mut codec) };
@@ -69,6 +83,8 @@ impl Encoder {
             verifier: None,
             needs_verification: false,
             budget: None,
+            has_skipped_picture: false,
+            min_quantizer,
         };
         let (mut parameters, mut log_level) = (SEncParamExt::default(), WELS_LOG_QUIET);
         // SAFETY: `codec` is valid until `drop`, and each pointer has the type that its method
@@ -77,6 +93,7 @@ impl Encoder {
             call_codec!(encoder.SetOption(ENCODER_OPTION_TRACE_LEVEL, (&raw mut log_level).cast()));
             call_codec!(encoder.GetDefaultParams(&raw mut parameters));
             encoder.settings.write_parameters(&mut parameters, frame_rate);
+            (parameters.iMinQp, parameters.iMaxQp) = (min_quantizer, 51);
             call_codec!(encoder.InitializeExt(&raw const parameters));
         }
         Ok(encoder)
@@ -93,13 +110,17 @@ impl Encoder {
         refresh: Refresh,
     ) -> anyhow::Result<(Vec<u8>, bool)> {
         if refresh == Refresh::Idle {
-            (self.verifier, self.budget) = (None, None);
+            (self.verifier, self.budget, self.has_skipped_picture) = (None, None, false);
+            if self.min_quantizer != MIN_QUANTIZER {
+                *self = Self::new(self.settings.clone(), frame_rate)?;
+            }
         }
         self.needs_verification |= refresh == Refresh::Verify;
         let force_keyframe = force_keyframe
             || refresh == Refresh::Keyframe
             || self.needs_verification && self.verifier.is_none();
         if !force_keyframe && self.budget.as_ref().is_some_and(|it| it.is_exceeded(timestamp)) {
+            self.has_skipped_picture = true;
             return Ok((Vec::new(), false));
         }
         let needs_verification = std::mem::take(&mut self.needs_verification);
@@ -113,7 +134,12 @@ impl Encoder {
             && verifier.record_picture(picture, &payload, black_luma)?
             && needs_verification
         {
-            self.budget.get_or_insert_default();
+            let budget = self.budget.take().unwrap_or_default();
+            let coarser = COARSE_QUANTIZERS.into_iter().find(|it| *it > self.min_quantizer);
+            if let Some(min_quantizer) = coarser.filter(|_| self.has_skipped_picture) {
+                *self = Self::with_min_quantizer(self.settings.clone(), frame_rate, min_quantizer)?;
+            }
+            self.budget = Some(budget);
             return self.encode_picture(picture, timestamp, frame_rate, true, Refresh::Keyframe);
         }
         if let Some(budget) = &mut self.budget {
@@ -179,7 +205,6 @@ impl EncoderSettings {
         parameters.iTargetBitrate = bitrate_bps;
         parameters.iRCMode = RC_TIMESTAMP_MODE;
         parameters.fMaxFrameRate = frame_rate;
-        (parameters.iMinQp, parameters.iMaxQp) = (12, 51);
         // A skipped picture would be a gap to subscribers, and a scene change a burst.
         parameters.bEnableFrameSkip = false;
         parameters.bEnableSceneChangeDetect = false;

@@ -363,7 +363,7 @@ fn a_moving_mask_over_dark_content_keeps_to_the_bitrate() {
     }
     let pictures = transcode_jobs(&jobs);
     let picture_count = decode_luma(pictures.iter().map(|it| &it.payload), SIZE).len();
-    assert!(picture_count >= FRAME_COUNT / 4, "picture_count={picture_count}");
+    assert!(picture_count >= FRAME_COUNT * 2 / 5, "picture_count={picture_count}");
     let byte_count: usize = pictures.iter().map(|it| it.payload.len()).sum();
     let actual_bps = (byte_count * 8 * 25 / FRAME_COUNT) as u64;
     assert!(actual_bps < bitrate_bps * 5 / 4, "the moving mask exceeds the bitrate: {actual_bps}");
