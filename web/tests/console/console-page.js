@@ -32,7 +32,11 @@ export class ConsolePage {
   async saveWithButton(name) {
     const { version } = await this.cluster.callSessionApi("manifest");
     await this.getButton(name).click();
-    await this.page.getByText(`Saved as version ${version + 1}`).waitFor();
+    try {
+      await this.page.getByText(`Saved as version ${version + 1}`).waitFor();
+    } catch (cause) {
+      throw new Error(`"${name}" was not saved; questions=${this.questions}`, { cause });
+    }
     return this.cluster.callSessionApi("manifest");
   }
 

@@ -145,6 +145,8 @@ test("a scene that does not fit needs a second click, and the shedding is explai
     { op: "set_scene", name: "finale", scene },
     { op: "add_host", host: "late" },
   ]);
+  // Otherwise the tab can show that change just before the click, and then asks about it.
+  await page.reload();
   await tab.openView("Show");
   await page.getByLabel("Scene name").fill("opening");
   const opening = await tab.saveWithButton("Store current subscriptions and layouts");
