@@ -44,7 +44,7 @@ pub struct HostHandle {
     pub(crate) media: Arc<MediaRegistry>,
     pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
     pub(crate) track_order: Arc<Mutex<TrackOrderStore>>,
-    pub(crate) lateness: Arc<parking_lot::Mutex<LatenessStore>>,
+    pub(crate) lateness: Arc<LatenessStore>,
 }
 
 impl HostHandle {

@@ -149,7 +149,7 @@ impl Host {
             options.stage_executable,
         );
         handle.track_order = tokio::sync::Mutex::new(track_order).into();
-        handle.lateness = parking_lot::Mutex::new(lateness.unwrap_or_default()).into();
+        handle.lateness = lateness.unwrap_or_default().into();
         handle.whip_state_directory = options.whip_state_directory.map(Into::into);
         tokio::spawn(publisher::announce_still_pictures(handle.clone()));
         tokio::spawn(ingest::follow_manifests(handle.clone()));

@@ -19,6 +19,8 @@ const BACKGROUND_EDIT_COUNT: usize = 20;
 const REMOVAL_DIVISOR: usize = 64;
 /// Exceeds the delay that ingest adds to a timestamp, except during a longer backlog.
 const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
+/// The directors list an ended edit for at least this long.
+const LISTED_CLEAR_AGE_US: u64 = 10_000_000;
 /// So many ended edits stay for longer, so that a later encoder keeps a `mask` and stays on air.
 const MIN_ENDED_EDIT_COUNT: usize = 16;
 /// How far B-frames or the encoder of another rendition usually put a frame behind an earlier one.
@@ -52,7 +54,7 @@ pub(super) struct EditLedger {
     newest_removed_clear: Option<SessionTimestamp>,
     /// The operations that those clears ended recently, by the clear's target and the edit's ID.
     ended: BTreeMap<(SessionTimestamp, EditId), EditOperation>,
-    /// The greatest target that has left `ended`.
+    /// The greatest target that has left `ended`, or that only an earlier incarnation may have known.
     newest_expired_clear: Option<SessionTimestamp>,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
@@ -65,7 +67,12 @@ pub(super) struct EditLedger {
 }
 
 impl EditLedger {
-    pub fn new(incarnation: Incarnation, inherited_timestamp: Option<SessionTimestamp>) -> Self {
+    pub fn new(
+        incarnation: Incarnation,
+        joined_at: SessionTimestamp,
+        inherited_timestamp: Option<SessionTimestamp>,
+    ) -> Self {
+        let unlisted_through = SessionTimestamp(joined_at.0.saturating_sub(LISTED_CLEAR_AGE_US));
         Self {
             incarnation,
             newest_timestamp: None,
@@ -76,7 +83,7 @@ impl EditLedger {
             clears: BTreeMap::new(),
             newest_removed_clear: None,
             ended: BTreeMap::new(),
-            newest_expired_clear: None,
+            newest_expired_clear: (incarnation.0 > 1).then_some(unlisted_through),
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),

@@ -330,7 +330,7 @@ impl Publisher {
                     PublishedTrack::new(
                         *id,
                         descriptor.clone(),
-                        EditLedger::new(self.incarnation, self.inherited_timestamp),
+                        EditLedger::new(self.incarnation, self.joined_at, self.inherited_timestamp),
                         self.first_sequence,
                     )
                 });

@@ -1,4 +1,4 @@
-use trackmesh_host_core::{HostEvent, PublishError};
+use trackmesh_host_core::{FrameAnnotations, HostEvent, PublishError};
 use trackmesh_protocol::control::{
     DirectorMessage, EditQuery, HostReport, HostSnapshot, SessionUpdate,
 };
@@ -184,6 +184,22 @@ fn a_renewed_publisher_keeps_its_links_and_withholds_frames_until_its_edit_is_se
     let frames = network.hosts[1].frames.iter();
     let actual = frames.map(|frame| (frame.metadata.incarnation.0, frame.payload.is_empty()));
     assert_eq!(Vec::from_iter(actual), [(2, true); 3]);
+}
+
+#[test]
+fn a_new_incarnation_withholds_frames_that_are_older_than_the_clears_it_knows() {
+    for (incarnation, delay_s, is_published) in [(1, 12, true), (2, 10, true), (2, 12, false)] {
+        let mut network = Network::new(1);
+        network.hosts[0] = network.start_host(0, incarnation, Vec::new());
+        network.advance_time(1_000);
+        let added_delay = std::time::Duration::from_secs(delay_s);
+        let annotations = FrameAnnotations { added_delay, ..Default::default() };
+        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+        let (now, core) = (network.now, &mut network.hosts[0].core);
+        let result =
+            core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
+        assert_eq!(result.is_ok(), is_published, "incarnation={incarnation} delay_s={delay_s}");
+    }
 }
 
 #[test]

@@ -375,15 +375,13 @@ impl IngestSession {
         if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
             self.pipeline.handle_keyframe_request(now, stream_index);
         }
-        let lateness = self.host.lateness.lock().find_lateness(&name);
+        let lateness = self.host.lateness.find_lateness(&name);
         if let Some(lateness) = lateness.filter(|_| self.protocol != "whip") {
             self.pipeline.inherit_lateness(now, &frame, lateness);
         }
-        let mut frame = self.pipeline.handle_frame(now, frame)?;
+        let frame = self.pipeline.handle_frame(now, frame)?;
         if self.publishers[stream_index].is_some() {
-            let lateness = self.pipeline.find_lateness(stream_index);
-            let has_known_edits = self.host.lateness.lock().record_frame(now, &name, lateness);
-            frame.take_if(|_| !has_known_edits);
+            self.host.lateness.record_frame(&name, self.pipeline.find_lateness(stream_index));
         }
         if let (None, Some(frame)) = (&self.publishers[stream_index], &frame)
             && let Err(error) = self.resume_stream(now, stream_index, frame).await

@@ -41,7 +41,7 @@ pub(super) enum FrameOrder {
 pub struct StreamLateness {
     decode_time_us: i64,
     /// The earliest time at which the frame may have been captured.
-    pub captured_at: SessionTimestamp,
+    pub(super) captured_at: SessionTimestamp,
     pub arrived_at: SessionTimestamp,
 }
 
