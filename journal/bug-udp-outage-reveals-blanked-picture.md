@@ -15,6 +15,8 @@ A muxer such as `fifo` also drops pictures before HTTP or TCP. There, a jump cou
 Counting each jump that the audio had not covered was undone: audio that only lagged cost an uneven frame rate 406 of 603 pictures.
 A drop in which `frame_num` wraps is now told by the stream's own counters. At a constant frame rate, the picture order count (without B-frames, `frame_num`) advances with the
 presentation time, also across a drop. In a pause it stands still. One such disagreement marks the stream as variable for the whole connection, and it is then never suspected.
+An independent tester (a model) lost 174 of 337 pictures to pauses that ended at a keyframe, where the count restarts: with B-frames, the decode time jumps two pictures later.
+Both times must now jump at the same picture (`a_pause_before_a_keyframe_is_no_loss_among_its_b_frames`).
 For a variable frame rate the two cases can be the same bytes, which is forced. A stream whose pauses have all been an exact multiple of the modulus, without audio, waits for a keyframe after each.
 
 **Cost:** Video without audio and with a variable frame rate may wait for a keyframe once, because the PAT's counter can wrap too.

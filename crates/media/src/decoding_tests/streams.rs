@@ -202,6 +202,16 @@ fn a_muxer_that_drops_many_pictures_with_b_frames_ends_their_group() {
 }
 
 #[test]
+fn a_pause_before_a_keyframe_is_no_loss_among_its_b_frames() {
+    require_program!("ffmpeg");
+    let clip = encode_clip(
+        "-an -t 6 -g 1000 -bf 2 -force_key_frames 2,4 -fps_mode passthrough \
+        -vf select=lt(mod(n\\,50)\\,25)",
+    );
+    assert_eq!(list_withheld_pictures((0..).zip(select_frames(demux_frames(&clip)))), [0; 0]);
+}
+
+#[test]
 fn pauses_of_any_length_are_no_losses_once_the_frame_rate_has_varied() {
     require_program!("ffmpeg");
     for b_frame_count in [0, 2] {

@@ -17,7 +17,8 @@ pub(super) struct CadenceDetector {
 
 impl CadenceDetector {
     /// Takes each picture. `orders` has that of its predecessor and its own, if one may refer to the
-    /// other. Returns the mean interval, if the encoder has so far coded a picture for each.
+    /// other. Returns the mean interval, if the encoder has so far coded a picture for each and
+    /// the presentation time has advanced like the decode time.
     pub fn record_picture(
         &mut self,
         presentation_time_us: i64,
@@ -44,6 +45,7 @@ impl CadenceDetector {
             ),
         };
         self.is_variable |= error % modulus != 0;
-        (!self.is_variable).then_some(mean_us)
+        // A drop moves both times at one picture. With B-frames, a pause moves the decode time later.
+        (!self.is_variable && advance_us > interval_us / 2).then_some(mean_us)
     }
 }
