@@ -221,3 +221,40 @@ test("a held picture stays while its publisher reports it as current", () => {
     assert(hold.hasExpired);
   }
 });
+
+test("the audio worker discards what has waited through its stall", async () => {
+  const events = await page.evaluate(async () => {
+    let [nowMs, decodeFrame] = [0, undefined];
+    const log = [];
+    performance.now = () => nowMs;
+    window.setInterval = () => 0;
+    navigator.locks.request = (_name, openSocket) => openSocket();
+    window.WebSocket = class {
+      constructor() {
+        log.push("open");
+        const metadata = new TextEncoder().encode('{"timestamp_us": 0, "edits": []}');
+        const message = Uint8Array.from([0, 0, 0, metadata.length, ...metadata, 0xf8, 1, 2, 3]);
+        decodeFrame = () => this.onmessage({ data: message.buffer });
+      }
+      close() {
+        log.push("close");
+      }
+    };
+    const format = { format: "f32-planar", sampleRate: 48_000, timestamp: 0 };
+    const samples = { numberOfFrames: 1, numberOfChannels: 1, data: new Float32Array(1) };
+    window.AudioDecoder = class {
+      constructor({ output }) {
+        this.decode = () => output(new AudioData({ ...format, ...samples }));
+      }
+      configure() {}
+      close() {}
+    };
+    await import("/compositor/audio/decoder-worker.js");
+    const mixerPort = { postMessage: ({ type }) => log.push(type) };
+    window.onmessage({ data: { type: "open", mixerPort } });
+    window.onmessage({ data: { type: "tracks", addresses: [{ track: "a/b", path: "/" }] } });
+    for (nowMs of [1000, 2000, 8000, 8020]) decodeFrame();
+    return log;
+  });
+  assert.deepEqual(events, ["open", "chunk", "chunk", "close", "remove", "open", "chunk"]);
+});
