@@ -29,3 +29,20 @@ An independent tester (a model) found two cases left. A last route put the subsc
 dropped; a parent that is dropped itself now serves all its children. And an unsubscribed parent got no log; it now gets it for 3 s.
 Sending to every output of an idle stream, tried first, changed nothing. Test: the same, and
 `an_unsubscribed_parent_passes_edits_to_its_shed_child_while_that_holds_a_picture`.
+
+## After a link fails
+
+**Found by:** An independent tester (a model). The link to the only subscriber failed, and an `accepted` `blank` did not reach its `/v1/edits` in 5 s,
+although it had a director connection. Other cuts delayed a `mask` by 2.8 s.
+
+**Cause:** The log uses the links of the frames, so the failure that makes a reader hold a picture also keeps the edit from it.
+
+**Fix:** While `/v1/edits` or an MPEG-TS output has a reader, the host names its video tracks that have stopped for 0.4 to 10 s to its replica, 4 times a second.
+The replica answers from its own state with up to 8 hiding edits in force for each. They are listed until the log has them.
+
+**Other options:** Sending each verdict to all subscribers costs every host traffic for each edit. Dropping the picture when the publisher is unreachable
+turns each short stall black.
+
+**Cost:** Two more control messages, and 4 small ones a second in each direction while a track is stopped or slower than 2.5 frames/s.
+
+**Test:** `a_subscriber_that_holds_a_picture_gets_its_edits_from_a_director`, `a_subscriber_gets_the_edits_in_force_that_follow_its_held_picture`.

@@ -22,6 +22,8 @@ use crate::relay::CachedFrame;
 use crate::relay::former_children::FormerChildren;
 use crate::segment::Segment;
 
+/// From the delivery deadline to beyond the 3 s for which readers hold a picture after their playout delay.
+const HELD_PICTURE_AGES_US: std::ops::Range<u64> = 400_000..10_000_000;
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// A new rendition replaces, without a keyframe, one that has fallen this far behind it.
 const RENDITION_IDLE_TIME: Duration = Duration::from_millis(200);
@@ -426,6 +428,29 @@ impl Delivery {
     pub fn find_newest_received_timestamp(&self) -> Option<SessionTimestamp> {
         let witnesses = self.tracks.values().map(|track| &track.witness);
         witnesses.filter_map(|witness| witness.find_newest_timestamp(Incarnation(u32::MAX))).max()
+    }
+
+    /// Lists the last picture of each subscribed video track that has stopped recently, or that has
+    /// edits which its log lacks. `was_still` tells that a track's picture was current until recently.
+    pub fn list_held_pictures(
+        &self,
+        host: HostId,
+        session_time: SessionTimestamp,
+        was_still: impl Fn(&str) -> bool,
+    ) -> Vec<(TrackId, SessionTimestamp)> {
+        let pictures = self.tracks.iter().filter_map(|(id, track)| {
+            let timestamp = track.witness.find_newest_timestamp(Incarnation(u32::MAX))?;
+            let is_held = HELD_PICTURE_AGES_US
+                .contains(&session_time.0.saturating_sub(timestamp.0))
+                || was_still(&track.name)
+                || self.edit_logs.held_pictures.edits.iter().any(|held| held.track == *id);
+            let descriptor = self.manifest.tracks.get(id)?;
+            (is_held
+                && descriptor.kind == TrackKind::Video
+                && descriptor.subscriptions.contains_key(&host))
+            .then_some((*id, timestamp))
+        });
+        pictures.collect()
     }
 
     pub fn infer_verdict(&self, edit: &Edit) -> Verdict {

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::sleep_until;
@@ -52,6 +53,20 @@ pub struct HostState {
     /// By `HOST/TRACK`, the timestamp of each rendition's picture, and when its publisher last said that it is current.
     pub still_pictures: HashMap<String, Vec<(SessionTimestamp, MonotonicTime)>>,
 }
+
+impl HostState {
+    /// See [`HostCore::query_held_pictures`].
+    pub fn query_held_pictures(&mut self, now: MonotonicTime) {
+        self.core.query_held_pictures(now, |track| {
+            let latest = self.still_pictures.get(track).and_then(|pictures| pictures.first());
+            latest.is_some_and(|(_, time)| STALE_STILL_PICTURE_AGES.contains(&(now - *time)))
+        });
+    }
+}
+
+/// From a missed report of a still picture to the end of its hold time.
+const STALE_STILL_PICTURE_AGES: std::ops::Range<Duration> =
+    Duration::from_millis(700)..Duration::from_secs(4);
 
 /// A broadcast channel that is allocated for its first receiver. A receiver that falls
 /// `CAPACITY` values behind loses the oldest ones, and never delays the sender.

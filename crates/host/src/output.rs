@@ -117,6 +117,7 @@ impl SourceOutput {
         self.next_still_poll_at = self.host.clock.now() + STILL_PICTURE_POLL_INTERVAL;
         let names = self.track_names.clone();
         let pictures = self.host.call(move |state, time| {
+            state.query_held_pictures(time);
             let list_pictures = |name| state.still_pictures.get(name).cloned().unwrap_or_default();
             (time, Vec::from_iter(names.iter().map(list_pictures)))
         });

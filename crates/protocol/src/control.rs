@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::edit::{Edit, Verdict};
-use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId};
+use crate::edit::{AppliedEdit, Edit, Verdict};
+use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
 use crate::keys::{PublicKey, Secret};
 use crate::manifest::{Manifest, Track, TrackKind};
 use crate::measurement::HostMeasurement;
@@ -39,6 +39,20 @@ pub enum HostMessage {
     Proxied(Envelope),
     /// Precedes `Hello` if the host has received a list.
     Replicas(ReplicaList),
+    /// Subscribed tracks that have stopped, each with the timestamp of its last picture. The connected
+    /// replica answers for the first [`MAX_HELD_PICTURES`] with `HeldPictureEdits`.
+    HeldPictures(Vec<(TrackId, SessionTimestamp)>),
+}
+
+pub const MAX_HELD_PICTURES: usize = 256;
+
+/// A `blank`, `mask` or `crop` in force whose target follows a picture that a host holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldPictureEdit {
+    pub track: TrackId,
+    pub edit: AppliedEdit,
+    /// The target of its `clear`, if that is in force.
+    pub ends_at: Option<SessionTimestamp>,
 }
 
 /// The voters of the group. With it a host finds replicas that were added after its invitation, and
@@ -283,6 +297,7 @@ pub enum DirectorMessage {
     Renewal(Envelope),
     /// After the first updates of a direct connection, and whenever the membership changes.
     Replicas(ReplicaList),
+    HeldPictureEdits(Vec<HeldPictureEdit>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

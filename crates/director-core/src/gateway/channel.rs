@@ -5,9 +5,9 @@
 
 use trackmesh_protocol::control::{
     Checkpoint, CheckpointProof, DirectorMessage, EditQuery, HelloIntent, HostMessage, HostReport,
-    Rejection, SessionUpdate,
+    MAX_HELD_PICTURES, Rejection, SessionUpdate,
 };
-use trackmesh_protocol::ids::{HostId, Incarnation};
+use trackmesh_protocol::ids::{HostId, Incarnation, TrackId};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::edit_batch::EditBatch;
@@ -35,6 +35,8 @@ pub(super) struct HostChannel {
     edit_batch: EditBatch,
     query_batch: QueryBatch,
     renewals: RenewalSender,
+    /// The latest `HostMessage::HeldPictures`, until it is answered.
+    held_pictures: Option<Vec<(TrackId, SessionTimestamp)>>,
     /// The latest `DirectorMessage::EarlierTimestamp`.
     earlier_timestamp: Option<SessionTimestamp>,
     pub is_closed: bool,
@@ -85,6 +87,7 @@ impl HostChannel {
             edit_batch: EditBatch::default(),
             query_batch: QueryBatch::default(),
             renewals: RenewalSender::default(),
+            held_pictures: None,
             earlier_timestamp: None,
             is_closed: true,
         }
@@ -110,6 +113,10 @@ impl HostChannel {
             HostMessage::Ping { sent_at } => {
                 let signature = self.signer.map_or(0, |signer| signer.sign_timestamp(timestamp));
                 self.reply.get_or_insert(DirectorMessage::Pong { sent_at, timestamp, signature });
+            }
+            HostMessage::HeldPictures(mut pictures) => {
+                pictures.truncate(MAX_HELD_PICTURES);
+                self.held_pictures = Some(pictures);
             }
             HostMessage::Report(_)
             | HostMessage::Hello(_)
@@ -255,6 +262,12 @@ impl HostChannel {
         {
             self.earlier_timestamp = Some(timestamp);
             return Some(DirectorMessage::EarlierTimestamp(timestamp));
+        }
+        if let Some(pictures) = self.held_pictures.take() {
+            let edits = pictures.into_iter().flat_map(|(track, timestamp)| {
+                session.list_held_picture_edits(self.host, track, timestamp)
+            });
+            return Some(DirectorMessage::HeldPictureEdits(edits.collect()));
         }
         let renewal = self.renewals.poll_message(session, self.host);
         renewal.or_else(|| self.query_batch.take_message(session.revision))

@@ -5,7 +5,7 @@ use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::DirectorMessage::*;
 use trackmesh_protocol::control::{Hello, HostMessage, Rejection, SessionUpdate};
-use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::keys::Secret;
 
@@ -277,4 +277,32 @@ fn a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track() {
         let expected_proof = expects_snapshot.then_some(replica.create_checkpoint(0).proof);
         assert_eq!(snapshot.map(|snapshot| snapshot.proof), expected_proof);
     }
+}
+
+#[test]
+fn a_subscriber_gets_the_edits_in_force_that_follow_its_held_picture() {
+    let mut replica = Replica::new(3);
+    replica.change_manifest(json!([{"op": "unsubscribe", "host": "h2", "track": "h0/video"}]));
+    let mut connections =
+        [0, 1, 2].map(|index| replica.connect_host(&create_join(index, 1)).unwrap());
+    let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    let target = edit.target.unwrap();
+    let mut count_edits = |replica: &Replica, host_index: usize, age_us: u64| {
+        let connection = &mut connections[host_index];
+        let timestamp = trackmesh_protocol::time::SessionTimestamp(target.0 - age_us);
+        let message = HostMessage::HeldPictures(vec![(edit.track, timestamp)]);
+        connection.handle_message(Some(replica.get_session()), message, replica.timestamp);
+        replica.drain_messages(connection).into_iter().find_map(|message| match message {
+            HeldPictureEdits(edits) => Some(edits.len()),
+            _ => None,
+        })
+    };
+    assert_eq!(count_edits(&replica, 1, 1), Some(0), "the edit is pending");
+    let verdict = Verdict::Accepted { target };
+    let action =
+        Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict, witnesses: vec![] };
+    replica.apply_action(action).unwrap();
+    assert_eq!(count_edits(&replica, 1, 1), Some(1));
+    assert_eq!(count_edits(&replica, 1, 0), Some(0), "the picture has the edit");
+    assert_eq!(count_edits(&replica, 2, 1), Some(0), "the host does not subscribe");
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use trackmesh_protocol::control::SessionUpdate;
-use trackmesh_protocol::edit::{Edit, EditOperation, Refusal, Verdict};
+use trackmesh_protocol::control::{HeldPictureEdit, SessionUpdate};
+use trackmesh_protocol::edit::{AppliedEdit, Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -23,6 +23,9 @@ const V1_MAX_EDITS_PER_TRACK: usize = 512;
 const MAX_EDITS_PER_SESSION: usize = 262_144;
 /// At twice either limit, only a command whose target is within this time takes further memory.
 const MAX_OVERFLOW_LEAD_US: u64 = 10_000_000;
+/// A held picture is seconds old, so the edits that follow it are among this many of the newest.
+const MAX_SEARCHED_EDITS: usize = 256;
+const MAX_EDITS_PER_HELD_PICTURE: usize = 8;
 
 pub(super) fn resolve_target(
     target: EditTarget,
@@ -145,6 +148,37 @@ impl Session {
             ids.extend(confirmed.map(|record| record.edit.id));
         }
         ids.into_iter().filter_map(|id| Some(&**self.edits.get(id)?))
+    }
+
+    /// Lists the edits that hide part of the picture of `track` at `timestamp` from their targets on,
+    /// if `host` subscribes to it. Those without a `clear` come first, and among them blanks.
+    pub(crate) fn list_held_picture_edits(
+        &self,
+        host: HostId,
+        track: TrackId,
+        timestamp: SessionTimestamp,
+    ) -> Vec<HeldPictureEdit> {
+        if !self.manifest.tracks.get(&track).is_some_and(|it| it.subscriptions.contains_key(&host))
+        {
+            return Vec::new();
+        }
+        let newest = self.edits.list_active(track).rev().take(MAX_SEARCHED_EDITS);
+        let mut edits =
+            Vec::from_iter(newest.filter_map(|&Edit { id, operation, verdict, .. }| {
+                let target_timestamp_us =
+                    verdict.effective_target().filter(|it| *it > timestamp)?;
+                let clear = self.edits.find_latest_clear(track, id);
+                let ends_at = clear.and_then(|clear| clear.verdict.effective_target());
+                let edit = AppliedEdit { id, target_timestamp_us, operation };
+                matches!(
+                    operation,
+                    EditOperation::Blank | EditOperation::Mask(_) | EditOperation::Crop(_)
+                )
+                .then_some(HeldPictureEdit { track, edit, ends_at })
+            }));
+        edits.sort_by_key(|held| (held.ends_at.is_some(), !held.edit.operation.removes_payload()));
+        edits.truncate(MAX_EDITS_PER_HELD_PICTURE);
+        edits
     }
 
     /// Returns whether the command is valid, and of a type that no rate limit refuses.

@@ -142,10 +142,6 @@ impl DirectorConnection {
         self.next_ping_at = self.next_ping_at.min(time);
     }
 
-    pub fn send_report(&mut self, report: HostReport) {
-        self.send_message(HostMessage::Report(report));
-    }
-
     pub fn send_message(&mut self, message: HostMessage) {
         // A replica also reads this report after it has rejected the `Hello`.
         let is_exit_report = matches!(message, HostMessage::Report(HostReport::Left(_)));

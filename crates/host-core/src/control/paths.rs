@@ -3,7 +3,7 @@
 //! Each connection delivers the session's updates without gaps, from a revision that the host had
 //! applied when it opened. The host therefore applies whichever copy of an update arrives first.
 
-use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::control::{HostMessage, HostReport};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::{DirectorConnection, ProxiedConnection};
@@ -19,10 +19,14 @@ impl DirectorPaths {
     }
 
     pub fn send_report(&mut self, report: HostReport) {
+        self.send_message(HostMessage::Report(report));
+    }
+
+    pub fn send_message(&mut self, message: HostMessage) {
         if let Some(proxied) = &mut self.proxied {
-            proxied.connection.send_report(report.clone());
+            proxied.connection.send_message(message.clone());
         }
-        self.direct.send_report(report);
+        self.direct.send_message(message);
     }
 
     /// Returns the proxied connection if it answers pings.

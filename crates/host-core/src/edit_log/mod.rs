@@ -7,6 +7,7 @@
 //! An edit is appended before the first frame at or after its target, so a newer log gives a frame
 //! the same edits.
 
+mod held_pictures;
 mod log;
 mod page;
 mod replica;
@@ -15,6 +16,7 @@ mod timeline;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use trackmesh_protocol::control::HeldPictureEdit;
 use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::frame::TrackEdits;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
@@ -22,6 +24,7 @@ use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use self::held_pictures::HeldPictureEdits;
 pub use self::page::{EditChange, EditPage, LogHead};
 use self::replica::{EditReplica, RESPONSE_PAGE_COUNT, URGENT_PAGE_COUNT};
 use crate::edit_witness::RETAINED_INCARNATIONS;
@@ -42,6 +45,7 @@ struct TrackLogs {
 #[derive(Default)]
 pub(crate) struct EditLogs {
     tracks: SmallMap<TrackId, Box<TrackLogs>>,
+    pub held_pictures: HeldPictureEdits,
 }
 
 impl EditLogs {
@@ -168,6 +172,14 @@ impl EditLogs {
         }
     }
 
+    /// Replaces the edits that a director has reported. Each counts until a log has it.
+    pub fn set_held_picture_edits(&mut self, edits: Vec<HeldPictureEdit>) {
+        for held in &edits {
+            self.tracks.get_or_insert_with(held.track, Box::default);
+        }
+        self.held_pictures.edits = edits;
+    }
+
     /// Emits an event for each published or subscribed track whose edits at `timestamp` differ from
     /// those last reported.
     pub fn report_changes(
@@ -176,17 +188,23 @@ impl EditLogs {
         manifest: &Manifest,
         timestamp: SessionTimestamp,
     ) {
+        let has_readers = self.held_pictures.has_readers(links.now);
+        self.held_pictures.edits.retain(|held| {
+            let mut replicas =
+                self.tracks.get(&held.track).into_iter().flat_map(|it| it.replicas.values());
+            has_readers && replicas.all(|replica| replica.log.find_target(held.edit.id).is_none())
+        });
         for (id, logs) in self.tracks.iter_mut() {
             let track = (manifest.tracks.get(id)).filter(|track| {
                 logs.is_local || track.subscriptions.contains_key(&links.local_host)
             });
             let replica = logs.replicas.values_mut().rfind(|replica| replica.is_initialized);
-            let current = track.zip(replica).and_then(|(track, replica)| {
-                let edits = replica.log.select_current_edits(timestamp);
-                (!edits.is_empty()).then(|| TrackEdits {
-                    track: Arc::from(track.name.as_str()),
-                    edits: edits.clone(),
-                })
+            let current = track.and_then(|track| {
+                let logged = replica.map(|it| it.log.select_current_edits(timestamp).clone());
+                let mut edits = logged.unwrap_or_default();
+                edits.extend(self.held_pictures.list_current_edits(*id, timestamp));
+                (!edits.is_empty())
+                    .then(|| TrackEdits { track: Arc::from(track.name.as_str()), edits })
             });
             let previous = std::mem::replace(&mut logs.reported, current.clone());
             if previous != current {

@@ -378,6 +378,22 @@ impl HostCore {
         }
     }
 
+    /// Asks a director for the edits of the subscribed tracks that have stopped. Call it several times a
+    /// second while a reader may hold pictures. `was_still` tells, by `HOST/TRACK`, that the reports of a
+    /// still picture have just stopped.
+    pub fn query_held_pictures(&mut self, now: MonotonicTime, was_still: impl Fn(&str) -> bool) {
+        if let Some(member) = &mut self.member
+            && let Some(session_time) = member.clock.get_verified_timestamp(now)
+            && member.relay.delivery.edit_logs.held_pictures.admit_query(now)
+        {
+            let pictures =
+                member.relay.delivery.list_held_pictures(member.host, session_time, was_still);
+            if !pictures.is_empty() {
+                self.outputs.director.send_message(HostMessage::HeldPictures(pictures));
+            }
+        }
+    }
+
     /// Asks the publisher of the subscribed `track`, named `HOST/TRACK`, for a keyframe.
     pub fn request_keyframe(&mut self, _now: MonotonicTime, track: &str) {
         if let Some(member) = &mut self.member {

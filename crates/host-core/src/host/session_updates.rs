@@ -65,6 +65,9 @@ impl Member {
             DirectorMessage::Replicas(_) => {}
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQueries(queries) => self.answer_queries(outputs, now, &queries),
+            DirectorMessage::HeldPictureEdits(edits) => {
+                self.relay.delivery.edit_logs.set_held_picture_edits(edits)
+            }
             DirectorMessage::Proxied(envelope) => self.route_chunk(outputs, now, 0, envelope),
             DirectorMessage::EarlierTimestamp(timestamp) => {
                 self.publisher.record_earlier_timestamp(timestamp, Duration::ZERO);

@@ -28,6 +28,8 @@ pub struct TestHost {
     pub frames: Vec<DeliveredFrame>,
     pub events: Vec<HostEvent>,
     pub reports: Vec<HostReport>,
+    /// The latest `HostMessage::HeldPictures`.
+    pub held_pictures: Vec<(TrackId, SessionTimestamp)>,
     pub ping_count: usize,
     pub answers_pings: bool,
     /// Added to the monotonic clock in `advance_time`.
@@ -133,6 +135,7 @@ impl Network {
             frames: Vec::new(),
             events: Vec::new(),
             reports: Vec::new(),
+            held_pictures: Vec::new(),
             ping_count: 0,
             answers_pings: true,
             clock_jump: Duration::ZERO,
@@ -298,6 +301,8 @@ impl Network {
                 );
             } else if let HostMessage::Report(report) = message {
                 host.reports.push(report);
+            } else if let HostMessage::HeldPictures(pictures) = message {
+                host.held_pictures = pictures;
             } else if let HostMessage::Proxied(envelope) = message {
                 host.envelopes.push(envelope);
             }

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use trackmesh_host_core::HostEvent;
-use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
-use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::control::{DirectorMessage, HeldPictureEdit, HostSnapshot, SessionUpdate};
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, StreamId};
 use trackmesh_protocol::manifest::{HostRole, Rendition};
@@ -433,4 +433,52 @@ fn an_unsubscribed_parent_passes_edits_to_its_shed_child_while_that_holds_a_pict
         events.any(|event| matches!(event, HostEvent::EditsChanged(it) if !it.edits.is_empty()))
     };
     assert_eq!([1, 2].map(has_edit), [false, true]);
+}
+
+#[test]
+fn a_subscriber_that_holds_a_picture_gets_its_edits_from_a_director() {
+    let mut network = Network::new(2);
+    change_manifest(&mut network, &[0, 1], [build_subscription(1)]);
+    set_current_route(&mut network, &[(1, 0, None)]);
+    // Returns the number of edits that readers then see.
+    let query_edits = |network: &mut Network, edits: &[HeldPictureEdit]| {
+        network.hosts[1].held_pictures.clear();
+        network.hosts[1].core.query_held_pictures(network.now, |_| false);
+        network.advance_time(10);
+        if !network.hosts[1].held_pictures.is_empty() {
+            let message = DirectorMessage::HeldPictureEdits(edits.into());
+            network.hosts[1].core.handle_director_message(network.now, message);
+        }
+        network.advance_time(240);
+        count_current_edits(network)
+    };
+    network.publish_frames(5);
+    query_edits(&mut network, &[]);
+    assert_eq!(network.hosts[1].held_pictures, []);
+
+    network.isolate_hosts(&[1]);
+    network.advance_time(200);
+    let (track, target_timestamp_us) = (network.get_track_id(), network.get_timestamp());
+    let edit = AppliedEdit { id: EditId(1), target_timestamp_us, operation: EditOperation::Blank };
+    let blank = HeldPictureEdit { track, edit, ends_at: None };
+    for _ in 0..60 {
+        assert_eq!(query_edits(&mut network, &[blank]), 1);
+    }
+    let last_timestamp = network.hosts[1].frames.last().unwrap().metadata.timestamp_us;
+    assert_eq!(network.hosts[1].held_pictures, [(track, last_timestamp)]);
+    let cleared = HeldPictureEdit { ends_at: Some(network.get_timestamp()), ..blank };
+    assert_eq!(query_edits(&mut network, &[cleared]), 0);
+
+    // Without a reader, nothing would show a later `clear`.
+    assert_eq!(query_edits(&mut network, &[blank]), 1);
+    network.advance_time(1000);
+    assert_eq!(count_current_edits(&network), 0);
+}
+
+fn count_current_edits(network: &Network) -> usize {
+    let mut counts = network.hosts[1].events.iter().filter_map(|event| match event {
+        HostEvent::EditsChanged(current) => Some(current.edits.len()),
+        _ => None,
+    });
+    counts.next_back().unwrap_or(0)
 }

@@ -1,10 +1,12 @@
 //! The WebSocket that tells a reader which edits apply to the pictures that it holds.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
+use tokio::time::{MissedTickBehavior, interval};
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::frame::TrackEdits;
@@ -13,6 +15,8 @@ use super::access::QueryPairs;
 use super::frames::{limit_incoming_messages, parse_track_filter};
 use crate::frame_reader::TrackFilter;
 use crate::handle::{EditsInForce, HostHandle};
+
+const HELD_PICTURE_QUERY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// WebSocket: receives the edits in force on a published or subscribed track whenever they change,
 /// as JSON text messages, whether or not the track sends frames.
@@ -46,9 +50,15 @@ async fn send_updates(
     let mut receiver = host.watch_edits();
     receiver.mark_changed();
     let mut sent = EditsInForce::new();
+    let mut query_timer = interval(HELD_PICTURE_QUERY_INTERVAL);
+    query_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             result = receiver.changed() => result?,
+            _ = query_timer.tick() => {
+                host.call(|state, now| state.query_held_pictures(now)).await?;
+                continue;
+            }
             message = socket.recv() => match message.transpose()? {
                 Some(_) => continue,
                 None => return Ok(()),
