@@ -157,7 +157,7 @@ async fn headers_just_over_64_kib_are_refused() {
     }
 }
 
-/// Planning the large show takes minutes.
+/// Planning the large show takes seconds.
 #[tokio::test]
 async fn a_long_dry_run_blocks_no_other_session_and_ends_with_its_request() {
     let cluster = Cluster::start().await;
@@ -171,18 +171,6 @@ async fn a_long_dry_run_blocks_no_other_session_and_ends_with_its_request() {
         .await;
     drop(long_runs);
     wait_until(async || cluster.post_body(path, json!({"operations": []})).await.0 == 200).await;
-}
-
-/// The run takes minutes.
-#[tokio::test]
-#[should_panic(expected = "the dry run is still running")]
-async fn known_issue_a_dry_run_for_220_mostly_private_hosts_takes_minutes() {
-    let cluster = Cluster::start().await;
-    cluster.run_text(&["session", "create", "large"]);
-    let path = "/v1/sessions/large/changes?dry_run=true";
-    let run = cluster.post_body(path, create_show_of_private_hosts());
-    let result = tokio::time::timeout(std::time::Duration::from_secs(10), run).await;
-    assert_eq!(result.expect("the dry run is still running").0, 200);
 }
 
 fn create_show_of_private_hosts() -> serde_json::Value {

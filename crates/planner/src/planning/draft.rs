@@ -97,6 +97,8 @@ pub struct Draft<'a> {
     pub has_prepared_edit: bool,
     /// Set in overload while a placement must use an existing reserve.
     pub forbids_new_reserve: bool,
+    /// The nodes of each tree to which this run has tried to add a relay node, summed over the attempts.
+    pub relay_search_cost: usize,
     /// The trees as they were before the open transactions edited them.
     undo_log: Vec<(StreamIndex, Vec<Node>)>,
     /// The length of `undo_log` when the innermost open transaction began.
@@ -127,6 +129,7 @@ impl<'a> Draft<'a> {
             ignores_transitions: false,
             has_prepared_edit: false,
             forbids_new_reserve: false,
+            relay_search_cost: 0,
             undo_log: Vec::new(),
             transaction_start: None,
         }

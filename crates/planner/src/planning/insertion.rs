@@ -132,6 +132,8 @@ impl Draft<'_> {
 
     /// Adds `relay` as a leaf or, if no parent has capacity, between a leaf and its parent.
     fn attach_relay(&mut self, stream: StreamIndex, relay: Node, constraints: Constraints) -> bool {
+        let node_count = self.streams[stream].tree.nodes().len();
+        self.relay_search_cost += node_count;
         if self.attach_leaf(stream, relay, constraints) {
             return true;
         }
@@ -147,6 +149,7 @@ impl Draft<'_> {
             .collect();
         leaves.iter().any(|leaf| {
             self.run_transaction(|draft| {
+                draft.relay_search_cost += node_count;
                 draft.remove_hosts(stream, &[leaf.host]);
                 draft.attach_leaf(stream, relay, constraints)
                     && draft.attach_leaf(stream, leaf.to_detached(), constraints)

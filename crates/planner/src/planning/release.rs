@@ -7,6 +7,9 @@ use super::tree::Node;
 
 /// Possible parents from which one placement tries to move load.
 pub const MAX_RELEASE_ATTEMPTS: usize = 12;
+/// Beyond this `Draft::relay_search_cost`, a run releases no more capacity. Each move tries every
+/// relay node, so the search grows with the product of their number, the edges and the tree's size.
+const MAX_RELAY_SEARCH_COST: usize = 5_000_000;
 
 /// How capacity may be released.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +54,9 @@ impl Draft<'_> {
         };
         if has_capacity(self) {
             return true;
+        }
+        if self.relay_search_cost > MAX_RELAY_SEARCH_COST {
+            return false;
         }
         let limit_bps = self.network.hosts[host].budget_bps - self.streams[stream].usage.copy_bps;
         if self.failed_releases.contains(&(host, limit_bps, release, self.ignores_transitions)) {
@@ -147,5 +153,71 @@ impl Draft<'_> {
             });
         self.network.hosts[excluded].budget_bps = budget_bps;
         is_moved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Arc;
+
+    use trackmesh_protocol::manifest::{HostRole, Manifest, TrackKind};
+    use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
+    use trackmesh_protocol::operation::Operation;
+
+    use super::*;
+    use crate::PlanInput;
+
+    /// Each of 100 hosts, of which 90 are private, subscribes to ten tracks.
+    fn create_manifest() -> Manifest {
+        let add_host = |index: usize| Operation::AddHost {
+            host: index.to_string(),
+            role: if index < 100 { HostRole::Performer } else { HostRole::Relay },
+            private: index < 100 && index % 10 != 9,
+        };
+        let mut operations = Vec::from_iter((0..111).map(add_host));
+        for publisher in 0..10 {
+            let track = format!("{publisher}/camera");
+            operations.push(Operation::AddTrack {
+                track: track.clone(),
+                kind: TrackKind::Video,
+                bitrate_bps: 1_500_000,
+                renditions: Vec::new(),
+            });
+            operations.extend((0..100).filter(|index| *index != publisher).map(|index| {
+                let (host, track) = (index.to_string(), track.clone());
+                Operation::Subscribe { host, track, priority: 0, standby: false }
+            }));
+        }
+        Manifest::default().apply_operations(&operations).unwrap()
+    }
+
+    #[test]
+    fn the_search_through_relay_nodes_is_bounded() {
+        let manifest = create_manifest();
+        let link = LinkMeasurement { reachable: true, round_trip_us: 40_000, loss_permille: 0 };
+        let measurements = manifest.hosts.iter().map(|(id, host)| {
+            let uplink_bps = if host.role == HostRole::Relay { 100_000_000 } else { 14_500_000 };
+            let peers = manifest.hosts.keys().filter(|peer| *peer != id);
+            let measurement = HostMeasurement {
+                uplink_limit_bps: uplink_bps,
+                uplink_estimate_bps: uplink_bps,
+                links: peers.map(|peer| (*peer, link)).collect(),
+                ..HostMeasurement::default()
+            };
+            (*id, Arc::new(measurement))
+        });
+        let input = PlanInput {
+            manifest: &manifest,
+            plan: &Default::default(),
+            measurements: &measurements.collect(),
+            suspects: &BTreeSet::new(),
+            retirable: &BTreeSet::new(),
+            cancellation: None,
+        };
+        let mut draft = Draft::load_plan(&input);
+        draft.admit_subscriptions();
+        let cost = draft.relay_search_cost;
+        assert!((5_000_000..6_000_000).contains(&cost), "relay_search_cost={cost}");
     }
 }
