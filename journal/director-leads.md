@@ -16,3 +16,10 @@ Each came from a review of the code or from an independent tester (a model).
 | `group_recovers_within_five_seconds_of_a_full_power_loss` fails now and then | Seeds 0 to 2,999 | No failure |
 | `a_dry_run_covers_hosts_that_are_not_up` fails under load | 120 runs, 24 at a time on 2 cores | No failure; the cause of the one failure is unknown |
 | The simulation lacks some faults | Read | Its schedules for a grown group draw disks from before the growth, flipped bits and one-sided cuts. The availability tests make such cuts last |
+| A power loss while the leader of two removes itself leaves no electable replica | Simulated after each of its entries | The other replica serves (`a_group_of_two_recovers_from_a_power_loss_while_its_leader_removes_itself`) |
+| A repeated invitation lists other replicas after a replacement | Read | Its secret is the first one, and either string joins. The first list could name only retired machines |
+| A replica that replays a long log wins an election | Read | A snapshot now keeps the replay near 1 s, or twice the time to write it |
+| The log grows while the syncs of only `snapshot.redb` block | Read | It does, until they return; both files share a disk, whose stall stops the log too. Not run |
+| A state of over 2 GiB | Read | Refusals no longer store their requests, which was the only known way to one. Not run |
+| A restart of all replicas loses the session clock's lead | Read | A running host's signed reading restores it, up to the outage |
+| A corrupt backup file | Read | Its CRC-32 covers the whole contents |

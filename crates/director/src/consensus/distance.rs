@@ -71,7 +71,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 // A transfer can fill the queue of a slow link, and must not be interrupted.
                 false => {
                     round_trip > MAX_NEAR_ROUND_TRIP
-                        && !self.has_large_transfer()
+                        && !self.has_large_entry_in_flight()
                         && !is_catching_up
                 }
                 // Long timeouts do a leader no harm, and replacing its instance takes an election.
@@ -85,6 +85,15 @@ impl<S: ReplicatedState> Consensus<S> {
                 sample_count = 0;
             }
         }
+    }
+
+    /// Unlike `has_large_transfer`, it excludes a command that waits for the lease, which may return
+    /// only with longer timeouts.
+    fn has_large_entry_in_flight(&self) -> bool {
+        let has_unapplied_entry =
+            |metrics: &Metrics| metrics.last_log_index > metrics.last_applied.map(|id| id.index);
+        self.check_no_transfer().is_err()
+            || self.has_large_transfer() && self.read_metrics(has_unapplied_entry) == Some(true)
     }
 
     /// Returns whether this replica leads, and has yet to send applied entries to `address`.

@@ -106,7 +106,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let network = RaftClientFactory {
             transport: self.inner.transport.clone(),
             is_suspended: self.inner.is_replication_suspended.clone(),
-            probe_failures: Default::default(),
+            paths: Default::default(),
         };
         let log_store = self.inner.log_store.clone();
         let raft = Raft::new(self.replica_id(), config, network, log_store, state_machine).await?;

@@ -18,9 +18,11 @@ use openraft::raft::{
 use openraft::{
     BasicNode, ErrorSubject, ErrorVerb, RaftNetworkFactory, RaftNetworkV2, StorageError,
 };
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::byte_stream::ByteStream;
 use super::rpc::{
@@ -37,14 +39,40 @@ const MAX_APPENDS_IN_FLIGHT: usize = 4;
 const MAX_FAILED_PROBES: usize = 2;
 /// Exceeds the maximum TCP segment size between replicas.
 const PROBE_BYTES: usize = 1500;
+/// Covers the handshakes of a new connection, TCP's slow start, and the reply.
+const COLD_START_ROUND_TRIPS: u32 = 12;
+/// `RPC_TIMEOUT` covers that many of these.
+const COVERED_ROUND_TRIP: Duration = Duration::from_millis(50);
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
 pub(super) struct RaftClientFactory {
     pub transport: Arc<dyn Transport>,
     pub is_suspended: Arc<AtomicBool>,
-    /// `RaftClient::has_failed_probe` of each target. Its heartbeats have a client of their own.
-    pub probe_failures: HashMap<ReplicaId, Arc<AtomicBool>>,
+    pub paths: HashMap<ReplicaId, Arc<Mutex<PathState>>>,
+}
+
+/// What the clients of one target share. Its heartbeats have a client of their own.
+#[derive(Default)]
+pub(super) struct PathState {
+    /// Whether a probe has timed out, and none has passed since.
+    has_failed_probe: bool,
+    /// Those of the last two heartbeats or probes.
+    round_trips: [Duration; 2],
+}
+
+impl PathState {
+    fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trips = [self.round_trips[1], round_trip];
+    }
+
+    /// Returns what a transfer of `byte_count` takes beyond `RPC_TIMEOUT`. A timeout closes its
+    /// connection, so each repetition would be as slow as the first attempt.
+    fn estimate_transfer_time(&self, byte_count: usize) -> Duration {
+        let round_trip = self.round_trips[0].min(self.round_trips[1]);
+        compute_transfer_time(byte_count)
+            + COLD_START_ROUND_TRIPS * round_trip.saturating_sub(COVERED_ROUND_TRIP)
+    }
 }
 
 impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
@@ -54,7 +82,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
         RaftClient {
             transport: self.transport.clone(),
             is_suspended: self.is_suspended.clone(),
-            has_failed_probe: self.probe_failures.entry(target).or_default().clone(),
+            path: self.paths.entry(target).or_default().clone(),
             target,
             address: node.addr.clone(),
         }
@@ -65,8 +93,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
 pub(super) struct RaftClient {
     transport: Arc<dyn Transport>,
     is_suspended: Arc<AtomicBool>,
-    /// Whether a probe of the target has timed out, and none has passed since.
-    has_failed_probe: Arc<AtomicBool>,
+    path: Arc<Mutex<PathState>>,
     target: ReplicaId,
     address: String,
 }
@@ -93,11 +120,15 @@ impl RaftClient {
     /// packets therefore stops the heartbeats as well as the entries, and the followers elect.
     async fn probe_target(&self) -> Result<(), Unreachable<TypeConfig>> {
         let request = Request::ProbePath { padding: Bytes::from_static(&[0; PROBE_BYTES]) };
-        let started_at = tokio::time::Instant::now();
+        let started_at = Instant::now();
         let result = call_replica(&*self.transport, &self.address, request, RPC_TIMEOUT).await;
-        let has_timed_out = result.is_err() && started_at.elapsed() >= RPC_TIMEOUT;
-        self.has_failed_probe.fetch_or(has_timed_out, Ordering::Relaxed);
-        self.has_failed_probe.fetch_and(result.is_err(), Ordering::Relaxed);
+        let mut path = self.path.lock();
+        if result.is_ok() {
+            path.has_failed_probe = false;
+            path.record_round_trip(started_at.elapsed());
+        } else {
+            path.has_failed_probe |= started_at.elapsed() >= RPC_TIMEOUT;
+        }
         result.map_err(|error| Unreachable::new(&error))
     }
 
@@ -121,18 +152,24 @@ impl RaftClient {
         queued_bytes: usize,
     ) -> RpcResult<AppendResult<TypeConfig>> {
         self.check_not_suspended()?;
+        let is_heartbeat = matches!(request, RaftRequest::Heartbeat(_));
         // Heartbeats that passed between two probes would keep the followers from electing.
-        if matches!(request, RaftRequest::Heartbeat(_))
-            && self.has_failed_probe.load(Ordering::Relaxed)
-        {
+        if is_heartbeat && self.path.lock().has_failed_probe {
             self.probe_target().await?;
         }
-        let timeout = RPC_TIMEOUT + compute_transfer_time(queued_bytes);
+        let timeout = match is_heartbeat {
+            true => RPC_TIMEOUT,
+            false => RPC_TIMEOUT + self.path.lock().estimate_transfer_time(queued_bytes),
+        };
+        let started_at = Instant::now();
         let result: Result<_, AppendRejection> = tokio::select! {
             biased;
             result = self.call_target(request, timeout) => result?,
             error = self.wait_until_unreachable() => return Err(error.into()),
         };
+        if is_heartbeat {
+            self.path.lock().record_round_trip(started_at.elapsed());
+        }
         Ok(result.map_err(AppendError::from))
     }
 
@@ -248,7 +285,7 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
             // Otherwise each retry for a replica that is down would read the whole snapshot.
             self.probe_target().await?;
             let state = snapshot.await.map_err(convert_read_error)?;
-            let transfer_time = compute_transfer_time(state.length);
+            let transfer_time = self.path.lock().estimate_transfer_time(state.length);
             let timeout = option.soft_ttl().min(2 * RPC_TIMEOUT + transfer_time);
             let request = RaftRequest::InstallSnapshot { vote, meta, state: Bytes::new() };
             self.transfer_snapshot(request, state, timeout).await

@@ -323,6 +323,55 @@ fn known_issue_a_group_with_one_distant_replica_stalls_when_a_near_one_stops() {
 }
 
 #[test]
+fn a_repeated_large_command_does_not_keep_a_distant_majority_from_adapting() {
+    check_scenario(3, async |cluster| {
+        let [leader, near, distant] = list_from_leader(cluster);
+        let address = cluster.machines[distant].address.clone();
+        cluster.network.state.lock().distant_replica = Some((address, Duration::from_millis(200)));
+        sleep(Duration::from_secs(10)).await;
+        cluster.crash_replica(near);
+        sleep(Duration::from_secs(1)).await;
+        let replica = cluster.find_replica(leader).unwrap();
+        let repeat_command = async {
+            while replica.get_timeout_factor() == 1 {
+                let command = EncodedCommand(vec![0; 300_000].into());
+                replica.commit_command(replica.get_leadership().term, command).await.unwrap_err();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(15), repeat_command).await.expect("the timeouts adapt");
+        assert_write_succeeds(cluster, leader, 15).await;
+    });
+}
+
+/// The delay stands in for the handshakes and the slow start of a new connection.
+#[test]
+fn an_append_to_a_distant_replica_may_take_nine_round_trips() {
+    check_scenario(3, async |cluster| {
+        cluster.stop_clients.cancel();
+        let [leader, _, distant] = list_from_leader(cluster);
+        let address = cluster.machines[distant].address.clone();
+        let latency = Duration::from_millis(220);
+        cluster.network.state.lock().distant_replica = Some((address.clone(), latency));
+        sleep(Duration::from_secs(2)).await;
+        let attempt_count = Arc::new(Mutex::new(0));
+        let count = attempt_count.clone();
+        cluster.network.state.lock().append_delay = Some(16 * latency);
+        cluster.network.state.lock().request_filter = Some(Box::new(move |_, target, request| {
+            if let Request::Raft { request: RaftRequest::AppendEntries(append), .. } = request {
+                *count.lock() += usize::from(!append.entries.is_empty() && target == address);
+            }
+            true
+        }));
+        let replica = cluster.find_replica(leader).unwrap();
+        let command = EncodedCommand(vec![0; 110_000].into());
+        let commit = replica.commit_command(replica.get_leadership().term, command);
+        timeout(Duration::from_secs(4), commit).await.ok();
+        assert_eq!(*attempt_count.lock(), 1);
+    });
+}
+
+#[test]
 fn a_follower_keeps_its_leader_while_it_forwards_commands_over_a_slow_link() {
     for (command_count, byte_count) in [(1, 250_000), (6, 60_000)] {
         check_scenario(3, async |cluster| {

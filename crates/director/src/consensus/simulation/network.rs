@@ -46,6 +46,8 @@ pub struct NetworkState {
     pub latency: Option<Duration>,
     /// An address, and the latency that replaces `latency` on its links.
     pub distant_replica: Option<(String, Duration)>,
+    /// Added to the delay of each request on a connection for entries.
+    pub append_delay: Option<Duration>,
     /// Held while the connection from a source to a destination carries a request.
     connection_locks: HashMap<(String, String, TrafficClass), Arc<tokio::sync::Mutex<()>>>,
 }
@@ -83,6 +85,10 @@ impl Network {
                 (source.to_owned(), destination.to_owned(), request.get_traffic_class());
             (state.connection_locks.entry(connection).or_default().clone(), state.bytes_per_second)
         };
+        let append_delay = self.state.lock().append_delay;
+        let delay =
+            append_delay.filter(|_| request.get_traffic_class() == TrafficClass::Replication);
+        OptionFuture::from(delay.map(tokio::time::sleep)).await;
         let Some(rate) = bytes_per_second else {
             return self.transmit_message(source, destination).await;
         };
