@@ -48,10 +48,13 @@ quantizer at 34 to 40, whatever the target. Only the least quantizer overrides t
 | Also coarser quantizers | 1,448 | 107 | 0.44 s |
 | The same over dark `testsrc2` | 1,454 | 200 | 0.04 s |
 
-The tester's script demands 180 pictures, so it still fails over the grid. Keyframes of that content for each move do not fit the bitrate at this size.
+An independent tester (a model) then showed a regression at 250 kbps: pauses of over 400 ms turned the MPEG-TS output black 1 to 3 times in a drag. Pictures are now
+left out for under 200 ms. The quantizers are 44 and 51, and beyond them the size is halved, at most twice. That drag then had 187 of 200 pictures instead of 44, and no black.
+The drag of the table had 169 and 178 on a busy machine, where its script demands about 180. A halved picture kept 40 blue pixels, so the number of kept samples that fails
+the check now falls with the size of the plane.
 
-**Cost:** A coarser picture and a lower frame rate while a mask moves over dark content, and for up to 2 s after.
+**Cost:** A coarser or smaller picture and a lower frame rate while a mask moves over dark content, and for up to 2 s after.
 
-**Test:** `a_moving_mask_over_dark_content_keeps_to_the_bitrate`, `a_moving_mask_keeps_no_color_of_dark_content`,
+**Test:** `a_moving_mask_over_dark_content_keeps_to_the_bitrate`, `a_moving_mask_keeps_no_color_of_dark_content`, `a_moving_mask_over_fine_dark_content_leaves_no_long_pause`,
 `a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe`. `a_moving_mask_keeps_no_dark_content` read the twelfth picture, which may now be
 left out; it reads every picture whose mask covers the sample.

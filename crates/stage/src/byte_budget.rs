@@ -5,20 +5,29 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 /// The output may be ahead of its bitrate by the bytes of this time.
 const MAX_DEBT_US: u64 = 150_000;
+/// The MPEG-TS output turns black if an edit finds no picture within 400 ms.
+const MAX_PICTURE_INTERVAL_US: u64 = 200_000;
 
 #[derive(Default)]
 pub struct ByteBudget {
     /// When an uplink at the bitrate has sent the recorded pictures.
     sent_at: SessionTimestamp,
+    last_timestamp: SessionTimestamp,
 }
 
 impl ByteBudget {
     pub fn record_picture(&mut self, timestamp: SessionTimestamp, bytes: usize, bitrate_bps: u64) {
         let transfer_us = bytes as u64 * 8_000_000 / bitrate_bps.max(1);
         self.sent_at = SessionTimestamp(self.sent_at.max(timestamp).0.saturating_add(transfer_us));
+        self.last_timestamp = timestamp;
     }
 
     pub fn is_exceeded(&self, timestamp: SessionTimestamp) -> bool {
         self.sent_at.0.saturating_sub(timestamp.0) > MAX_DEBT_US
+    }
+
+    /// Returns whether the picture at `timestamp` may be left out without a visible pause.
+    pub fn allows_skip(&self, timestamp: SessionTimestamp) -> bool {
+        timestamp.0.saturating_sub(self.last_timestamp.0) < MAX_PICTURE_INTERVAL_US
     }
 }

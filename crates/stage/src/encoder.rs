@@ -27,8 +27,8 @@ use crate::picture::{Picture, SUBSAMPLING};
 const TARGET_PERCENT: u64 = 92;
 const MIN_QUANTIZER: c_int = 12;
 /// The rate control never quantizes a keyframe coarser than 40, except by its least quantizer. So
-/// that rises through these values while the keyframes of a moving mask make pictures be left out.
-const COARSE_QUANTIZERS: [c_int; 3] = [42, 46, 51];
+/// that rises through these values while the keyframes of a moving mask exceed the budget.
+const COARSE_QUANTIZERS: [c_int; 2] = [44, 51];
 
 /// A change of any field needs a new encoder.
 #[derive(Clone, PartialEq)]
@@ -48,7 +48,7 @@ pub struct Encoder {
     needs_verification: bool,
     /// From the first picture that fails the verifier's check, until the masks are still.
     budget: Option<ByteBudget>,
-    has_skipped_picture: bool,
+    has_exceeded_budget: bool,
     min_quantizer: c_int,
 }
 
@@ -83,7 +83,7 @@ impl Encoder {
             verifier: None,
             needs_verification: false,
             budget: None,
-            has_skipped_picture: false,
+            has_exceeded_budget: false,
             min_quantizer,
         };
         let (mut parameters, mut log_level) = (SEncParamExt::default(), WELS_LOG_QUIET);
@@ -110,7 +110,7 @@ impl Encoder {
         refresh: Refresh,
     ) -> anyhow::Result<(Vec<u8>, bool)> {
         if refresh == Refresh::Idle {
-            (self.verifier, self.budget, self.has_skipped_picture) = (None, None, false);
+            (self.verifier, self.budget, self.has_exceeded_budget) = (None, None, false);
             if self.min_quantizer != MIN_QUANTIZER {
                 *self = Self::new(self.settings.clone(), frame_rate)?;
             }
@@ -119,9 +119,11 @@ impl Encoder {
         let force_keyframe = force_keyframe
             || refresh == Refresh::Keyframe
             || self.needs_verification && self.verifier.is_none();
-        if !force_keyframe && self.budget.as_ref().is_some_and(|it| it.is_exceeded(timestamp)) {
-            self.has_skipped_picture = true;
-            return Ok((Vec::new(), false));
+        if let Some(budget) = self.budget.as_ref().filter(|it| it.is_exceeded(timestamp)) {
+            self.has_exceeded_budget = true;
+            if !force_keyframe && budget.allows_skip(timestamp) {
+                return Ok((Vec::new(), false));
+            }
         }
         let needs_verification = std::mem::take(&mut self.needs_verification);
         let (payload, keyframe) =
@@ -136,7 +138,7 @@ impl Encoder {
         {
             let budget = self.budget.take().unwrap_or_default();
             let coarser = COARSE_QUANTIZERS.into_iter().find(|it| *it > self.min_quantizer);
-            if let Some(min_quantizer) = coarser.filter(|_| self.has_skipped_picture) {
+            if let Some(min_quantizer) = coarser.filter(|_| self.has_exceeded_budget) {
                 *self = Self::with_min_quantizer(self.settings.clone(), frame_rate, min_quantizer)?;
             }
             self.budget = Some(budget);
@@ -146,6 +148,11 @@ impl Encoder {
             budget.record_picture(timestamp, payload.len(), self.settings.bitrate_bps);
         }
         Ok((payload, keyframe))
+    }
+
+    /// Returns whether a moving mask exceeds the budget even at the coarsest quantizer.
+    pub fn needs_smaller_size(&self) -> bool {
+        self.has_exceeded_budget && COARSE_QUANTIZERS.last() == Some(&self.min_quantizer)
     }
 
     fn call_encoder(

@@ -13,6 +13,8 @@ const MIN_VISIBLE_DIFFERENCE: u8 = 8;
 const MAX_KEPT_DIFFERENCE: u8 = 4;
 /// Fewer kept samples of one plane are noise at the edge of a mask.
 const MIN_KEPT_COUNT: usize = 16;
+/// In a smaller plane, each sample shows more, so one in this many is enough.
+const SAMPLES_PER_KEPT_SAMPLE: usize = 14_400;
 
 pub struct MaskVerifier {
     decoder: Decoder,
@@ -55,7 +57,7 @@ impl MaskVerifier {
                         && input.planes[0][(index / width * width * factor + index % width) * factor]
                             == black_luma
                 });
-                kept.count() >= MIN_KEPT_COUNT
+                kept.count() >= (output[plane].len() / SAMPLES_PER_KEPT_SAMPLE).clamp(1, MIN_KEPT_COUNT)
             })
         });
         self.previous = Some([input.planes.clone(), output]);

@@ -11,7 +11,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use crate::decoder::{Decoder, DisplayFormat};
 use crate::encoder::{Encoder, EncoderSettings};
 use crate::hidden_area::HiddenArea;
-use crate::mask_refresh::MaskRefresh;
+use crate::mask_refresh::{MaskRefresh, Refresh};
 use crate::picture::Picture;
 use crate::recovery::Recovery;
 
@@ -25,6 +25,7 @@ const REORDER_MEMORY_COUNT: usize = 900;
 /// The frame rate is the mean over this many pictures.
 const RECENT_PICTURE_COUNT: usize = 16;
 const DEFAULT_FRAME_RATE: f32 = 30.0;
+const MAX_MASK_DIVISOR: u32 = 4;
 
 /// A picture without its hidden regions.
 struct PendingPicture {
@@ -52,6 +53,8 @@ pub struct Transcoder {
     /// By rendition, like `encoders`.
     keyframe_requests: BTreeMap<u8, SessionTimestamp>,
     encoders: BTreeMap<u8, Encoder>,
+    /// Reduces an output's size until its masks are still, if their keyframes do not fit its bitrate.
+    mask_divisors: BTreeMap<u8, u32>,
     resizer: Resizer,
 }
 
@@ -159,7 +162,17 @@ impl Transcoder {
         let frame_rate = self.estimate_frame_rate();
         let refresh = self.mask_refresh.record_picture(timestamp, hidden_area);
         let mut scaled: Option<Picture> = None;
-        for output @ StageOutput { rendition, bitrate_bps, .. } in outputs {
+        if refresh == Refresh::Idle {
+            self.mask_divisors.clear();
+        }
+        for mut output @ StageOutput { rendition, bitrate_bps, .. } in outputs {
+            let divisor = self.mask_divisors.entry(rendition).or_insert(1);
+            if refresh != Refresh::Idle
+                && self.encoders.get(&rendition).is_some_and(Encoder::needs_smaller_size)
+            {
+                *divisor = MAX_MASK_DIVISOR.min(2 * *divisor);
+            }
+            output.size_divisor = output.size_divisor.max(1).saturating_mul(*divisor);
             let size = picture.compute_output_size(&output);
             // The previous output is smaller than the source, and so is faster to scale.
             let larger = scaled.take().filter(|previous| previous.size.width >= size.width);

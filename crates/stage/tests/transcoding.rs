@@ -368,3 +368,23 @@ fn a_moving_mask_over_dark_content_keeps_to_the_bitrate() {
     let actual_bps = (byte_count * 8 * 25 / FRAME_COUNT) as u64;
     assert!(actual_bps < bitrate_bps * 5 / 4, "the moving mask exceeds the bitrate: {actual_bps}");
 }
+
+#[test]
+fn a_moving_mask_over_fine_dark_content_leaves_no_long_pause() {
+    let bitrate_bps = 60_000;
+    let options = "-tune zerolatency -vf lutyuv=y=30:u=128:v=128,drawgrid=w=12:h=18:t=2:c=0x909090";
+    let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
+    for (index, job) in jobs.iter_mut().enumerate() {
+        let x = 0.02 * (index / 2 % 40).abs_diff(20) as f64;
+        job.masks = vec![Region { x, y: 0.2, width: 0.3, height: 0.4 }];
+    }
+    let mut pictures = transcode_jobs(&jobs);
+    pictures.retain(|picture| !picture.payload.is_empty());
+    let interval_us =
+        pictures.windows(2).map(|pair| pair[1].timestamp.0 - pair[0].timestamp.0).max();
+    assert!(interval_us <= Some(200_000), "interval_us={interval_us:?}");
+    let second_half = pictures.iter().filter(|it| it.timestamp >= jobs[FRAME_COUNT / 2].timestamp);
+    let byte_count: usize = second_half.map(|picture| picture.payload.len()).sum();
+    let actual_bps = (byte_count * 8 * 25 / (FRAME_COUNT / 2)) as u64;
+    assert!(actual_bps < bitrate_bps * 5 / 4, "actual_bps={actual_bps}");
+}
