@@ -175,8 +175,8 @@ impl LinkClock {
         queue_delay
     }
 
-    /// Converts the send time of the latest inbound packet. Feedback in that packet can predate a
-    /// clock step and raise the minimum, so the packet's own transit time bounds the result.
+    /// Converts a time on the peer's clock. Feedback in the latest inbound packet can predate a
+    /// clock step and raise the minimum, so that packet's own transit time bounds the result.
     pub fn to_local_time(&self, peer_time: i64) -> MonotonicTime {
         let transit = self.inbound.value.min(self.latest_inbound_transit);
         // A handshake can span a pause of this process, so until the first feedback its whole

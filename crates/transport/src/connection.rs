@@ -19,6 +19,7 @@ use crate::frame::{
 use crate::handshake::Identity;
 use crate::liveness::{Arrival, Liveness};
 use crate::loss_detector::LossDetector;
+use crate::message_hold::MessageHold;
 use crate::packet::{COUNTER_BITS, DATA_OVERHEAD_BYTES, compute_ip_bytes, expand_truncated};
 use crate::padding::PaddingSchedule;
 use crate::reassembly::Reassembler;
@@ -67,6 +68,7 @@ pub struct Connection {
     outbound_jitter: JitterMeter,
     loss_detector: LossDetector,
     reassembler: Reassembler,
+    hold: MessageHold,
     pending_nack_acks: Vec<u32>,
     next_message_id: u32,
     inbound_congested_until: MonotonicTime,
@@ -101,6 +103,7 @@ impl Connection {
             outbound_jitter: JitterMeter::default(),
             loss_detector: LossDetector::default(),
             reassembler: Reassembler::default(),
+            hold: MessageHold::default(),
             pending_nack_acks: Vec::new(),
             next_message_id: 0,
             inbound_congested_until: MonotonicTime::MIN,
@@ -258,6 +261,7 @@ impl Connection {
         self.received.feedback_required |= preamble.feedback_requested;
         let is_newest = number >= expected_number;
         if is_newest {
+            self.update_hold(now, peer_time, context);
             self.loss_detector.record_gap(now, expected_number..number);
             let arrival = Arrival {
                 fast_heartbeats: preamble.fast_heartbeats,
@@ -312,14 +316,35 @@ impl Connection {
             None => Some(plaintext.slice_ref(frame.body)),
         };
         let Some(body) = body else { return };
-        let sent_at = self.clock.to_local_time(peer_time);
-        context.events.push_back(TransportEvent::Message(InboundMessage {
+        let message = InboundMessage {
             peer: self.peer,
             body,
             retransmitted: frame.retransmitted,
-            origin_time: MonotonicTime(sent_at.0 - frame.age_ticks * TICK_MICROSECONDS),
-            sent_at,
-        }));
+            origin_time: MonotonicTime(peer_time - frame.age_ticks * TICK_MICROSECONDS),
+            sent_at: MonotonicTime(peer_time),
+        };
+        if self.hold.is_active() {
+            self.hold.messages.push(message);
+        } else {
+            self.emit_message(message, context);
+        }
+    }
+
+    fn update_hold(&mut self, now: MonotonicTime, peer_time: i64, context: &mut Context) {
+        let interval = self.liveness.get_peer_heartbeat_interval();
+        for message in self.hold.release_messages(now) {
+            self.emit_message(message, context);
+        }
+        self.requests_feedback |=
+            self.hold.record_packet(now, MonotonicTime(peer_time), interval, &context.stalls);
+    }
+
+    /// The times of `message` are on the peer's clock.
+    fn emit_message(&self, mut message: InboundMessage, context: &mut Context) {
+        for time in [&mut message.origin_time, &mut message.sent_at] {
+            *time = self.clock.to_local_time(time.0);
+        }
+        context.events.push_back(TransportEvent::Message(message));
     }
 
     fn handle_feedback(

@@ -18,6 +18,7 @@ mod link;
 mod liveness;
 mod loss_detector;
 mod loss_window;
+mod message_hold;
 mod pacer;
 mod packet;
 mod padding;

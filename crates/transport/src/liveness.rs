@@ -122,6 +122,15 @@ impl Liveness {
         }
     }
 
+    /// Returns the longest time between two packets that the peer has promised.
+    pub fn get_peer_heartbeat_interval(&self) -> Duration {
+        if self.receives_fast_heartbeats {
+            FAST_HEARTBEAT_INTERVAL
+        } else {
+            SLOW_HEARTBEAT_INTERVAL
+        }
+    }
+
     pub fn needs_feedback(&self) -> bool {
         self.querying || self.probe.is_some()
     }

@@ -15,6 +15,12 @@ use crate::send_history::PACKET_RETENTION;
 
 /// The backlog of a longer stall expires instead of competing for the uplink.
 const MAX_LOST_TIME: Duration = Duration::from_millis(200);
+/// A shorter stall leaves too short a backlog in the socket to matter for a message's age.
+const MIN_BACKLOG_STALL: Duration = Duration::from_millis(50);
+/// The backlog of a stall is read within one part in this many of its duration, within the bounds.
+const BACKLOG_READ_DIVISOR: u32 = 16;
+const MIN_BACKLOG_READ_TIME: Duration = Duration::from_millis(4);
+const MAX_BACKLOG_READ_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct StallHistory {
@@ -31,6 +37,17 @@ impl StallHistory {
     pub fn measure_overlap(&self, period: Range<MonotonicTime>) -> Duration {
         let stalls = self.stalls.iter().rev().take_while(|stall| stall.end > period.start);
         stalls.map(|stall| stall.end.min(period.end) - stall.start.max(period.start)).sum()
+    }
+
+    /// Returns until when datagrams are read that waited for a stall, if they are at `now`.
+    pub fn estimate_backlog_end(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        let stalls =
+            self.stalls.iter().filter(|stall| stall.end - stall.start >= MIN_BACKLOG_STALL);
+        let end_times = stalls.map(|stall| {
+            let read_time = (stall.end - stall.start) / BACKLOG_READ_DIVISOR;
+            stall.end + read_time.clamp(MIN_BACKLOG_READ_TIME, MAX_BACKLOG_READ_TIME)
+        });
+        end_times.max().filter(|end| now < *end)
     }
 
     /// Returns the share of the recent sending time that the pacer could not make up for.

@@ -143,11 +143,30 @@ fn slowly_growing_delay_in_any_direction_makes_no_message_look_younger() {
 }
 
 #[test]
-#[should_panic(expected = "error_us=")]
-fn known_issue_a_clock_jump_while_the_peer_is_paused_makes_buffered_messages_look_younger() {
+fn clock_jump_while_the_peer_is_paused_keeps_the_age_of_buffered_messages() {
+    for has_fast_heartbeats in [false, true] {
+        let jumps_ms: &[i64] =
+            if has_fast_heartbeats { &[0, 60, 120, 300, 5000] } else { &[0, 300, 5000] };
+        for (&jump_ms, pause_ms) in jumps_ms.iter().flat_map(|jump| [(jump, 90), (jump, 500)]) {
+            println!("fast={has_fast_heartbeats} jump_ms={jump_ms} pause_ms={pause_ms}");
+            let mut network = Network::create_connected(2);
+            network.set_fast_heartbeats(0, 1, has_fast_heartbeats);
+            network.advance_ms(if has_fast_heartbeats { 500 } else { 0 });
+            network.nodes[1].paused = true;
+            network.advance_ms(100);
+            network.nodes[0].clock_offset_us += jump_ms * 1000;
+            assert_origin_time(&mut network, pause_ms, 6000);
+        }
+    }
+}
+
+#[test]
+fn overlapping_pauses_of_both_ends_keep_the_age_of_buffered_messages() {
     let mut network = Network::create_connected(2);
-    network.nodes[1].paused = true;
-    network.advance_ms(100);
-    network.nodes[0].clock_offset_us += 300_000;
-    assert_origin_time(&mut network, 500, 6000);
+    network.set_fast_heartbeats(0, 1, true);
+    network.advance_ms(500);
+    network.nodes.iter_mut().for_each(|node| node.paused = true);
+    network.advance_ms(300);
+    network.nodes[0].paused = false;
+    assert_origin_time(&mut network, 100, 2000);
 }
