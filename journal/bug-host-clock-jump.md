@@ -28,3 +28,22 @@ length, or 20 times without a director.
 
 **Test.** `a_clock_jump_under_500_ms_does_not_move_the_session_clock`,
 `a_short_jump_that_a_client_has_seen_is_given_up_within_twice_its_length_and_a_stall_is_kept`.
+
+## A jump while the peer is paused
+
+**Found by** a review of the code. If a sender's clock jumped forward while its peer was paused, the buffered frames looked younger by the jump,
+so frames past the deadline were delivered with a low `delay_us`.
+
+**Cause.** A datagram that waited in the socket has no arrival time, so its transit time cannot show the jump. Only the end of the backlog does,
+a little with each packet, and those small steps also reduced the link's minimum round trip to zero.
+
+**Fix.** After a local stall of 50 ms, a gap in a peer's timestamps holds its messages until a packet arrives after the backlog. Their times
+are converted then. In a backlog, each decrease of the transit time by 3 ms counts as a step.
+
+**Other options.** Treating each such gap as a jump needs no hold, but overstates `delay_us` whenever two machines stall together, which is far
+more common. Kernel timestamps do not exist for tunnels.
+
+**Cost and limit.** When stalls of both ends overlap, messages wait for the next packet: about 30 ms, and one round trip on an idle link.
+A jump under 50 ms, or 276 ms on a link without media, starts no hold.
+
+**Test.** `clock_jump_while_the_peer_is_paused_keeps_the_age_of_buffered_messages`, `overlapping_pauses_of_both_ends_keep_the_age_of_buffered_messages`.

@@ -56,14 +56,42 @@ The first row's rest is nearly all one seed that sheds a video, as about 1 in 20
 | Probes that subtract no jitter | An estimate stayed low for 20 s |
 | Accepting increases of 1/64 instead of 1/24 | No fewer shed videos, and probes overloaded cross traffic repeatedly |
 
+A slow uplink with jitter has [its own page](bug-slow-uplink-with-jitter-reads-as-downlink.md).
+
+## Jitter in large sessions
+
+- **Found by** the scenario `jitter-40-hosts`, which missed a tenth of its video without any decrease of an estimate.
+- **Causes.** Gaps from jitter made each host suspect a peer 17 times a second, and the repairs raised the wire bytes to 1.57 times the payload. The planner
+  knew only minimum round trips, and built trees whose hops each took 100 ms longer than it assumed.
+- **Fix.** A link's timeouts grow with the part of its mean inbound queueing delay that has lasted for 1.5 to 3 s. The mean holds back repairs that would wait in that delay. Hosts report
+  the typical jitter of a link as part of its round trip.
+- **Cost.** A failed peer behind a congested or jittery link is suspected up to 160 ms later.
+- **A first version** used the current mean. A suddenly slowed uplink was then relieved later, and `lossy` missed 125 frames instead of 81 on one seed.
+  Only the lasting part, in turn, gained nothing when all uplinks stall, so the current mean counts after a long gap. With 16 hosts that stall for a tenth
+  of the time, seeds 1 to 6 then miss 609 frames on average instead of 781, and their longest freezes average 0.96 s instead of 1.39 s.
+- **Test:** `lasting_heavy_jitter_causes_few_suspicions_and_a_failure_is_still_detected`.
+
+| Seed 2, 5 s; each row adds to the one above | Missed frames | Wire bytes per payload byte |
+|---|---|---|
+| Before | 6,831 | 1.57 |
+| Longer timeouts | 5,590 | 1.46 |
+| Repairs judged by the mean delay | 4,025 | 1.28 |
+| Jitter in the reported round trip (a prototype that used the inbound mean) | 1,555 | 1.21 |
+
+## Sudden jitter
+
+- **Found by** a test over more seeds: jitter that started suddenly halved the estimate for up to 2.2 s.
+- **Cause.** The meter's window still held its samples from before the jitter, and needed about 40 new ones.
+- **Fix.** Beyond 24 samples, a delayed one displaces the oldest if that had no delay. Of 60 seeds, one now exceeds 1 s, with 1.04 s; before, 5 of 24 did.
+- **Failed attempt.** Reverting a decrease on less evidence also reverted real ones behind a queue of 300 ms, and the estimate was then too high for up to 37% of the time.
+- **Test:** `sudden_jitter_lowers_the_estimate_for_at_most_a_second`.
+
 ## Still open
 
-- With heavy jitter, the estimate of a small session can stay above a slow uplink: `known_issue_jitter_keeps_the_estimate_above_a_slow_uplink`.
-  An independent tester (a model) saw subscribers then shed for their downlinks, and return up to 20 s late, in 7 of 11 runs and in none of 12 with 0.2.0.
-  That is not traced, and the test shows only the estimate. The change stays, because the freezes that it removed needed no jitter and no fault.
-- Jitter that starts suddenly can still lower the estimate for up to 2.2 s: `known_issue_sudden_jitter_can_lower_the_estimate_for_over_a_second`.
-- With 30 ms of jitter, 40 hosts miss about a tenth of their video, also in runs without any decrease of an estimate.
-- Loss of 5% in bursts of 20 packets sheds a few subscriptions, also without any decrease.
-- 40 hosts with five times too high a limit shed video, although they measure the capacity correctly.
-- Beside paced cross traffic, the median router queue is 24 and 27 ms on 2 of 30 seeds, against a limit of 20 ms:
-  `known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds`.
+- `jitter-40-hosts` still freezes. Packets keep their order, so 30 ms of mean jitter adds about 100 ms to each hop, and popular tracks need three or more.
+- `burst-loss` drops 20 consecutive packets of a path on average, which on a link with one audio track is an outage of 400 ms. Its longest freeze was on
+  a track with one subscriber, so no other path existed. No fix was found for the video that the repairs miss.
+- In `aligned-keyframes`, single uplinks queue for 250 to 350 ms while they send all keyframes at once. The planner knows no keyframe sizes. No fix was tried.
+- `video-6mbps` and `uplink-limit-too-high` fail by subscriptions that the planner sheds at a scene change. The estimates of the latter are right, at 95% of the capacity.
+- Beside paced cross traffic, the median router queue exceeds 20 ms on 12 of 80 seeds: `known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds`.
+  Draining a short standing queue broke the test's other limits on a further seed. One decrease for such a queue left 8 of 80, and would also follow every longer path.

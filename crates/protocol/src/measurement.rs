@@ -72,7 +72,7 @@ impl HostMeasurement {
 pub struct LinkMeasurement {
     /// Whether datagrams currently pass in both directions.
     pub reachable: bool,
-    /// Round-trip time without queueing.
+    /// Round-trip time without queueing, plus twice the delay that jitter adds to an outbound packet.
     pub round_trip_us: u32,
     /// Share of the datagrams sent to the peer that were lost, in thousandths.
     pub loss_permille: u16,

@@ -25,6 +25,8 @@ const MAX_SAMPLE_INTERVAL: i64 = 1_000_000;
 const STEP_THRESHOLD: i64 = -2000;
 /// A larger decrease of a minimum may be a clock step that is shorter than the round trip.
 const MAX_TRANSIT_DECREASE: i64 = 30_000;
+/// The same after a local stall, whose backlog reveals a step a little with each packet.
+const MAX_BACKLOG_DECREASE: i64 = 3000;
 const MAX_ROUND_TRIP_INCREASE: i64 = 50_000;
 /// The standing delay is the minimum over the current and the previous window of this length.
 const STANDING_DELAY_WINDOW: Duration = Duration::from_millis(1500);
@@ -53,8 +55,14 @@ impl MinimumTransit {
 
     /// Records `transit` and returns its excess over the minimum. A clock step, as after a system
     /// suspend, lowers one direction and raises `opposite` by the same amount.
-    fn record_sample(&mut self, now: MonotonicTime, transit: i64, opposite: &mut Self) -> Duration {
-        let has_dropped = !self.inferred && self.value - transit > MAX_TRANSIT_DECREASE;
+    fn record_sample(
+        &mut self,
+        now: MonotonicTime,
+        transit: i64,
+        max_decrease: i64,
+        opposite: &mut Self,
+    ) -> Duration {
+        let has_dropped = !self.inferred && self.value - transit > max_decrease;
         if has_dropped || transit + opposite.value < STEP_THRESHOLD {
             opposite.value = (self.value + opposite.value).max(0) - transit;
             opposite.inferred = true;
@@ -138,11 +146,21 @@ impl LinkClock {
         expand_truncated(timestamp, TIMESTAMP_BITS, expected) * TICK_MICROSECONDS
     }
 
-    /// Records a packet that arrived at `now` and returns its queueing delay.
-    pub fn record_inbound(&mut self, now: MonotonicTime, peer_send_time: i64) -> Duration {
+    /// Records a packet that was read at `now` and returns its queueing delay.
+    pub fn record_inbound(
+        &mut self,
+        now: MonotonicTime,
+        peer_send_time: i64,
+        follows_stall: bool,
+    ) -> Duration {
+        let max_decrease = if follows_stall { MAX_BACKLOG_DECREASE } else { MAX_TRANSIT_DECREASE };
         self.latest_inbound_transit = now.0 - peer_send_time;
-        let queue_delay =
-            self.inbound.record_sample(now, self.latest_inbound_transit, &mut self.outbound);
+        let queue_delay = self.inbound.record_sample(
+            now,
+            self.latest_inbound_transit,
+            max_decrease,
+            &mut self.outbound,
+        );
         self.update_asymmetry(now, INBOUND, self.latest_inbound_transit);
         queue_delay
     }
@@ -159,7 +177,8 @@ impl LinkClock {
         if self.outbound.inferred && sent_at < self.outbound.updated_at {
             return Duration::ZERO;
         }
-        let queue_delay = self.outbound.record_sample(now, transit, &mut self.inbound);
+        let queue_delay =
+            self.outbound.record_sample(now, transit, MAX_TRANSIT_DECREASE, &mut self.inbound);
         self.update_asymmetry(now, OUTBOUND, transit);
         let smoothed = self.smoothed_round_trip.unwrap_or(self.sum_minimums());
         // The clamp bounds the effect of a sample that spans a pause of either process.

@@ -121,7 +121,11 @@ impl Connection {
             last_contact_at: self.liveness.get_last_contact_time(),
             round_trip: self.clock.get_round_trip(),
             min_round_trip: self.clock.get_min_round_trip(),
-            inbound_queue_delay: self.clock.get_inbound_queue_delay(),
+            outbound_jitter_delay: self.outbound_jitter.typical_delay,
+            inbound_queue_delay: self
+                .clock
+                .get_inbound_queue_delay()
+                .max(self.liveness.usual_queue_delay),
             outbound_congested_at: self.outbound_congested_at,
             loss_permille: self.sent.get_loss_permille(),
             inbound_loss: self.received.losses.get_loss(),
@@ -235,7 +239,9 @@ impl Connection {
             return Err(DatagramError::Replayed { host: self.peer });
         }
         let peer_time = self.clock.expand_timestamp(now, preamble.timestamp);
-        let queue_delay = self.clock.record_inbound(now, peer_time);
+        let follows_stall =
+            self.hold.is_active() || context.stalls.estimate_backlog_end(now).is_some();
+        let queue_delay = self.clock.record_inbound(now, peer_time, follows_stall);
         if queue_delay >= CONGESTED_QUEUE_DELAY {
             self.inbound_congested_until = now + CONGESTION_MEMORY;
         }
@@ -250,8 +256,9 @@ impl Connection {
         if !self.is_on_lan() {
             context.downlink.record_packet(now, &packet, &context.stalls);
         }
+        let has_waited_for_stall = context.stalls.explains_delay(now - queue_delay, queue_delay);
         // The peer would attribute either delay to its uplink.
-        if context.stalls.explains_delay(now - queue_delay, queue_delay)
+        if has_waited_for_stall
             || (context.downlink.is_queue_occupied() && queue_delay >= QUEUE_THRESHOLD)
         {
             self.received.discard_arrival_time();
@@ -265,6 +272,7 @@ impl Connection {
             self.loss_detector.record_gap(now, expected_number..number);
             let arrival = Arrival {
                 fast_heartbeats: preamble.fast_heartbeats,
+                queue_delay: (!has_waited_for_stall).then_some(queue_delay),
                 is_full: get_free_bytes(plaintext) == 0,
                 follows_random_loss: number > expected_number
                     && now >= self.inbound_congested_until,
@@ -283,6 +291,7 @@ impl Connection {
                     self.handle_feedback(now, peer_time, feedback, context)
                 }
                 Frame::BlackHole => self.has_inbound_black_hole |= is_newest,
+                Frame::UplinkQueue => context.downlink.handle_sender_queue(now, self.peer),
                 Frame::Nack { first_number, count } => {
                     self.handle_nack(now, first_number, count, context)
                 }
@@ -362,12 +371,15 @@ impl Connection {
         let mut interval = self.sent.acknowledge_packet(number, feedback.received_bytes);
         if let Some(interval) = &mut interval {
             let is_congested = self.clock.outbound_queue_delay >= QUEUE_THRESHOLD;
+            let was_blocked = self.black_hole.is_blocked;
             context.must_verify_links |= self.black_hole.handle_report(
                 now,
                 interval,
                 is_congested,
                 &mut context.full_packet_losses,
             );
+            // The next packet tells the peer that the black hole has ended.
+            self.requests_feedback |= was_blocked && !self.black_hole.is_blocked;
             // A bottleneck passes some full packets, so this loss must not lower the estimate.
             if interval.full_packet_count > 0
                 && (context.full_packet_losses.is_suspicious()
@@ -391,11 +403,19 @@ impl Connection {
             // A probe takes the least delay of several reports, and must not miss its own queue.
             let delay_increase = (self.outbound_standing_delay)
                 .record_sample(now, queue_delay.saturating_sub(jitter_delay / 2));
+            let measured_delay = queue_delay;
+            let excess_delay = if jitter_delay.is_zero() {
+                jitter_delay
+            } else {
+                self.outbound_jitter.compute_excess_delay(queue_delay)
+            };
             let queue_delay = queue_delay.saturating_sub(jitter_delay);
             let report = DelayReport {
                 peer: self.peer,
                 queue_delay,
                 delay_increase,
+                measured_delay,
+                excess_delay,
                 jitter_delay,
                 interval,
             };
@@ -494,6 +514,12 @@ impl Connection {
         self.write_feedback(now, plaintext);
         if self.black_hole.is_blocked && get_free_bytes(plaintext) > 0 {
             Frame::BlackHole.encode(plaintext);
+        }
+        if context.estimator.has_shared_delay(now)
+            && get_free_bytes(plaintext) > 0
+            && !self.is_on_lan()
+        {
+            Frame::UplinkQueue.encode(plaintext);
         }
         while get_free_bytes(plaintext) >= NACK_ACK_BYTES
             && let Some(first_number) = self.pending_nack_acks.pop()

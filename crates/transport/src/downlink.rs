@@ -17,6 +17,7 @@ mod sole_link;
 
 use std::time::Duration;
 
+use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
 use self::demand_probing::{DEMAND_PROBE_DURATION, DemandProbing};
@@ -57,6 +58,7 @@ const FAILED_INCREASE_TIME: Duration = Duration::from_secs(5);
 
 struct Estimate {
     capacity_bps: f64,
+    created_at: MonotonicTime,
     reserve: Reserve,
     next_probe_at: MonotonicTime,
     loss_ignored_until: MonotonicTime,
@@ -148,6 +150,17 @@ impl DownlinkEstimator {
         if let Some(probe) = &mut self.probe {
             probe.record_packet(now, packet);
         }
+    }
+
+    /// Discards the symptoms on the sole link, and an estimate that they have just caused, because
+    /// `peer` has found them on its other link too.
+    pub fn handle_sender_queue(&mut self, now: MonotonicTime, peer: HostId) {
+        if self.sole_link.is_sole_sender(now, peer) {
+            self.history.clear();
+            self.probe = None;
+            self.estimate.take_if(|estimate| now - estimate.created_at < MIN_HOLD_TIME);
+        }
+        self.sole_link.restart_observation();
     }
 
     fn evaluate_history(&mut self, now: MonotonicTime, stalls: &StallHistory) {
@@ -244,6 +257,7 @@ impl DownlinkEstimator {
         self.decrease_count += 1;
         self.estimate = Some(Estimate {
             capacity_bps,
+            created_at: now,
             reserve: Reserve::after_overload(now, queue_delay),
             next_probe_at: now + self.hold_time,
             loss_ignored_until: now,

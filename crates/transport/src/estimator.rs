@@ -12,6 +12,7 @@ mod jitter;
 mod loss_monitor;
 mod probe;
 mod prober;
+mod shared_delay;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,10 +25,11 @@ use self::episode::{
     EpisodeMeasurement, find_last_interruption, get_duration, measure_episode,
     select_measurable_reports,
 };
-use self::estimate::Estimate;
+use self::estimate::{Estimate, PathState};
 pub use self::jitter::JitterMeter;
 use self::loss_monitor::{LossMonitor, LossVerdict};
 use self::prober::Prober;
+use self::shared_delay::SharedDelayDetector;
 use crate::send_history::DeliveryInterval;
 use crate::stall_history::StallHistory;
 
@@ -66,6 +68,10 @@ pub struct DelayReport {
     pub delay_increase: Duration,
     /// The part of a delay that jitter on the link can explain.
     pub jitter_delay: Duration,
+    /// `queue_delay` before any jitter was subtracted.
+    pub measured_delay: Duration,
+    /// On a link with jitter, the part of `measured_delay` that exceeds its lowest recent values.
+    pub excess_delay: Duration,
     pub interval: DeliveryInterval,
 }
 
@@ -93,6 +99,7 @@ enum QueueHistory {
     /// The delay appeared at once, as it also does when the path changes.
     Abrupt,
     /// The delay fell steadily, or stayed below `DECREASE_THRESHOLD` for `MAX_EPISODE_DURATION`.
+    /// Or the estimate has decreased once, by a measurement that jitter may have inflated.
     Gradual,
     /// The estimate has decreased.
     Decreased,
@@ -125,8 +132,13 @@ pub struct UplinkEstimator {
     recent_decrease: Option<RecentDecrease>,
     /// The reachable peers at the last timeout.
     peer_count: usize,
+    /// That of the latest report.
+    jitter_delay: Duration,
+    /// The same at the last decrease. Jitter that was unknown then may itself have caused it.
+    decrease_jitter_delay: Duration,
     prober: Prober,
     loss_monitor: LossMonitor,
+    shared_delay: SharedDelayDetector,
 }
 
 impl UplinkEstimator {
@@ -143,8 +155,11 @@ impl UplinkEstimator {
             drain_meter: None,
             recent_decrease: None,
             peer_count: PEER_QUORUM,
+            jitter_delay: Duration::ZERO,
+            decrease_jitter_delay: Duration::ZERO,
             prober: Prober::new(),
             loss_monitor: LossMonitor::new(),
+            shared_delay: SharedDelayDetector::default(),
         }
     }
 
@@ -159,6 +174,11 @@ impl UplinkEstimator {
     /// does not mistake the queues of frequent bursts for jitter.
     pub fn has_peer_quorum(&self) -> bool {
         self.peer_count >= PEER_QUORUM
+    }
+
+    /// Returns whether both links of a host without a quorum are delayed.
+    pub fn has_shared_delay(&self, now: MonotonicTime) -> bool {
+        !self.has_peer_quorum() && self.shared_delay.is_shared(now)
     }
 
     pub fn needs_padding(&self) -> bool {
@@ -184,6 +204,8 @@ impl UplinkEstimator {
         stalls: &StallHistory,
     ) {
         let sent_at = report.get_send_time();
+        self.jitter_delay = report.jitter_delay;
+        self.shared_delay.record_report(now, report.peer, report.measured_delay);
         self.base_delay = self.base_delay.min(report.queue_delay);
         report.queue_delay -= self.base_delay;
         self.loss_monitor.handle_report(now, &report);
@@ -250,7 +272,9 @@ impl UplinkEstimator {
         if self.prober.try_stop_sending(now) {
             return Evaluation::FeedbackNeeded;
         }
-        self.prober.finish_probe(now, &mut self.estimate);
+        if self.prober.finish_probe(now, &mut self.estimate) {
+            return self.decrease_estimate(now, self.estimate.current_bps as f64, Duration::ZERO);
+        }
         if now < self.prober.timeout {
             return Evaluation::Unchanged;
         }
@@ -263,7 +287,8 @@ impl UplinkEstimator {
             self.prober.postpone_probe(now);
         } else {
             self.drain_meter = None;
-            self.prober.start_probe(now, uplink_bytes, &self.estimate);
+            let jitter_delay = self.jitter_delay.min(self.decrease_jitter_delay);
+            self.prober.start_probe(now, uplink_bytes, &self.estimate, jitter_delay);
             self.restart_episode(self.prober.timeout);
         }
         Evaluation::Unchanged
@@ -275,7 +300,7 @@ impl UplinkEstimator {
             && let Some(rate_bps) = meter.compute_rate_bps(report)
             && rate_bps >= self.estimate.current_bps as f64 * FAST_DRAIN_FACTOR
         {
-            self.estimate.increase_to(now, rate_bps, false);
+            self.estimate.increase_to(now, rate_bps, PathState::Idle);
             self.prober = Prober::after_pause(now);
             self.drain_until = MonotonicTime::MIN;
         }
@@ -397,7 +422,11 @@ impl UplinkEstimator {
     ) -> Evaluation {
         self.estimate.decrease_to(now, capacity_bps);
         self.drain_until = now + DRAIN_TIMEOUT.max(queue_delay * DRAIN_DIVISOR);
-        self.queue_history = QueueHistory::Decreased;
+        self.decrease_jitter_delay = self.jitter_delay;
+        self.queue_history = match self.queue_history {
+            QueueHistory::Abrupt if self.jitter_delay >= QUEUE_THRESHOLD => QueueHistory::Gradual,
+            _ => QueueHistory::Decreased,
+        };
         self.restart_episode(now);
         Evaluation::Decreased
     }

@@ -29,6 +29,7 @@ const NACK_ACK: u8 = 0x50;
 const PADDING_REQUEST: u8 = 0x60;
 const PADDING_RESPONSE: u8 = 0x70;
 const BLACK_HOLE: u8 = 0x80;
+const UPLINK_QUEUE: u8 = 0x90;
 const RETRANSMITTED: u8 = 0x08;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +106,8 @@ pub enum Frame<'a> {
     PaddingResponse,
     /// The full-size packets of the sender do not reach the receiver.
     BlackHole,
+    /// The sender's other link is delayed too, so the cause is not the receiver's downlink.
+    UplinkQueue,
 }
 
 impl<'a> Frame<'a> {
@@ -118,6 +121,7 @@ impl<'a> Frame<'a> {
                 write_counter(buffer, feedback.received_bytes);
             }
             Self::BlackHole => buffer.put_u8(BLACK_HOLE),
+            Self::UplinkQueue => buffer.put_u8(UPLINK_QUEUE),
             Self::Nack { first_number, count } => {
                 buffer.put_u8(NACK);
                 write_counter(buffer, first_number);
@@ -143,6 +147,7 @@ impl<'a> Frame<'a> {
                 received_bytes: read_counter(input).ok()?,
             }),
             BLACK_HOLE => Self::BlackHole,
+            UPLINK_QUEUE => Self::UplinkQueue,
             NACK => Self::Nack {
                 first_number: read_counter(input).ok()?,
                 count: input.try_get_u16().ok()?,

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::clock::StandingDelay;
+
 /// Slightly over the 20 ms period of audio, so that a link with one audio track needs few.
 const FAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(24);
 /// Follows a heartbeat, so that three datagrams are due within the shortest silence timeout.
@@ -31,6 +33,16 @@ const SLOW_QUERY_DELAY: Duration = Duration::from_millis(320);
 const SLOW_TIMEOUT: Duration = Duration::from_millis(700);
 /// A probe fails after one round trip plus this margin.
 const PROBE_MARGIN: Duration = Duration::from_millis(60);
+/// Jitter that delays most packets also causes long gaps. The fast timeout and a probe therefore
+/// wait longer by this multiple of the standing queueing delay above `TOLERATED_QUEUE_DELAY`.
+const DELAY_MARGIN_FACTOR: u32 = 3;
+const TOLERATED_QUEUE_DELAY: Duration = Duration::from_millis(10);
+const MAX_DELAY_MARGIN: Duration = Duration::from_millis(160);
+/// From this fast timeout on, the path has recently paused, and a new queueing delay counts too.
+const PAUSED_PATH_TIMEOUT: Duration = Duration::from_millis(100);
+/// The time constant of the usual queueing delay, and the most by which a sample may exceed it.
+const SMOOTHING_PACKET_COUNT: u32 = 32;
+const MAX_QUEUE_DELAY_INCREASE: Duration = Duration::from_millis(50);
 
 /// The silence after which a fast heartbeat is overdue.
 const FIRST_REPORT_SILENCE: Duration = Duration::from_millis(32);
@@ -46,6 +58,8 @@ const MAX_REPORTED_SILENCE: Duration = Duration::from_millis(105);
 /// The properties of the peer's newest packet.
 pub struct Arrival {
     pub fast_heartbeats: bool,
+    /// `None` if the packet waited for a local stall.
+    pub queue_delay: Option<Duration>,
     pub is_full: bool,
     /// Whether the packet before it is missing, on a link without recent congestion.
     pub follows_random_loss: bool,
@@ -73,6 +87,10 @@ pub struct Liveness {
     /// `last_received_at`, advanced by the local stalls since then.
     silence_start: MonotonicTime,
     fast_timeout: Duration,
+    /// The moving average of the inbound queueing delay.
+    pub usual_queue_delay: Duration,
+    standing_delay: StandingDelay,
+    delay_margin: Duration,
     /// The silence at which the next silence report is due.
     next_report_silence: Duration,
     /// Packets received, minus `PACKETS_PER_REPORT` for each report. Saturates at both ends.
@@ -98,6 +116,9 @@ impl Liveness {
             heartbeat_overdue: false,
             silence_start: now,
             fast_timeout: MIN_FAST_TIMEOUT,
+            usual_queue_delay: Duration::ZERO,
+            standing_delay: StandingDelay::new(now),
+            delay_margin: Duration::ZERO,
             next_report_silence: FIRST_REPORT_SILENCE,
             report_credit: u8::MAX,
             querying: false,
@@ -110,7 +131,11 @@ impl Liveness {
     }
 
     pub fn is_suspected(&self) -> bool {
-        self.silent || self.has_black_hole || self.probe.as_ref().is_some_and(|probe| probe.failed)
+        self.has_black_hole || self.is_unresponsive()
+    }
+
+    fn is_unresponsive(&self) -> bool {
+        self.silent || self.probe.as_ref().is_some_and(|probe| probe.failed)
     }
 
     /// Returns the time after which the link may not have carried media in both directions.
@@ -169,6 +194,9 @@ impl Liveness {
                 .max(required_timeout)
                 .clamp(MIN_FAST_TIMEOUT, MAX_FAST_TIMEOUT);
         }
+        if let Some(queue_delay) = arrival.queue_delay {
+            self.record_queue_delay(now, queue_delay);
+        }
         self.receives_fast_heartbeats = arrival.fast_heartbeats;
         self.last_received_at = now;
         self.silence_start = now;
@@ -201,7 +229,7 @@ impl Liveness {
 
     /// Has no effect while an earlier probe is unanswered.
     pub fn start_probe(&mut self, now: MonotonicTime, first_number: i64, round_trip: Duration) {
-        let deadline = now + round_trip + PROBE_MARGIN;
+        let deadline = now + round_trip + PROBE_MARGIN + self.delay_margin;
         self.probe.get_or_insert(Probe { first_number, started_at: now, deadline, failed: false });
     }
 
@@ -251,7 +279,7 @@ impl Liveness {
             REPEAT_HEARTBEAT_INTERVAL
         } else if self.sends_fast_heartbeats || is_trailing {
             FAST_HEARTBEAT_INTERVAL
-        } else if self.is_suspected() {
+        } else if self.is_unresponsive() {
             SUSPECTED_HEARTBEAT_INTERVAL
         } else {
             SLOW_HEARTBEAT_INTERVAL
@@ -259,8 +287,26 @@ impl Liveness {
         self.last_sent_at + interval
     }
 
+    fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
+        let sample = queue_delay.min(self.usual_queue_delay + MAX_QUEUE_DELAY_INCREASE);
+        self.usual_queue_delay = (self.usual_queue_delay * (SMOOTHING_PACKET_COUNT - 1) + sample)
+            / SMOOTHING_PACKET_COUNT;
+        // A new queue gets no margin, because early repairs relieve the uplink that has slowed.
+        // They only add to the backlog of a path that has paused.
+        let delay_increase = self.standing_delay.record_sample(now, self.usual_queue_delay);
+        let has_paused = self.fast_timeout >= PAUSED_PATH_TIMEOUT;
+        let delay =
+            self.usual_queue_delay - if has_paused { Duration::ZERO } else { delay_increase };
+        self.delay_margin = (delay.saturating_sub(TOLERATED_QUEUE_DELAY) * DELAY_MARGIN_FACTOR)
+            .min(MAX_DELAY_MARGIN);
+    }
+
     fn get_silence_deadline(&self) -> MonotonicTime {
         self.silence_start
-            + if self.receives_fast_heartbeats { self.fast_timeout } else { SLOW_TIMEOUT }
+            + if self.receives_fast_heartbeats {
+                self.fast_timeout + self.delay_margin
+            } else {
+                SLOW_TIMEOUT
+            }
     }
 }

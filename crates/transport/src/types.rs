@@ -87,7 +87,9 @@ pub struct LinkStatus {
     /// Smoothed.
     pub round_trip: Duration,
     pub min_round_trip: Duration,
-    /// The queueing delay of the latest packet from the peer.
+    /// The delay that jitter adds to a typical packet to the peer.
+    pub outbound_jitter_delay: Duration,
+    /// The queueing delay of the latest packet from the peer, or the moving average if greater.
     pub inbound_queue_delay: Duration,
     /// When feedback last showed a queue on the path to the peer.
     pub outbound_congested_at: MonotonicTime,

@@ -403,7 +403,8 @@ impl Member {
     fn iter_links(&self) -> impl Iterator<Item = (HostId, LinkMeasurement)> {
         self.peers.keys().filter_map(|&peer| {
             let link = self.endpoint.get_link_status(peer)?;
-            let round_trip_us = to_microseconds_u32(link.min_round_trip);
+            let round_trip_us =
+                to_microseconds_u32(link.min_round_trip + 2 * link.outbound_jitter_delay);
             Some((
                 peer,
                 LinkMeasurement {
@@ -458,7 +459,9 @@ impl Member {
                 peer: get_host_name(peer)?,
                 reachable: link.reachable,
                 tunneled: self.is_link_tunneled(*peer) == Some(true),
-                round_trip_us: link.round_trip_us,
+                round_trip_us: to_microseconds_u32(
+                    self.endpoint.get_link_status(*peer)?.min_round_trip,
+                ),
                 loss_permille: link.loss_permille,
             })
         });

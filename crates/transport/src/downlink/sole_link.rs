@@ -1,7 +1,7 @@
 //! Detects that all packets come from one peer, which has other peers.
 //!
-//! That peer compares its links and clears a queue at its own uplink, so an overload that remains
-//! is at this downlink. In a session of two, the sender treats any overload as its own.
+//! That peer compares its links and clears or announces a queue at its own uplink, so an overload
+//! that remains is at this downlink. In a session of two, the sender treats any overload as its own.
 
 use std::time::Duration;
 
@@ -22,6 +22,10 @@ impl SoleLinkDetector {
     pub fn record_packet(&mut self, now: MonotonicTime, peer: HostId) {
         self.latest_sender.take_if(|(sender, _)| *sender != peer);
         self.latest_sender.get_or_insert((peer, now));
+    }
+
+    pub fn restart_observation(&mut self) {
+        self.latest_sender = None;
     }
 
     pub fn is_sole_sender(&self, now: MonotonicTime, peer: HostId) -> bool {

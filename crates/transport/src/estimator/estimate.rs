@@ -29,8 +29,17 @@ const MIN_UPLINK_BPS: u64 = 100_000;
 #[derive(PartialEq, Eq)]
 pub enum Increase {
     Small,
-    /// By a quarter or more, so the capacity may be higher still.
+    /// By a quarter or more, or a twelfth with jitter, so the capacity may be higher still.
     Large,
+}
+
+/// What a measurement of a higher capacity met.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PathState {
+    Idle,
+    Queue,
+    /// The measurement is noisy, and counts some jitter as a queue. A small increase is significant.
+    Jitter,
 }
 
 pub struct Estimate {
@@ -90,13 +99,15 @@ impl Estimate {
         &mut self,
         now: MonotonicTime,
         capacity_bps: f64,
-        has_met_queue: bool,
+        path: PathState,
     ) -> Option<Increase> {
-        if has_met_queue && now < self.cross_traffic_until {
+        if path == PathState::Queue && now < self.cross_traffic_until {
             return None;
         }
         let old_bps = self.current_bps;
-        let (utilization, divisor) = if self.has_overshot {
+        let (utilization, divisor) = if path == PathState::Jitter {
+            (DECREASE_UTILIZATION, MIN_INCREASE_DIVISOR)
+        } else if self.has_overshot {
             (DECREASE_UTILIZATION, OVERSHOT_INCREASE_DIVISOR)
         } else {
             (PROBE_UTILIZATION, MIN_INCREASE_DIVISOR)
@@ -109,7 +120,8 @@ impl Estimate {
         if estimate_bps < self.limit_bps.min(old_bps + old_bps / divisor) {
             return None;
         }
-        let is_large = estimate_bps >= old_bps + old_bps / 4;
+        let is_large =
+            estimate_bps >= old_bps + old_bps / if path == PathState::Jitter { 12 } else { 4 };
         if is_large && now < self.confirm_at {
             self.confirm_at = now + CONFIRMATION_DELAY;
         }

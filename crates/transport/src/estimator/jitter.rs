@@ -6,16 +6,22 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::QUEUE_THRESHOLD;
 use crate::pacer::compute_send_time;
 use crate::packet::MAX_IP_PACKET_BYTES;
 use crate::send_history::{DeliveryInterval, SentPacket};
 
 const MAX_SAMPLE_COUNT: usize = 64;
 const MIN_SAMPLE_COUNT: usize = 16;
+/// Beyond this count, a delayed sample displaces the oldest if that was below `MAX_IDLE_DELAY`.
+const SHORT_SAMPLE_COUNT: usize = 24;
+const MAX_IDLE_DELAY: Duration = Duration::from_millis(9);
 /// A liveness probe causes a report for each packet, and those would displace all other samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Probes, keyframes and stalls affect only the samples above this percentile.
 const JITTER_PERCENTILE: usize = 75;
+/// A probe attributes the delay above this percentile to its own queue.
+const LOW_DELAY_PERCENTILE: usize = 5;
 /// The rate of a possible bottleneck is the highest among the samples, after this many outliers.
 const OUTLIER_COUNT: usize = 4;
 /// The estimator's own thresholds cover delays of these sizes.
@@ -31,6 +37,7 @@ const ALLOWANCE_DECAY_DIVISOR: u32 = 512;
 
 /// What happened between two reported packets.
 struct Sample {
+    queue_delay: Duration,
     /// How far the earlier delay was above or below both of its neighbors.
     reversal: Duration,
     /// The bytes that the uplink passed on all links.
@@ -48,6 +55,8 @@ pub struct JitterMeter {
     /// Oldest first.
     samples: VecDeque<Sample>,
     allowance: Duration,
+    /// The delay that jitter adds to a typical packet. It is at most half of the allowance.
+    pub typical_delay: Duration,
 }
 
 impl JitterMeter {
@@ -69,10 +78,15 @@ impl JitterMeter {
         if self.samples.len() == MAX_SAMPLE_COUNT {
             self.samples.pop_front();
         }
+        // Samples from before the delay began would postpone the measurement of sudden jitter.
+        if queue_delay >= QUEUE_THRESHOLD && self.samples.len() >= SHORT_SAMPLE_COUNT {
+            self.samples.pop_front_if(|sample| sample.queue_delay < MAX_IDLE_DELAY);
+        }
         let median = middle.clamp(first.min(queue_delay), first.max(queue_delay));
         let departure_interval = (send_interval + queue_delay).saturating_sub(middle);
         let sent_bytes = packet.uplink_bytes - previous.uplink_bytes;
         self.samples.push_back(Sample {
+            queue_delay,
             reversal: middle.abs_diff(median),
             uplink_bytes: sent_bytes.saturating_add_signed(-interval.lost_bytes) as usize,
             departure_interval,
@@ -80,7 +94,22 @@ impl JitterMeter {
         });
         self.allowance -= self.allowance / ALLOWANCE_DECAY_DIVISOR;
         self.allowance = self.compute_allowance(limit_bps).clamp(self.allowance, MAX_ALLOWANCE);
+        self.typical_delay = self.allowance / 2;
+        if !self.allowance.is_zero() {
+            self.typical_delay = self.typical_delay.min(self.select_delay(JITTER_PERCENTILE));
+        }
         self.allowance
+    }
+
+    /// Returns the excess of `queue_delay` over the lowest recent delays. Unlike the allowance, which
+    /// covers the worst jitter, that hides no queue.
+    pub fn compute_excess_delay(&self, queue_delay: Duration) -> Duration {
+        queue_delay.saturating_sub(self.select_delay(LOW_DELAY_PERCENTILE).min(self.allowance / 2))
+    }
+
+    fn select_delay(&self, percentile: usize) -> Duration {
+        let index = self.samples.len().max(MIN_SAMPLE_COUNT) * percentile / 100;
+        self.select_value(index, |sample| sample.queue_delay)
     }
 
     fn compute_allowance(&self, limit_bps: u64) -> Duration {

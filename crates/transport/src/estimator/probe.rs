@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::estimate::PathState;
 use super::{DelayReport, QUEUE_THRESHOLD};
 use crate::pacer::MIN_BUCKET_BYTES;
 use crate::packet::MAX_IP_PACKET_BYTES;
@@ -35,11 +36,18 @@ pub struct CapacityProbe {
     initial_uplink_bytes: u64,
     lost_bytes: i64,
     restart_count: u8,
+    has_jitter: bool,
 }
 
 impl CapacityProbe {
-    /// `rate_bps` must exceed `estimate_bps`.
-    pub fn new(now: MonotonicTime, uplink_bytes: u64, rate_bps: u64, estimate_bps: u64) -> Self {
+    /// `rate_bps` must exceed `estimate_bps`. The probe lasts longer by `jitter_delay`.
+    pub fn new(
+        now: MonotonicTime,
+        uplink_bytes: u64,
+        rate_bps: u64,
+        estimate_bps: u64,
+        jitter_delay: Duration,
+    ) -> Self {
         let excess_ratio = (rate_bps - estimate_bps) as f64 / estimate_bps as f64;
         Self {
             rate_bps,
@@ -48,10 +56,12 @@ impl CapacityProbe {
             min_added_delay: Duration::MAX,
             min_queue_delay: Duration::MAX,
             started_at: now,
-            duration: TARGET_QUEUE_DELAY.div_f64(excess_ratio).clamp(MIN_DURATION, MAX_DURATION),
+            duration: TARGET_QUEUE_DELAY.div_f64(excess_ratio).clamp(MIN_DURATION, MAX_DURATION)
+                + jitter_delay,
             initial_uplink_bytes: uplink_bytes,
             lost_bytes: 0,
             restart_count: 0,
+            has_jitter: jitter_delay >= QUEUE_THRESHOLD,
         }
     }
 
@@ -92,19 +102,19 @@ impl CapacityProbe {
         } else {
             report.delay_increase
         };
-        let rate_bps = passed_bytes as f64 * 8.0 / (elapsed + delay).as_secs_f64();
+        let duration =
+            elapsed + if self.has_jitter { delay.max(report.excess_delay) } else { delay };
+        let rate_bps = passed_bytes as f64 * 8.0 / duration.as_secs_f64();
         self.passed_bps = Some(rate_bps.max(self.passed_bps.unwrap_or(0.0)));
         self.min_added_delay = self.min_added_delay.min(report.delay_increase);
         self.min_queue_delay = self.min_queue_delay.min(report.queue_delay);
         Some(report.delay_increase)
     }
 
-    /// Loss without a queue may be random, and does not count.
+    /// Loss without a queue may be random, and does not count. Jitter can hide a short queue.
     pub fn compute_capacity_bps(&self) -> Option<f64> {
-        Some(
-            self.passed_bps?
-                * if self.has_added_queue() { 1.0 - self.compute_loss_ratio() } else { 1.0 },
-        )
+        let counts_loss = self.has_added_queue() || self.has_jitter;
+        Some(self.passed_bps? * if counts_loss { 1.0 - self.compute_loss_ratio() } else { 1.0 })
     }
 
     /// Returns how far below `rate_bps` the probe can measure without a bottleneck. The pacer
@@ -123,8 +133,14 @@ impl CapacityProbe {
     }
 
     /// Also counts a short queue, and one that stood before the probe.
-    pub fn has_met_queue(&self) -> bool {
-        self.min_queue_delay >= QUEUE_THRESHOLD / 2
+    pub fn get_path_state(&self) -> PathState {
+        if self.has_jitter {
+            PathState::Jitter
+        } else if self.min_queue_delay >= QUEUE_THRESHOLD / 2 {
+            PathState::Queue
+        } else {
+            PathState::Idle
+        }
     }
 
     pub fn has_excessive_loss(&self) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
-use super::estimate::{Estimate, Increase};
+use super::estimate::{Estimate, Increase, PathState};
 use super::probe::CapacityProbe;
 use super::{DRAIN_TIMEOUT, DelayReport, QUEUE_THRESHOLD};
 
@@ -14,9 +14,15 @@ const MIN_DRAIN_DURATION: Duration = Duration::from_millis(200);
 const LOSS_OBSERVATION_TIME: Duration = Duration::from_millis(450);
 const MIN_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_INTERVAL: Duration = Duration::from_secs(2);
+/// Jitter makes many probes miss an increase.
+const MAX_JITTER_INTERVAL: Duration = Duration::from_secs(1);
 const FEEDBACK_TIMEOUT: Duration = Duration::from_millis(500);
 /// A larger pacing deficit, as a share of the estimate, can hide an increase from a probe.
 const MAX_CONCLUSIVE_DEFICIT_SHARE: f64 = 0.125;
+/// With jitter, a probe that passes less than this share of the estimate shows an overload.
+const OVERLOADED_PROBE_SHARE: f64 = 0.97;
+/// A longer path or heavy random loss makes every probe slow, so these decreases are limited.
+const MAX_DECREASE_COUNT: u32 = 2;
 
 pub struct Prober {
     /// When the next probe starts, or the current one stops sending or waiting for feedback.
@@ -29,6 +35,8 @@ pub struct Prober {
     is_loss_limited: bool,
     /// Whether the next probe is faster: after a large increase, or a queue that emptied early.
     is_increasing: bool,
+    /// How often probes have lowered the estimate since its last other change.
+    decrease_count: u32,
 }
 
 impl Prober {
@@ -40,6 +48,7 @@ impl Prober {
             draining_since: None,
             is_loss_limited: false,
             is_increasing: false,
+            decrease_count: 0,
         }
     }
 
@@ -76,7 +85,13 @@ impl Prober {
     }
 
     /// `estimate` must be below its limit.
-    pub fn start_probe(&mut self, now: MonotonicTime, uplink_bytes: u64, estimate: &Estimate) {
+    pub fn start_probe(
+        &mut self,
+        now: MonotonicTime,
+        uplink_bytes: u64,
+        estimate: &Estimate,
+        jitter_delay: Duration,
+    ) {
         let Estimate { limit_bps, current_bps, .. } = *estimate;
         let rate_bps = limit_bps.min(match std::mem::take(&mut self.is_increasing) {
             false => current_bps + current_bps / 2,
@@ -85,7 +100,7 @@ impl Prober {
             true => 2 * current_bps,
         });
         self.draining_since = None;
-        let probe = CapacityProbe::new(now, uplink_bytes, rate_bps, current_bps);
+        let probe = CapacityProbe::new(now, uplink_bytes, rate_bps, current_bps, jitter_delay);
         self.timeout = self.probe.insert(probe).get_end_time();
     }
 
@@ -117,11 +132,11 @@ impl Prober {
     ) -> Option<Duration> {
         let probe = self.probe.as_mut()?;
         let added_delay = probe.handle_report(report)?;
-        let (end_time, has_met_queue) = (probe.get_end_time(), probe.has_met_queue());
+        let (end_time, path) = (probe.get_end_time(), probe.get_path_state());
         if let Some(capacity_bps) =
             evaluate_probe(probe, estimate).filter(|_| !self.is_loss_limited)
         {
-            self.record_increase(estimate.increase_to(now, capacity_bps, has_met_queue));
+            self.record_increase(estimate.increase_to(now, capacity_bps, path));
         }
         if added_delay < QUEUE_THRESHOLD && self.is_increasing {
             self.timeout = now.max(end_time);
@@ -129,13 +144,14 @@ impl Prober {
         (added_delay >= QUEUE_THRESHOLD).then_some(added_delay)
     }
 
-    /// Evaluates the probe, if there is one, and schedules the next.
-    pub fn finish_probe(&mut self, now: MonotonicTime, estimate: &mut Estimate) {
-        let Some(probe) = self.probe.take() else { return };
+    /// Evaluates the probe, if there is one, and schedules the next. Returns whether the estimate
+    /// must decrease, because the probe met a standing queue that jitter had hidden.
+    pub fn finish_probe(&mut self, now: MonotonicTime, estimate: &mut Estimate) -> bool {
+        let Some(probe) = self.probe.take() else { return false };
         if let Some(capacity_bps) =
             evaluate_probe(&probe, estimate).filter(|_| !probe.has_excessive_loss())
         {
-            self.record_increase(estimate.increase_to(now, capacity_bps, probe.has_met_queue()));
+            self.record_increase(estimate.increase_to(now, capacity_bps, probe.get_path_state()));
         }
         // A probe that only pacing limited is no reason to back off.
         if !self.is_loss_limited
@@ -149,13 +165,22 @@ impl Prober {
         if !self.is_increasing {
             self.timeout = probe.get_end_time() + self.interval;
             if probe.compute_capacity_bps().is_some() || self.is_loss_limited {
-                self.interval = MAX_INTERVAL.min(self.interval * 2);
+                let has_jitter = probe.get_path_state() == PathState::Jitter;
+                let max_interval = if has_jitter { MAX_JITTER_INTERVAL } else { MAX_INTERVAL };
+                self.interval = max_interval.min(self.interval * 2);
             }
         }
+        let min_bps = estimate.current_bps as f64 * OVERLOADED_PROBE_SHARE;
+        let must_decrease = probe.get_path_state() == PathState::Jitter
+            && probe.compute_capacity_bps().is_some_and(|capacity_bps| capacity_bps < min_bps)
+            && self.decrease_count < MAX_DECREASE_COUNT;
+        self.decrease_count += u32::from(must_decrease);
+        must_decrease
     }
 
     fn record_increase(&mut self, increase: Option<Increase>) {
         if let Some(increase) = increase {
+            self.decrease_count = 0;
             self.is_increasing |= increase == Increase::Large;
             self.interval = MIN_INTERVAL;
         }

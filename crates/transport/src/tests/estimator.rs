@@ -390,8 +390,7 @@ fn decrease_for_sudden_jitter_is_reverted_once_the_jitter_is_measured() {
 }
 
 #[test]
-#[should_panic(expected = "jitter halved the estimate")]
-fn known_issue_sudden_jitter_can_lower_the_estimate_for_over_a_second() {
+fn sudden_jitter_lowers_the_estimate_for_at_most_a_second() {
     let reduced_ms = Vec::from_iter((0..12).map(measure_sudden_jitter_ms));
     assert!(
         reduced_ms.iter().all(|&duration_ms| duration_ms <= 1000),
@@ -434,19 +433,51 @@ fn known_issue_lan_with_one_remote_peer_misses_a_bottleneck_with_a_shallow_queue
     }
 }
 
+/// Returns the median estimate in the 10 s after an uplink with heavy jitter has fallen to 4.5 Mbps.
+fn measure_slow_uplink_with_jitter_bps(seed: u64) -> u64 {
+    let mut network = create_loaded_network(3, seed);
+    (network.jitter_us, network.keeps_order) = (20_000.0, true);
+    run_load(&mut network, 5000, |_| {});
+    let router_queue_us = [60_000, 100_000, 200_000][seed as usize % 3];
+    let node = &mut network.nodes[0];
+    (node.capacity_bps, node.router_queue_us) = (4_500_000, router_queue_us);
+    sample_estimates(&mut network, 10_000)[5000]
+}
+
 #[test]
-#[should_panic(expected = "the estimate exceeds the capacity")]
-fn known_issue_jitter_keeps_the_estimate_above_a_slow_uplink() {
-    for (seed, router_queue_us) in (0..).zip([60_000, 100_000, 200_000].repeat(4)) {
-        let mut network = create_loaded_network(3, seed);
-        (network.jitter_us, network.keeps_order) = (20_000.0, true);
-        run_load(&mut network, 5000, |_| {});
+fn jitter_does_not_keep_the_estimate_above_a_slow_uplink() {
+    let medians_bps = Vec::from_iter((0..12).map(measure_slow_uplink_with_jitter_bps));
+    assert!(medians_bps.iter().all(|&bps| bps <= 4_500_000), "medians_bps={medians_bps:?}");
+}
+
+/// Returns a loaded network with 0 to 40 ms of jitter, in which nodes 1 and 2 have only one remote link.
+fn create_sole_links_with_jitter(seed: u64) -> Network {
+    let mut network = Network::new(3);
+    (network.rng, network.lan_nodes) = (SeedableRng::seed_from_u64(seed), [1, 2].into());
+    (network.jitter_us, network.keeps_order, network.has_uniform_jitter) = (20_000.0, true, true);
+    network.advance_ms(2000);
+    for (index, lan_peer) in [(1, 2), (2, 1)] {
+        let endpoint = &mut network.nodes[index].endpoint;
+        endpoint.set_lan_peers(&[HostId(lan_peer)]);
+        endpoint.set_session_host_count(3);
+        endpoint.set_downlink_demand(8_000_000);
+    }
+    run_load(&mut network, 5000, |_| {});
+    network
+}
+
+#[test]
+fn slow_uplink_with_jitter_is_no_slow_downlink_and_its_estimate_recovers() {
+    for (seed, router_queue_us) in (0..).zip([60_000, 100_000, 300_000].repeat(3)) {
+        let mut network = create_sole_links_with_jitter(seed);
         let node = &mut network.nodes[0];
         (node.capacity_bps, node.router_queue_us) = (4_500_000, router_queue_us);
-        let median_bps = sample_estimates(&mut network, 10_000)[5000];
-        assert!(
-            median_bps <= 4_500_000,
-            "the estimate exceeds the capacity: seed={seed} median_bps={median_bps}"
-        );
+        run_load(&mut network, 10_000, |_| {});
+        for index in [1, 2] {
+            assert_eq!(network.get_counters(index).downlink_estimate_decreases, 0, "seed={seed}");
+        }
+        network.nodes[0].capacity_bps = 4 * LIMIT_BPS;
+        let max_bps = sample_estimates(&mut network, 3000).pop();
+        assert!(max_bps >= Some(15_000_000), "seed={seed} max_bps={max_bps:?}");
     }
 }

@@ -104,3 +104,18 @@ fn timeout_adapts_to_loss_and_jitter() {
     println!("suspicions={suspicions}");
     assert!(suspicions <= 6, "suspicions={suspicions}");
 }
+
+#[test]
+fn lasting_heavy_jitter_causes_few_suspicions_and_a_failure_is_still_detected() {
+    let mut network = super::estimator::create_loaded_network(8, 0);
+    (network.jitter_us, network.keeps_order) = (30_000.0, true);
+    super::workload::run_load(&mut network, 5000, |_| {});
+    let count_suspicions =
+        |network: &Network| (1..8).map(|index| network.get_counters(index).suspicions).sum::<u64>();
+    let initial_count = count_suspicions(&network);
+    super::workload::run_load(&mut network, 10_000, |_| {});
+    let suspicion_count = count_suspicions(&network) - initial_count;
+    assert!(suspicion_count <= 10, "suspicion_count={suspicion_count}");
+    network.nodes[0].paused = true;
+    network.wait_until(600, |network| (1..8).all(|index| network.get_status(index, 0).suspected));
+}

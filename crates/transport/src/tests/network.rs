@@ -98,6 +98,8 @@ pub struct Network {
     pub delay_us: i64,
     /// Mean of an exponential delay per datagram, which reorders them.
     pub jitter_us: f64,
+    /// Whether that delay is instead uniform, up to twice its mean.
+    pub has_uniform_jitter: bool,
     /// Whether a datagram waits for the earlier ones on its path instead.
     pub keeps_order: bool,
     last_arrivals_us: BTreeMap<(usize, usize), i64>,
@@ -128,6 +130,7 @@ impl Network {
             step_us: 500,
             delay_us: 20_000,
             jitter_us: 0.0,
+            has_uniform_jitter: false,
             keeps_order: false,
             last_arrivals_us: BTreeMap::new(),
             loss_probability: 0.0,
@@ -328,7 +331,9 @@ impl Network {
                 || matches!(Header::decode(&datagram.payload), Ok((Header::Data { .. }, _))))
             && !self.rng.random_bool(self.loss_probability)
         {
-            let jitter_us = (-self.jitter_us * (1.0 - self.rng.random::<f64>()).ln()) as i64;
+            let sample = self.rng.random::<f64>();
+            let factor = if self.has_uniform_jitter { 2.0 * sample } else { -(1.0 - sample).ln() };
+            let jitter_us = (self.jitter_us * factor) as i64;
             let delay_us = self.delay_us
                 + self.nodes[sender].extra_delay_us
                 + self.nodes[receiver].downlink_delay_us

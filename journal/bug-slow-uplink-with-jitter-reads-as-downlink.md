@@ -1,0 +1,31 @@
+# With jitter, a slow uplink was shed as its subscribers' downlinks
+
+- **Found by** an independent tester (a model), as a regression since 0.2.0. A publisher with 0 to 40 ms of jitter sent to two hosts on one LAN. When its
+  uplink fell to 4.5 Mbps, they were shed with `downlink_capacity`, and returned up to 20 s late.
+- **Causes.** Since LAN peers are recognized without a NAT, each subscriber had one remote link, and trusted its sender to clear a queue at the uplink.
+  The sender did not: its jitter allowance of 120 ms hid the queue, its probes subtracted 60 ms and so missed their own queue, and a standing queue
+  after a first, noisy decrease counted as a longer path.
+- **Fix, at the receiver.** A sender with two remote peers announces when both links are delayed. The receiver then does not count that link as its downlink.
+- **Fix, at the sender.** After a decrease with known jitter, a probe lasts longer by the allowance, and counts its loss and all delay above the fifth
+  percentile. One that passes under 97% of the estimate lowers it, at most twice. A queue that outlasts the first decrease causes a second.
+- **Tests:** `slow_uplink_with_jitter_is_no_slow_downlink_and_its_estimate_recovers`, `jitter_does_not_keep_the_estimate_above_a_slow_uplink`.
+
+The tester's script showed the bug in 3 of 4 runs before and in 0 of 4 after; the videos returned within 1.1 to 2.9 s. In the transport's simulation,
+with three kinds of jitter and queues of 60, 100 and 300 ms:
+
+| | Before, seeds 0 to 5 | After, seeds 300 to 307, which no tuning used |
+|---|---|---|
+| Subscribers with a false downlink estimate | 51 of 108 | 2 of 144 |
+| Time with the estimate over 102% of the capacity, detection included | 42 to 57% | 3 to 18% |
+| Return to 15 Mbps, uniform jitter up to 40 ms | 0.5 to 2.8 s | 0.5 to 2.5 s |
+| The same, exponential jitter with a mean of 20 ms | 0.6 to 7.3 s, median 2.2 | 1.1 to 6.8 s, median 3.4 |
+
+The last row is the cost. The two false estimates had 8 ms of jitter and the longest queue, behind which the announcement itself waits.
+
+| Failed attempt | Result |
+|---|---|
+| Only the changes at the sender | With a queue of 300 ms, 10 to 12 of 12 subscribers still estimated a downlink |
+| Probes that subtract the 25th percentile | The estimate exceeded the capacity for up to half of the time |
+| Counting a probe's delay only if it exceeds the median | The same: a standing queue raises the median |
+| A lower loss threshold with jitter | No clear gain |
+| A smaller allowance (12 reversals instead of 32) | Sudden jitter halved the estimate for up to 9.7 s |
