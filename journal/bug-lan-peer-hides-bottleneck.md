@@ -12,4 +12,4 @@
 - **Without a NAT,** found by an independent tester (a model), no IPv4 peer was recognized. A link to this machine now counts, and so does a link
   within a local subnet while two peers are reached through a router. With one, another tester showed that its slow downlink shed the
   video within the subnet, so a single routed peer can still hide a bottleneck there. Tests: `slow_path_to_the_only_routed_peer_does_not_limit_the_subnet`,
-  `host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_machine`.
+  `host_with_two_routed_peers_detects_a_bottleneck_beside_a_peer_in_its_subnet`, `host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_machine`.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::pacer::compute_send_time;
 use crate::packet::MAX_DATAGRAM_BYTES;
 use crate::send_history::{DeliveryInterval, MAX_SMALL_DATAGRAM_BYTES};
 
@@ -30,6 +31,14 @@ const VERIFICATION_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 const CONGESTED_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// The interval of the probes that find the end of a black hole.
 const BLOCKED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// These probes precede all media, so those of all links use at most one part in this many of the
+/// uplink limit.
+const BLOCKED_PROBE_DIVISOR: u64 = 16;
+
+pub fn compute_blocked_probe_interval(blocked_link_count: usize, limit_bps: u64) -> Duration {
+    compute_send_time(blocked_link_count * MAX_DATAGRAM_BYTES, limit_bps / BLOCKED_PROBE_DIVISOR)
+        .max(BLOCKED_PROBE_INTERVAL)
+}
 
 /// Consecutive reports in which every full packet was lost and a later small packet arrived.
 pub struct LossRun {
@@ -187,13 +196,13 @@ impl BlackHoleDetector {
     }
 
     /// Any full packet serves as a probe.
-    pub fn record_packet(&mut self, now: MonotonicTime, is_full: bool) {
+    pub fn record_packet(&mut self, now: MonotonicTime, is_full: bool, blocked_interval: Duration) {
         self.was_last_packet_full = is_full;
         if !is_full {
             return;
         }
         self.next_probe_at = if self.is_blocked {
-            now + BLOCKED_PROBE_INTERVAL
+            now + blocked_interval
         } else if self.is_verifying(now) {
             now + VERIFICATION_PROBE_INTERVAL
         } else {

@@ -37,6 +37,31 @@ const FAILED_RETURN_WINDOW: Duration = Duration::from_secs(60);
 const FAILED_RETURN_BACKOFF: Duration = Duration::from_secs(300);
 /// With fewer peers beyond a router, a slow downlink at one would limit the links in the subnet.
 const MIN_ROUTED_PEER_COUNT: usize = 2;
+/// Full-size checks precede all media, so they may use only one part in this many of the uplink limit.
+const FULL_SIZE_CHECK_DIVISOR: u64 = 16;
+const FULL_SIZE_CHECK_BURST: Duration = Duration::from_secs(2);
+
+/// A token bucket for full-size checks and their responses. ICE repeats those that it refuses.
+struct CheckBudget {
+    check_interval: Duration,
+    refilled_at: MonotonicTime,
+}
+
+impl CheckBudget {
+    fn new(uplink_limit_bps: u64) -> Self {
+        let bit_count = MAX_DATAGRAM_BYTES as u64 * 8 * FULL_SIZE_CHECK_DIVISOR;
+        let check_interval = Duration::from_micros(bit_count * 1_000_000 / uplink_limit_bps);
+        Self { check_interval, refilled_at: MonotonicTime::MIN }
+    }
+
+    fn try_charge_check(&mut self, now: MonotonicTime) -> bool {
+        let is_admitted = self.refilled_at < now + FULL_SIZE_CHECK_BURST;
+        if is_admitted {
+            self.refilled_at = self.refilled_at.max(now) + self.check_interval;
+        }
+        is_admitted
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Check<'a> {
@@ -142,6 +167,7 @@ pub struct Traversal {
     keys: Arc<PeerKeys>,
     pub tunnels: Tunnels,
     outgoing: Vec<(SocketAddr, Vec<u8>)>,
+    check_budget: CheckBudget,
     timeout: MonotonicTime,
 }
 
@@ -164,6 +190,7 @@ impl Traversal {
             tunnels: Tunnels::new(bound_address, keys.clone()),
             keys,
             outgoing: Vec::new(),
+            check_budget: CheckBudget::new(config.uplink_limit_bps),
             timeout: clock.now(),
         }
     }
@@ -373,8 +400,12 @@ impl Traversal {
         let first_index = self.outgoing.len();
         let delay = session.run_checks(self.clock.to_instant(now).into_std(), &mut self.outgoing);
         if peer.uses_full_size_checks {
-            for (_, datagram) in &mut self.outgoing[first_index..] {
-                datagram.resize(MAX_DATAGRAM_BYTES, 0);
+            for (destination, mut datagram) in self.outgoing.split_off(first_index) {
+                // A session has few relay nodes, and only these checks end the tunnels to them.
+                if self.check_budget.try_charge_check(now) || peer.neighbor.is_relay {
+                    datagram.resize(MAX_DATAGRAM_BYTES, 0);
+                    self.outgoing.push((destination, datagram));
+                }
             }
         }
         self.timeout = self.timeout.min(now + delay);

@@ -1,10 +1,12 @@
 //! Builds the next run of datagrams that the pacer permits.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Endpoint;
+use crate::black_hole::compute_blocked_probe_interval;
 use crate::frame::{Frame, pad_plaintext};
 use crate::link::Link;
 use crate::pacer::Pacer;
@@ -107,6 +109,15 @@ impl Endpoint {
         Some((index, SendReason::RequestedPadding { schedule_index }))
     }
 
+    fn compute_blocked_probe_interval(&self, index: usize) -> Duration {
+        let is_blocked = |index: &usize| {
+            self.find_connection(*index).is_some_and(|connection| connection.black_hole.is_blocked)
+        };
+        let link_count =
+            if is_blocked(&index) { (0..self.links.len()).filter(is_blocked).count() } else { 0 };
+        compute_blocked_probe_interval(link_count, self.context.config.uplink_limit_bps)
+    }
+
     /// Returns `None` if the selection is outdated: its message expired or its connection closed.
     fn write_run(
         &mut self,
@@ -115,6 +126,7 @@ impl Endpoint {
         reason: SendReason,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
+        let blocked_probe_interval = self.compute_blocked_probe_interval(index);
         let Link { keys, connection, .. } = self.links[index].as_mut()?;
         let (connection, context) = (connection.as_mut()?, &mut self.context);
         let key = keys.get_send_key().expect("a connection has a confirmed key");
@@ -146,7 +158,7 @@ impl Endpoint {
             charge_datagram(&mut self.pacer, &mut context.counters, destination, datagram_bytes);
             connection.sent.record_packet(now, datagram_bytes, context.counters.sent_ip_bytes);
             let is_full = datagram_bytes == MAX_DATAGRAM_BYTES;
-            connection.black_hole.record_packet(now, is_full);
+            connection.black_hole.record_packet(now, is_full, blocked_probe_interval);
 
             let has_equal_priority = connection.queue.peek_reliable().is_some_and(|queued| {
                 reason == SendReason::Message(queued.message.class, queued.message.send_by)

@@ -2,7 +2,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::network::Network;
 use super::workload::run_load;
-use crate::{MAX_MEDIA_MESSAGE_BYTES, MessageClass};
+use crate::{Endpoint, MAX_MEDIA_MESSAGE_BYTES, MessageClass};
 
 /// Node 0 sends each of `peers` one full packet every 30 ms.
 fn send_video(network: &mut Network, peers: &[u32], duration_ms: i64) {
@@ -147,4 +147,41 @@ fn connection_does_not_return_to_the_address_of_a_black_hole() {
         assert_eq!(network.nodes[0].endpoint.get_black_hole_address(peer), Some(blocked_address));
         assert_eq!(network.get_counters(0).address_changes, 1);
     }
+}
+
+#[test]
+fn black_holes_on_many_links_use_a_small_share_of_a_low_uplink_limit() {
+    let mut network = Network::new(14);
+    let node = &mut network.nodes[0];
+    node.config.uplink_limit_bps = 800_000;
+    node.endpoint = Endpoint::new(node.config.clone(), node.to_local_time(0));
+    network.introduce_peers(0);
+    network.advance_ms(2000);
+    network.black_holes.extend((1..14).map(|peer| (0, peer)));
+    send_video(&mut network, &[1], 5000);
+    network.set_fast_heartbeats(0, 1, false);
+    assert!((1..14).all(|peer| get_suspicions(&network, peer) == [true; 2]));
+    let initial_bytes = network.get_counters(0).sent_ip_bytes;
+    network.advance_ms(10_000);
+    let rate_bps = (network.get_counters(0).sent_ip_bytes - initial_bytes) * 8 / 10;
+    assert!(rate_bps <= 160_000, "rate_bps={rate_bps}");
+    network.black_holes.clear();
+    network.wait_until(3000, |network| {
+        (1..14).all(|peer| get_suspicions(network, peer) == [false; 2])
+    });
+}
+
+#[test]
+#[should_panic(expected = "the link counts as working")]
+fn known_issue_a_rate_limit_that_passes_few_full_packets_is_no_black_hole() {
+    let mut network = Network::create_connected(2);
+    let mut working_count = 0;
+    for index in 0..330 {
+        // The path passes one full packet in each 330 ms.
+        network.black_holes.clear();
+        network.black_holes.extend((index % 11 != 0).then_some((0, 1)));
+        send_video(&mut network, &[1], 30);
+        working_count += usize::from(index >= 66 && !network.get_status(0, 1).suspected);
+    }
+    assert_eq!(working_count, 0, "the link counts as working, so no tunnel replaces it");
 }

@@ -16,15 +16,15 @@ use super::*;
 use crate::KnownReplicas;
 
 /// The first two hosts share a LAN. Their datagrams exist only in memory.
-const HOSTS: [&str; 3] = ["alice", "bob", "carol"];
+const HOSTS: [&str; 4] = ["alice", "bob", "carol", "dave"];
 const IPV6_ADDRESSES: [&str; 3] =
     ["[2001:db8:1::1]:5000", "[2001:db8:1::2]:5000", "[2001:db8:2::1]:5000"];
 const REDUCED_CAPACITY_BPS: u64 = 2_000_000;
-/// The estimate also covers the LAN traffic, which is half of the total.
+/// The estimate also covers the LAN traffic, which is up to half of the total.
 const EXPECTED_ESTIMATE_BPS: Range<u64> =
     REDUCED_CAPACITY_BPS * 3 / 4..REDUCED_CAPACITY_BPS * 5 / 2;
 
-fn create_config(index: usize, addresses: &[SocketAddr; 3]) -> HostConfig {
+fn create_config(index: usize, addresses: &[SocketAddr]) -> HostConfig {
     HostConfig {
         session: "show".into(),
         invitation: Secret(HOSTS[index].into()),
@@ -38,18 +38,20 @@ fn create_config(index: usize, addresses: &[SocketAddr; 3]) -> HostConfig {
     }
 }
 
-/// Returns the joined hosts of a session in which `alice` sends one video to both others.
-fn create_cores(now: MonotonicTime, addresses: &[SocketAddr; 3]) -> [HostCore; 3] {
+/// Returns the joined hosts of a session in which `alice` sends one video to all others.
+fn create_cores<const N: usize>(now: MonotonicTime, addresses: &[SocketAddr; N]) -> [HostCore; N] {
+    let names: [&str; N] = std::array::from_fn(|index| HOSTS[index]);
     let (track_name, bitrate_bps) = ("alice/camera", 4_000_000);
-    let mut operations = Vec::from(HOSTS.map(|name| json!({"op": "add_host", "host": name})));
-    operations.extend([
+    let mut operations = Vec::from(names.map(|name| json!({"op": "add_host", "host": name})));
+    operations.push(
         json!({"op": "add_track", "track": track_name, "kind": "video", "bitrate_bps": bitrate_bps}),
-        json!({"op": "subscribe", "host": "bob", "track": track_name}),
-        json!({"op": "subscribe", "host": "carol", "track": track_name}),
-    ]);
+    );
+    operations.extend(
+        names[1..].iter().map(|name| json!({"op": "subscribe", "host": name, "track": track_name})),
+    );
     let operations: Vec<Operation> = serde_json::from_value(operations.into()).unwrap();
     let manifest = Arc::new(Manifest::default().apply_operations(&operations).unwrap());
-    let ids = HOSTS.map(|name| manifest.find_host(name).unwrap());
+    let ids = names.map(|name| manifest.find_host(name).unwrap());
     let nodes = ids.map(|host| {
         let subscriber = host != ids[0];
         RouteNode { host, parent: subscriber.then_some(0), backup: None, subscriber }
@@ -65,7 +67,7 @@ fn create_cores(now: MonotonicTime, addresses: &[SocketAddr; 3]) -> [HostCore; 3
         dormant_count: 0,
     })];
     let (incarnation, timestamp) = (Incarnation(1), SessionTimestamp(1_000_000_000));
-    let peers = BTreeMap::from([0, 1, 2].map(|index| {
+    let peers = BTreeMap::from_iter((0..N).map(|index| {
         let HostConfig { private_key, addresses, .. } = create_config(index, addresses);
         (ids[index], Peer { incarnation, public_key: private_key.derive_public_key(), addresses })
     }));
@@ -83,7 +85,10 @@ fn create_cores(now: MonotonicTime, addresses: &[SocketAddr; 3]) -> [HostCore; 3
 }
 
 /// Returns the uplink estimate of `alice` 4 s after her router slows to `REDUCED_CAPACITY_BPS`.
-async fn measure_uplink_estimate(addresses: [&str; 3], has_advertised_address: bool) -> u64 {
+async fn measure_uplink_estimate<const N: usize>(
+    addresses: [&str; N],
+    has_advertised_address: bool,
+) -> u64 {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let invitation = Invitation {
         director_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
@@ -127,7 +132,7 @@ async fn measure_uplink_estimate(addresses: [&str; 3], has_advertised_address: b
                 let Some(receiver) = receiver else { continue };
                 for datagram in buffer[transmit.range].chunks(transmit.segment_size) {
                     let mut departure = now;
-                    if (sender, receiver) == (0, 2) {
+                    if sender == 0 && receiver >= 2 {
                         let duration_us = datagram.len() as u64 * 8_000_000 / capacity_bps;
                         departure = uplink_idle_at.max(now) + Duration::from_micros(duration_us);
                         uplink_idle_at = departure;
@@ -165,6 +170,45 @@ async fn host_without_nat_detects_a_bottleneck_beside_a_peer_on_its_machine() {
 async fn slow_path_to_the_only_routed_peer_does_not_limit_the_subnet() {
     let addresses = ["198.51.100.1:5000", "198.51.100.2:5000", "203.0.113.1:5000"];
     assert_eq!(measure_uplink_estimate(addresses, false).await, 25_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_with_two_routed_peers_detects_a_bottleneck_beside_a_peer_in_its_subnet() {
+    let addresses =
+        ["198.51.100.1:5000", "198.51.100.2:5000", "203.0.113.1:5000", "203.0.113.2:5000"];
+    let estimate_bps = measure_uplink_estimate(addresses, false).await;
+    assert!(EXPECTED_ESTIMATE_BPS.contains(&estimate_bps), "estimate_bps={estimate_bps}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_size_checks_use_a_small_share_of_a_low_uplink_limit() {
+    let address: SocketAddr = "198.51.100.1:5000".parse().unwrap();
+    let config = HostConfig { uplink_limit_bps: 800_000, ..create_config(0, &[address]) };
+    // `run_checks` sends nothing to the directors.
+    let discovery = Discovery::start(address, || vec!["http://127.0.0.1:1".parse().unwrap()]).await;
+    let clock = Clock::start(None);
+    let start = clock.now();
+    let mut traversal = Traversal::new(clock, &config, address, Some(discovery));
+    let neighbors = BTreeMap::from_iter((1..=30).map(|index: u8| {
+        let public_key = PrivateKey([index + 1; 32]).derive_public_key();
+        let addresses = vec![SocketAddr::from(([203, 0, 113, index], 5000))];
+        let peer = Peer { incarnation: Incarnation(1), public_key, addresses };
+        (HostId(index.into()), Neighbor { peer, is_relay: index == 30 })
+    }));
+    traversal.apply_topology(start, Topology { host: HostId(0), is_relay: false, neighbors });
+    traversal.peers.values_mut().for_each(|peer| peer.update_check_size(start, false, true));
+    // Without `update_paths`, the checks only accumulate in `outgoing`.
+    for elapsed_ms in (0..20_000).step_by(10) {
+        for index in 1..=30 {
+            traversal.run_checks(start + Duration::from_millis(elapsed_ms), HostId(index), false);
+        }
+    }
+    let relay_address = traversal.peers[&HostId(30)].neighbor.peer.addresses[0];
+    let checks = &traversal.outgoing;
+    let relay_check_count = checks.iter().filter(|(address, _)| *address == relay_address).count();
+    let rate_bps = checks.iter().map(|(_, datagram)| datagram.len() * 8).sum::<usize>() / 20;
+    assert!(relay_check_count >= 16, "relay_check_count={relay_check_count}");
+    assert!(rate_bps <= 80_000, "rate_bps={rate_bps}");
 }
 
 #[test]
