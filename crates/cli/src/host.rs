@@ -11,7 +11,7 @@ use anyhow::Context;
 use clap::{Args, Subcommand};
 use hex::FromHex;
 use trackmesh_host::KnownReplicas;
-use trackmesh_host::api::{AccessPolicy, serve_api};
+use trackmesh_host::api::{AccessPolicy, serve_api, serve_api_during_start};
 use trackmesh_host::network::{
     DEFAULT_BROADCAST_BPS, find_default_listen_address, measure_uplink_limit,
 };
@@ -139,10 +139,13 @@ async fn serve_host(
     let current_invitation = Invitation { director_urls, ..invitation.clone() };
     let uplink_limit_bps = match arguments.uplink_limit {
         Some(limit_bps) => limit_bps,
-        None => tokio::select! {
-            limit = measure_uplink_limit(&current_invitation, listen_address, broadcast_bps) => limit?,
-            () = &mut shutdown => return Ok(()),
-        },
+        None => {
+            let limit = measure_uplink_limit(&current_invitation, listen_address, broadcast_bps);
+            tokio::select! {
+                limit = serve_api_during_start(&listener, policy.clone(), limit) => limit??,
+                () = &mut shutdown => return Ok(()),
+            }
+        }
     };
     let options = HostOptions {
         invitation,

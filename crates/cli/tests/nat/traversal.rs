@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use trackmesh_support::tls::create_http_client_builder;
+
 use crate::capture::Capture;
 use crate::home::{DIRECTOR_IPS, Nat};
 use crate::media::{CAMERA_FRAME_BYTES, Subscriber, start_camera};
-use crate::namespace::{run_isolated, run_script, wait_until};
-use crate::show::{CAMERA, Show};
+use crate::namespace::{enter_namespace, run_isolated, run_script, wait_until};
+use crate::show::{CAMERA, HOST_API_URL, Show};
 
 const RELAY: (&str, Nat, &str) = ("relay", Nat::None, r#"role = "relay""#);
 
@@ -177,6 +179,37 @@ fn a_tunnel_around_a_black_hole_ends_with_the_black_hole() {
         wait_until("the tunnel is open again", async || is_tunneled("outage").await).await;
         show.homes["alice"].stop_dropping_packets();
         wait_until("the tunnel is closed", async || !is_tunneled("UDP allowed").await).await;
+    });
+}
+
+#[test]
+fn a_host_without_an_uplink_limit_joins_behind_a_black_hole() {
+    run_isolated(async || {
+        let mut show = create_show([Nat::PortPreserving; 2], "", &[RELAY]);
+        show.homes["alice"].drop_packets("meta l4proto udp meta length > 1000");
+        show.start_host("alice", "");
+        wait_until("alice has measured her uplink", async || {
+            show.get_host_status("alice").await["uplink_limit_bps"].is_u64()
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_host_answers_health_checks_while_it_cannot_measure_its_uplink() {
+    run_isolated(async || {
+        let mut show = create_show([Nat::PortPreserving; 2], "", &[]);
+        DIRECTOR_IPS.into_iter().for_each(|name| show.kill_node(name));
+        show.start_host("alice", "");
+        let _guard = enter_namespace("alice");
+        let client = create_http_client_builder(None).build().unwrap();
+        for (path, expected_status) in [("healthz", 200), ("readyz", 503), ("v1/status", 503)] {
+            wait_until(&format!("{path} has status={expected_status}"), async || {
+                let response = client.get(format!("{HOST_API_URL}/{path}")).send().await;
+                response.is_ok_and(|response| response.status() == expected_status)
+            })
+            .await;
+        }
     });
 }
 

@@ -15,7 +15,8 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
-use axum::routing::options;
+use axum::routing::{get, options};
+use socket2::SockRef;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use trackmesh_host_core::PublishError;
@@ -49,6 +50,26 @@ pub async fn serve_api(
     let router = build_router(host, Arc::new(policy));
     HttpServer::new(None)?.serve(listener, router, CancellationToken::new()).await;
     Ok(())
+}
+
+/// Answers the requests at `listener` while `start` runs, so that they do not wait for the host.
+pub async fn serve_api_during_start<T>(
+    listener: &TcpListener,
+    policy: AccessPolicy,
+    start: impl Future<Output = T>,
+) -> io::Result<T> {
+    let socket = SockRef::from(listener).try_clone()?;
+    socket.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(socket.into())?;
+    let router = Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .merge(trackmesh_web::create_compositor_router())
+        .fallback(async || Problem::from(HostError::NotJoined))
+        .layer(from_fn_with_state(Arc::new(policy), access::require_trusted_origin));
+    let shutdown = CancellationToken::new();
+    let _shutdown_guard = shutdown.clone().drop_guard();
+    tokio::spawn(HttpServer::new(None)?.serve(listener, router, shutdown));
+    Ok(start.await)
 }
 
 fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {

@@ -84,16 +84,22 @@ impl Prober {
         let mut samples = self.query_directors(&directors).await?;
         let is_udp_blocked = samples.is_empty();
         if is_udp_blocked {
-            let (channel, director) = connect_websocket(&self.urls).await.with_context(|| {
+            let director = self.switch_to_websocket().await.with_context(|| {
                 format!("none of directors={directors:?} answers over UDP or TCP")
             })?;
-            self.channel = channel;
             samples = self.query_directors(&[director]).await?;
         }
         let nearest = samples.iter().min_by_key(|sample| sample.round_trip);
         let nearest = *nearest.context("the director does not answer binding requests")?;
         self.min_round_trip = nearest.round_trip;
         Ok(Survey { is_udp_blocked, local_addresses, samples, nearest })
+    }
+
+    /// Sends all further requests over TCP, and returns the director that answers them.
+    pub async fn switch_to_websocket(&mut self) -> anyhow::Result<SocketAddr> {
+        let (channel, director) = connect_websocket(&self.urls).await?;
+        self.channel = channel;
+        Ok(director)
     }
 
     /// Connects to each replica as a host does, and exchanges a message that fills a TCP segment

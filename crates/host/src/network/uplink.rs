@@ -55,6 +55,13 @@ pub async fn measure_uplink_limit(
         let mut prober = Prober::new(invitation, listen_address)?;
         let attempt = async {
             let director = prober.survey_directors().await?.nearest.director;
+            let error = match measure_capacity(&mut prober, director, MAX_DATAGRAM_BYTES).await {
+                Ok(capacity_bps) => return Ok(capacity_bps),
+                Err(error) => error,
+            };
+            // A path that drops large datagrams still permits a tunnel.
+            tracing::warn!("measuring the uplink over TCP: {error:#}");
+            let director = prober.switch_to_websocket().await?;
             measure_capacity(&mut prober, director, MAX_DATAGRAM_BYTES).await
         };
         match attempt.await {
