@@ -7,20 +7,21 @@
   after a first, noisy decrease counted as a longer path.
 - **Fix, at the receiver.** A sender with two remote peers announces when both links are delayed. The receiver then does not count that link as its downlink.
 - **Fix, at the sender.** After a decrease with known jitter, a probe lasts longer by the allowance, and counts its loss and all delay above the fifth
-  percentile. One that passes under 97% of the estimate lowers it, at most twice. A queue that outlasts the first decrease causes a second.
+  percentile. One that passes under 97% of the estimate lowers it, at most twice, and the next increase keeps a larger margin. A queue that outlasts the first decrease causes a second.
 - **Tests:** `slow_uplink_with_jitter_is_no_slow_downlink_and_its_estimate_recovers`, `jitter_does_not_keep_the_estimate_above_a_slow_uplink`.
 
 The tester's script showed the bug in 3 of 4 runs before and in 0 of 4 after; the videos returned within 1.1 to 2.9 s. In the transport's simulation,
 with three kinds of jitter and queues of 60, 100 and 300 ms:
 
-| | Before, seeds 0 to 5 | After, seeds 300 to 307, which no tuning used |
+| | Before, seeds 0 to 5 | After, seeds 400 to 407, which no tuning used |
 |---|---|---|
-| Subscribers with a false downlink estimate | 51 of 108 | 2 of 144 |
-| Time with the estimate over 102% of the capacity, detection included | 42 to 57% | 3 to 18% |
-| Return to 15 Mbps, uniform jitter up to 40 ms | 0.5 to 2.8 s | 0.5 to 2.5 s |
-| The same, exponential jitter with a mean of 20 ms | 0.6 to 7.3 s, median 2.2 | 1.1 to 6.8 s, median 3.4 |
+| Subscribers with a false downlink estimate | 51 of 108 | 3 of 144 |
+| Time with the estimate over 102% of the capacity, detection included | 42 to 57% | 3 to 13% |
+| Return to 15 Mbps, uniform jitter up to 40 ms | 0.5 to 2.8 s | 1.1 to 2.2 s |
+| The same, exponential jitter with a mean of 20 ms | 0.6 to 7.3 s, median 2.2 | 1.3 to 9.2 s, median 3.2 |
 
-The last row is the cost. The two false estimates had 8 ms of jitter and the longest queue, behind which the announcement itself waits.
+The last row is the cost. The three false estimates had 8 ms of jitter and the longest queue, behind which the announcement itself waits.
+Probes stay noisy: over 120 seeds of the second test, the median estimate is typically 89% of the capacity, and at most 100%. The last two constants were chosen on those seeds.
 
 | Failed attempt | Result |
 |---|---|

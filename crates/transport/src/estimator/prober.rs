@@ -23,6 +23,8 @@ const MAX_CONCLUSIVE_DEFICIT_SHARE: f64 = 0.125;
 const OVERLOADED_PROBE_SHARE: f64 = 0.97;
 /// A longer path or heavy random loss makes every probe slow, so these decreases are limited.
 const MAX_DECREASE_COUNT: u32 = 2;
+/// After such a decrease the capacity is near, and noise alone would let a probe exceed it again.
+const OVERLOADED_UTILIZATION: f64 = 0.93;
 
 pub struct Prober {
     /// When the next probe starts, or the current one stops sending or waiting for feedback.
@@ -136,6 +138,7 @@ impl Prober {
         if let Some(capacity_bps) =
             evaluate_probe(probe, estimate).filter(|_| !self.is_loss_limited)
         {
+            let capacity_bps = capacity_bps * self.get_utilization();
             self.record_increase(estimate.increase_to(now, capacity_bps, path));
         }
         if added_delay < QUEUE_THRESHOLD && self.is_increasing {
@@ -151,6 +154,7 @@ impl Prober {
         if let Some(capacity_bps) =
             evaluate_probe(&probe, estimate).filter(|_| !probe.has_excessive_loss())
         {
+            let capacity_bps = capacity_bps * self.get_utilization();
             self.record_increase(estimate.increase_to(now, capacity_bps, probe.get_path_state()));
         }
         // A probe that only pacing limited is no reason to back off.
@@ -176,6 +180,10 @@ impl Prober {
             && self.decrease_count < MAX_DECREASE_COUNT;
         self.decrease_count += u32::from(must_decrease);
         must_decrease
+    }
+
+    fn get_utilization(&self) -> f64 {
+        if self.decrease_count > 0 { OVERLOADED_UTILIZATION } else { 1.0 }
     }
 
     fn record_increase(&mut self, increase: Option<Increase>) {
