@@ -2,14 +2,17 @@
 
 **Found by:** The fault campaign. On seeds 41000000 to 41009999, release 0.2.0 fails 18 schedules. With the first fixes of
 `bug-orphan-keeps-unsubscribed-backup.md` and `bug-no-link-despite-supplier.md`, 6 fail, each with a freeze of at most 800 ms.
-Seeds 43000000 to 43009999, on a later build, gave 13 failures, three of which were then fixed. These causes remain:
+Seeds 43000000 to 43009999, on a later build, gave 13 failures, three of which were then fixed. After the fixes in `bug-proxy-displaces-media.md`,
+`bug-track-added-while-publisher-down.md` and `bug-staged-route-on-slow-director-link.md`, 3 of the seeds 52000000 to 52002999 fail: two by a long edit list, and one
+by full suppliers. These causes remain:
 
 | Scenario | Cause |
 |---|---|
 | `only-supplier-is-full-*` | The link to the publisher fails, and the route's only other member has no room for a copy. No director runs, or a scene change has just removed the subscriber's ancestors, and the director fails before its chain of moves ends. |
 | `unprotected-*` | The relay nodes or uplinks have no room for a backup, as the plan reports, and the parent fails while no director runs. In seed 7000459, the directors fail during a transition, and every member of the route is full or holds its reserve for the same failure. |
 | `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping (51000747), or because the proxy that it has just chosen becomes slow, and is replaced after 1 s (2006007). |
-| `long-edit-list-*` | A track with 2,000 edits starts a new incarnation on a slow uplink. Its frames wait until each subscriber has the new log of about 50 kB, which uses only idle uplink (seeds 7004849 and 7006323 too). Reusing the previous incarnation's log was not tried. |
+| `long-edit-list-*` | A track with 2,000 edits starts a new incarnation, or passes a restarted relay node, on a slow uplink. Its frames wait until each subscriber has the new log of about 50 kB, which uses only idle uplink (also seeds 7004849, 52000931 and 52001322). Reusing the previous incarnation's log was not tried. |
+| `proxy-of-all-peers-*` | See `bug-proxy-displaces-media.md`. |
 | `repair-on-full-uplinks-*`, `untraced-freeze-*` | Repairs that take 0.5 to 0.9 s; not traced further. |
 
 **Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither seed 2002758 nor 2006007.

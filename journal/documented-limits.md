@@ -53,15 +53,19 @@ Entries of both sources that describe the same thing share a row.
 | Recorded as | Outcome |
 |---|---|
 | A publisher with a pending edit withholds its tracks | [Fixed](bug-pending-edit-withholds-track.md) |
-| A subscription that is saved while its host is down waits for the directors | [Fixed](bug-subscription-saved-while-down.md); open for a track that is added meanwhile |
+| A subscription that is saved while its host is down waits for the directors | [Fixed](bug-subscription-saved-while-down.md), also for [a track that is added meanwhile](bug-track-added-while-publisher-down.md) |
 | The peer that proxies a control connection has lost its own | [Fixed](bug-proxy-without-director.md) |
-| Freezes at the directors' return | Open: [a fix was undone](bug-proxy-displaces-media.md) |
+| Freezes at the directors' return | [Rarer](bug-proxy-displaces-media.md), and still open |
 | Other campaign seeds, and `unprotected` subscriptions on full uplinks | Open where a stored schedule still fails |
 | The default uplink limit subtracts a broadcast twice | [Fixed](bug-default-limit-sheds-load-that-fits.md). A broadcast below its declared rate, and Wi-Fi, are open |
 | Video that fits is shed by declared bitrates; Wi-Fi pauses, jitter and loss | Partly [fixed](bug-jitter-and-loss-lower-uplink-estimate.md); the rest is open |
 | A link that drops large datagrams | [Fixed](bug-black-hole-opens-no-tunnel.md) |
 | A route alternates between two trees | Fixed in the planner |
-| A relay node's downlink is not planned | Fixed: `bug-relay-downlink-not-planned.md` |
+| A relay node's downlink is not planned | [Fixed](bug-relay-downlink-not-planned.md) |
+| A weak publisher's child forwards nothing, without directors | Within P3. Simulated with `drop_media` in the `weak-publishers` session, 12 seeds froze for at most 300 ms |
+| Preemption sheds running video at a demand of 0.67 | Not reproduced. The campaign counts such shedding as a freeze, and none of 4,200 new schedules failed by it |
+| A subscription that was queued in a director outage starts after 1 s | Not reproduced with 10 simulated hosts: on 12 seeds, the p99 was at most 707 ms. Not repeated on separate machines |
+| A returning host stays `inactive` during a director outage | A trade-off, in P5: its capacity went to other subscriptions, and only a director can take that back. Holding it would shed those for a host that may never return |
 | A restarted follower that stays behind never becomes ready | [Read](director-leads.md), not reproduced |
 | Hosts never learn new replica addresses | [Fixed](bug-host-keeps-old-replicas.md) |
 | `pipe:` stays off after an error | [Fixed](bug-pipe-refused-after-slow-join.md) |
@@ -87,10 +91,9 @@ Entries of both sources that describe the same thing share a row.
 ## Not examined yet
 
 - A host with repeated stalls froze a subscription for 8.8 s on separate machines; stalls of all uplinks, and starved CPUs. The run on 1,000 machines was not repeated.
-- A weak publisher's child that forwards nothing; preemption at a demand of 0.67; a queued subscription that starts after its 1 s limit.
-- A returning host stays `inactive` during a director outage. CPU time is not planned.
+- CPU time is not planned.
 - The media stage's delay was never measured against 400 ms.
 - Three failures of which no record was kept.
 - The checker allows 500 ms for P2, trusts the plan's `shed` and `inactive` and the hosts' classification of duplicates, and counts frames instead of pictures.
-  The campaign has 6 to 8 hosts, and no freeze limit in a quarter of its schedules. Some sweeps are `#[ignore]`d.
+  The campaign has 6 to 8 hosts, no freeze limit in a quarter of its schedules, and no host that is added again after its removal. Some sweeps are `#[ignore]`d.
 - OBS over WHIP, Windows, macOS, hardware codecs and consumer routers were never run.
