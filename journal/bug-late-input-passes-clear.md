@@ -11,7 +11,7 @@ was too low in six cases:
 | The first frame counted as current, although a burst followed | Until 500 ms have passed without a gain on real time, a frame may be 10 s old |
 | A pause of WHIP audio, or a step that a sender report caused, counted for 5 s or not at all | It counts until audio arrives early or a report confirms it. The reports of libdatachannel and aiortc show a backlog as a pause, so only those of libwebrtc confirm one or move a stream at once |
 | The publisher disregarded a delay of under 400 ms, such as that of ffmpeg's batches | It applies any stated delay. Ingest omits only jitter of up to 80 ms |
-| A UDP source expired after 3 s of silence, and lost its mapping | It stays for 60 s, unless its local port has closed |
+| A UDP source expired after 3 s of silence, and lost its mapping | It stays until its local port closes, or 16 other sources need its slot. A first bound of 60 s let a longer stall pass (an independent tester, a model) |
 | The publisher forgot a `clear` after 20 s | A forgotten one counts as the end of a `blank` |
 
 **Failed attempts:** an offer of RTX counted as a sign of trustworthy reports, but aiortc has it too, as another tester (a model) showed. Each step counted as a delay, also that of punctual

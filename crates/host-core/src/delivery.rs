@@ -376,18 +376,23 @@ impl Delivery {
         frames
     }
 
-    /// Returns the greatest timestamp of `earlier_frames` from `publisher` up to `last_incarnation`.
-    pub fn find_earlier_timestamp(
+    /// Lists the greatest timestamp of each track of `publisher` up to `last_incarnation`, also in
+    /// `earlier_frames`.
+    pub fn list_earlier_timestamps(
         &self,
         publisher: HostId,
         last_incarnation: Incarnation,
-    ) -> Option<SessionTimestamp> {
-        let tracks = self.manifest.tracks.values().filter(|track| track.publisher == publisher);
-        (tracks.filter_map(|track| self.earlier_frames.get(track.name.as_str())))
-            .filter_map(|&(incarnation, timestamp)| {
-                (incarnation <= last_incarnation).then_some(timestamp)
-            })
-            .max()
+    ) -> Vec<(TrackId, SessionTimestamp)> {
+        let tracks = self.manifest.tracks.iter().filter(|(_, track)| track.publisher == publisher);
+        let timestamps = tracks.filter_map(|(id, track)| {
+            let earlier = (self.earlier_frames.get(track.name.as_str()))
+                .filter(|(incarnation, _)| *incarnation <= last_incarnation)
+                .map(|(_, timestamp)| *timestamp);
+            let received = (self.tracks.get(id))
+                .and_then(|track| track.witness.find_newest_timestamp(last_incarnation));
+            Some((*id, earlier.max(received)?))
+        });
+        timestamps.collect()
     }
 
     /// Returns the greatest timestamp received from `publisher` up to `last_incarnation`.

@@ -178,6 +178,8 @@ pub enum Observation {
     SessionTime { sent_at: MonotonicTime, timestamp: SessionTimestamp },
     /// The source of the sender's track is alive, and its picture at `timestamp` is still current.
     StillPicture { track: TrackId, timestamp: SessionTimestamp },
+    /// Precedes `Timestamp`, for each track whose own greatest timestamp is far ahead of the clock.
+    TrackTimestamp { track: TrackId, timestamp: SessionTimestamp },
 }
 
 /// Finds or uses a path to the directors through other hosts.

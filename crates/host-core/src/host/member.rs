@@ -28,6 +28,8 @@ use crate::publish::{PublishError, PublishReceipt, Publisher, SubmittedFrame};
 use crate::relay::Relay;
 use crate::status::{HostStatus, PeerStatus};
 
+/// The hold of all tracks of a restarted publisher covers a smaller lead.
+const MIN_REPORTED_LEAD_US: u64 = 1_000_000;
 /// How long a leaving host keeps forwarding, so that its children reach their backups.
 const HANDOVER_TIME: Duration = Duration::from_millis(400);
 /// A timeout that is later than this may follow a short jump of the clock, so the host asks for the time.
@@ -183,10 +185,15 @@ impl Member {
                 incarnation: Incarnation(number @ 2..),
             } = event
             {
+                let far_ahead_us = self.clock.get_timestamp(now).0 + MIN_REPORTED_LEAD_US;
                 let (mut links, relay, _) = self.split_media_path(outputs, now);
                 let ended = Incarnation(number - 1);
+                let by_track = relay.delivery.list_earlier_timestamps(peer, ended);
+                for &(track, timestamp) in by_track.iter().filter(|it| it.1.0 > far_ahead_us) {
+                    links.send_observation(peer, Observation::TrackTimestamp { track, timestamp });
+                }
                 let timestamp = (relay.delivery.find_newest_timestamp(peer, ended))
-                    .max(relay.delivery.find_earlier_timestamp(peer, ended));
+                    .max(by_track.into_iter().map(|(_, timestamp)| timestamp).max());
                 links.send_observation(peer, Observation::Timestamp(timestamp));
             }
             match event {
@@ -242,6 +249,9 @@ impl Member {
                     survey.responders.insert(message.peer);
                 }
                 self.finish_restart_survey(outputs, now);
+            }
+            Some(PeerMessage::Observation(Observation::TrackTimestamp { track, timestamp })) => {
+                publisher.record_track_timestamp(track, timestamp);
             }
             Some(PeerMessage::Observation(Observation::ClockGap { sent_at })) => {
                 if let Some(timestamp) = self.clock.get_verified_timestamp(now) {

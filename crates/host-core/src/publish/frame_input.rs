@@ -38,9 +38,10 @@ impl PublishedTrack {
         input: usize,
         submitted: &SubmittedFrame,
     ) -> Result<PublishReceipt, PublishError> {
-        let timestamp = submitted.metadata.timestamp_us.unwrap_or_else(|| {
-            self.choose_default_timestamp(input, submitted.session_time, context.held_through)
-        });
+        let timestamp = submitted
+            .metadata
+            .timestamp_us
+            .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
         let now = context.links.now;
         let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
@@ -89,15 +90,14 @@ impl PublishedTrack {
     }
 
     /// Returns `session_time`, unless the stream's previous encoder was slightly ahead of it, or an
-    /// earlier incarnation has sent `held_through`.
+    /// earlier incarnation of the track was.
     fn choose_default_timestamp(
         &self,
         input: usize,
         session_time: SessionTimestamp,
-        held_through: Option<SessionTimestamp>,
     ) -> SessionTimestamp {
         let advance = |it: SessionTimestamp| SessionTimestamp(it.0 + MIN_TIMESTAMP_STEP_US);
-        let earliest = held_through.map(advance).into_iter().fold(session_time, Ord::max);
+        let earliest = self.held_through.map(advance).into_iter().fold(session_time, Ord::max);
         let newest = self.streams[input].gate.newest_timestamp.filter(|newest| {
             (*newest > session_time && *newest >= earliest)
                 && Duration::from_micros(newest.0 - earliest.0) <= MAX_INHERITED_LEAD
@@ -205,7 +205,8 @@ impl PublishedTrack {
         let edits = edit_logs
             .select_edits(self.id, incarnation, edit_version, timestamp)
             .ok_or(PublishError::NotJoined)?;
-        let is_held = submitted.is_held || Some(timestamp) <= context.held_through;
+        let is_held =
+            submitted.is_held || Some(timestamp) <= context.held_through.max(self.held_through);
         let is_encoder_keyframe = submitted.metadata.keyframe;
         Ok(AdmittedFrame {
             timestamp,
@@ -397,11 +398,12 @@ fn list_passed_operations(
     timestamp: SessionTimestamp,
     edits: &EditLedger,
 ) -> Vec<EditOperation> {
-    let added_delay = frame.annotations.added_delay;
-    if added_delay.is_zero() {
+    let stated_us = frame.metadata.timestamp_us.unwrap_or(frame.session_time).0;
+    let added_delay_us = frame.annotations.added_delay.as_micros() as u64;
+    let captured_at = SessionTimestamp(stated_us.saturating_sub(added_delay_us));
+    if captured_at >= timestamp {
         return Vec::new();
     }
-    let captured_at = SessionTimestamp(timestamp.0.saturating_sub(added_delay.as_micros() as u64));
     edits.list_ended_operations(captured_at, timestamp)
 }
 

@@ -44,8 +44,9 @@ use crate::relay::Relay;
 
 /// How far the previous incarnation's session clock may have been ahead of this one's.
 const RESTART_CLOCK_MARGIN_US: u64 = 150_000;
-/// How far a frame's timestamp may be ahead of the session clock. A restarted host therefore holds
-/// back frames that repeat earlier timestamps for at most this long.
+/// The longest time for which a restarted host holds back all tracks for an earlier timestamp of one.
+const MAX_RESTART_HOLD_US: u64 = 2_000_000;
+/// How far a frame's timestamp may be ahead of the session clock.
 const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 /// How often the edit logs advance without a frame.
 const EDIT_INTERVAL: Duration = Duration::from_millis(50);
@@ -415,12 +416,20 @@ impl Publisher {
 
     /// Records that an earlier incarnation sent `timestamp`, and may have sent `margin` beyond it.
     pub fn record_earlier_timestamp(&mut self, timestamp: SessionTimestamp, margin: Duration) {
-        let hold_limit = SessionTimestamp(self.joined_at.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
+        let hold_limit = SessionTimestamp(self.joined_at.0.saturating_add(MAX_RESTART_HOLD_US));
         self.held_through = self.held_through.max(Some(timestamp.min(hold_limit)));
         let bound = Some(SessionTimestamp(timestamp.0.saturating_add(margin.as_micros() as u64)));
         self.inherited_timestamp = self.inherited_timestamp.max(bound);
         for track in self.tracks.values_mut() {
             track.edits.inherited_timestamp = track.edits.inherited_timestamp.max(bound);
+        }
+    }
+
+    /// Records that an earlier incarnation sent `timestamp` on `track`.
+    pub fn record_track_timestamp(&mut self, track: TrackId, timestamp: SessionTimestamp) {
+        let hold_limit = SessionTimestamp(self.joined_at.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
+        if let Some(track) = self.tracks.get_mut(&track) {
+            track.held_through = track.held_through.max(Some(timestamp.min(hold_limit)));
         }
     }
 

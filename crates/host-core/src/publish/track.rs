@@ -29,6 +29,8 @@ pub(super) struct PublishedTrack {
     /// Indexed by rendition.
     pub streams: [PublishedStream; MAX_RENDITIONS_PER_TRACK + 1],
     pub next_sequence: u64,
+    /// An earlier incarnation has sent this timestamp on this track, so no frame up to it is sent.
+    pub held_through: Option<SessionTimestamp>,
     pub edit_announcements: EditAnnouncements,
     recent_frames: VecDeque<(SessionTimestamp, u64)>,
 }
@@ -41,6 +43,7 @@ impl PublishedTrack {
             edits,
             streams: Default::default(),
             next_sequence: first_sequence,
+            held_through: None,
             edit_announcements: EditAnnouncements::default(),
             recent_frames: VecDeque::new(),
         }

@@ -442,19 +442,47 @@ fn default_timestamps_follow_those_of_a_previous_process_that_was_ahead() {
 }
 
 #[test]
+fn a_lead_of_another_track_moves_no_default_timestamp() {
+    let mut network = start_chain();
+    network.hosts[0] = network.start_host(0, 2, Vec::new());
+    network.set_route(&[(1, 0, None)]);
+    let sent_through = SessionTimestamp(network.get_timestamp().0 + 8_000_000);
+    let message = DirectorMessage::EarlierTimestamp(sent_through);
+    network.hosts[0].core.handle_director_message(network.now, message);
+    network.publish_frames(90);
+    let last = &network.hosts[1].frames.last().unwrap().metadata;
+    assert_eq!(last.incarnation, Incarnation(2));
+    assert!(last.timestamp_us <= network.get_timestamp());
+}
+
+#[test]
+fn a_default_timestamp_that_follows_a_lead_passes_no_scheduled_clear() {
+    let mut network = start_chain();
+    let clear = EditOperation::Clear { edit_id: EditId(1) };
+    for (id, lead_us, operation) in [(1, 1_000, EditOperation::Blank), (2, 1_000_000, clear)] {
+        let edit = build_edit(&network, id, Some(lead_us), operation);
+        network.send_update(0, SessionUpdate::EditChanged(edit));
+    }
+    assert!(publish_with_lead(&mut network, 2_000_000, b"first"));
+    network.advance_time(500);
+    assert!(network.publish_frame(None, true, b"hidden").is_err());
+    network.advance_time(600);
+    assert!(network.publish_frame(None, true, b"visible").is_ok());
+}
+
+#[test]
 fn a_restarted_subscriber_gets_no_timestamp_below_those_of_the_previous_publisher() {
     let mut network = start_chain();
     let sent_through = SessionTimestamp(network.get_timestamp().0 + 5_000_000);
+    assert!(publish_with_lead(&mut network, 5_000_000, b"first"));
+    network.advance_time(100);
     network.hosts[0] = network.start_host(0, 2, Vec::new());
-    network.set_route(&[(1, 0, None)]);
-    network.hosts[1].frames.clear();
-    // The subscriber has no earlier frame, as after its own restart.
-    let message = DirectorMessage::EarlierTimestamp(sent_through);
-    network.hosts[0].core.handle_director_message(network.now, message);
+    // This subscriber has no earlier frame, as after its own restart.
+    network.set_route(&[(2, 0, None)]);
     for _ in 0..180 {
         assert!(publish_with_lead(&mut network, 0, b"frame"));
         network.advance_time(33);
     }
-    let first_timestamp = network.hosts[1].frames[0].metadata.timestamp_us;
+    let first_timestamp = network.hosts[2].frames[0].metadata.timestamp_us;
     assert!((sent_through.0 + 1..sent_through.0 + 40_000).contains(&first_timestamp.0));
 }

@@ -166,6 +166,11 @@ impl IngestSession {
         self.host.report_refused_input(reason.clone());
     }
 
+    /// Sets whether the connection's status counts as open, while its transport continues.
+    pub fn set_open(&self, is_open: bool) {
+        self.record.set_open(&self.host.media, is_open);
+    }
+
     pub fn needs_keyframe(&self, stream_index: usize) -> bool {
         self.targets[stream_index].is_some() && self.pipeline.needs_keyframe(stream_index)
     }
@@ -339,7 +344,7 @@ impl IngestSession {
         let publisher =
             Publisher::open_with_protocol(&self.host, track, rendition, self.protocol.clone());
         self.publishers[stream_index] = Some(publisher.await?);
-        self.record.set_open(&self.host.media, true);
+        self.set_open(true);
         Ok(())
     }
 
@@ -442,7 +447,7 @@ impl IngestSession {
         // These encoders would not notice a closed connection, so their streams wait for the tracks.
         if self.is_replaced() && matches!(self.protocol.as_str(), "udp" | "pipe") {
             self.record.record_error(&error.into());
-            self.record.set_open(&self.host.media, false);
+            self.set_open(false);
             return Ok(());
         }
         if error == HostError::Stopped || self.is_replaced() { Err(error) } else { Ok(()) }

@@ -17,7 +17,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A source that is silent for this many intervals has disconnected, and a refused one is retried.
 /// A pause of this process counts as one interval, so the backlog keeps its clock mapping.
 const MAX_IDLE_INTERVALS: u32 = 3;
-/// Replaces `MAX_IDLE_INTERVALS` unless the encoder's socket has closed, so that a stall keeps its mapping.
+/// A silent source keeps its mapping until its socket closes. After this, its status says closed.
 const MAX_STALLED_INTERVALS: u32 = 60;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SOURCES: usize = 16;
@@ -65,7 +65,10 @@ pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: Tra
                 }
             }
             _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|address, source| {
-                source.idle_intervals += 1;
+                source.idle_intervals = source.idle_intervals.saturating_add(1);
+                if source.idle_intervals == MAX_STALLED_INTERVALS {
+                    source.set_open(false);
+                }
                 source.idle_intervals < MAX_IDLE_INTERVALS || source.is_stalled(*address)
             }),
         }
@@ -94,11 +97,19 @@ impl Source {
 
     fn is_stalled(&self, address: SocketAddr) -> bool {
         matches!(&self.state, SourceState::Connected(ingest) if ingest.session.has_streams())
-            && self.idle_intervals < MAX_STALLED_INTERVALS
             && (!address.ip().is_loopback() || has_local_socket(address))
     }
 
+    fn set_open(&self, is_open: bool) {
+        if let SourceState::Connected(ingest) = &self.state {
+            ingest.session.set_open(is_open);
+        }
+    }
+
     async fn handle_datagram(&mut self, datagram: &[u8]) {
+        if self.idle_intervals >= MAX_STALLED_INTERVALS {
+            self.set_open(true);
+        }
         if !matches!(self.state, SourceState::Refused) {
             self.idle_intervals = 0;
         }
