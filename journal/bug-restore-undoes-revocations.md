@@ -44,7 +44,11 @@ each such credential, and `--latest-backup-file` turns the search off. Revocatio
 ## A later state on another machine
 
 **Fix.** The command cannot ask the former replicas, which the procedure has stopped, and hosts know no tokens. But a restored group forms only once each of its
-replicas runs. So each one that starts without data searches its own machine in the same way, and commits the revocations from before the restore.
+replicas runs. So each one that starts without data searches its own machine in the same way, and commits the revocations that it finds.
+
+**Regression.** An independent tester (a model) left a drill's directory on such a machine, and its revocations ended the show, also at a later `add-replica`.
+No operator sees them first there. So only the founding replicas search, and use only the groups from which this one was restored
+(`only_a_group_from_which_a_state_was_restored_is_its_ancestor`). A live group that was restored after the backup has the same files as a drill, so the replicas skip it too.
 
 **Limits.** The credentials are valid between the start of the group and that commit, and a replica that is killed in between does not search again.
 If no machine of the new group has a later state, its inputs equal those of a group that revoked nothing. It could then only refuse every restore, or end

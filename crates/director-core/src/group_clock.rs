@@ -92,9 +92,14 @@ impl<Id: Ord> GroupClock<Id> {
         self.session_clock.observe_lower_bound(now, timestamp);
     }
 
+    /// Returns the Unix time that a majority has reached, if one has reported.
+    pub fn get_unix_time(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
+        self.unix_clock.map(|clock| clock.get_timestamp(now))
+    }
+
     /// Call it at least once a second.
     pub fn get_timestamp(&mut self, now: MonotonicTime) -> SessionTimestamp {
-        let unix_time = self.unix_clock.map(|clock| clock.get_timestamp(now));
+        let unix_time = self.get_unix_time(now);
         self.session_clock.follow_unix_time(now, unix_time.unwrap_or_default());
         self.session_clock.get_timestamp(now)
     }

@@ -104,10 +104,10 @@ pub(crate) fn start_revocation_search(
     Some(receiver)
 }
 
-/// Commits the revocations that the `search` has found and the restore has undone.
+/// Commits the revocations that the `search` has found and the restore has undone. No operator sees
+/// them first, so it takes none from a possible drill, and none once the membership has changed.
 pub(crate) async fn repeat_revocations(
     search: oneshot::Receiver<Vec<RevocationSource>>,
-    restored_at_us: i64,
     consensus: Consensus<DirectorState>,
     driver: Driver,
 ) {
@@ -116,9 +116,10 @@ pub(crate) async fn repeat_revocations(
         if driver.wait_until_started().await.is_ok()
             && let Ok(state) = consensus.read_linearizable(DirectorState::clone).await
         {
-            let missed = sources.iter().flat_map(|source| state.list_missed_revocations(source));
-            // A later one is from a drill beside the running group.
-            let missed = missed.filter(|entry| entry.timestamp.0.cast_signed() <= restored_at_us);
+            if consensus.get_committed_membership().log_id().is_some_and(|id| id.index > 0) {
+                return;
+            }
+            let missed = sources.iter().flat_map(|source| state.list_ancestor_revocations(source));
             let actions = state.list_revoking_actions(&Vec::from_iter(missed));
             if actions.is_empty() {
                 return;

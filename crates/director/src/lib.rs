@@ -28,11 +28,9 @@ pub async fn run_director(
     let _stun_server = stun_server::start_udp_server(config.listen_address)?;
     let driver = Driver::start(server.consensus.clone(), messages, config);
     if let Some(search) = revocation_search {
-        let (restored_at_us, consensus) = (config.group.restored_at_us, server.consensus.clone());
         tokio::spawn(later_state::repeat_revocations(
             search,
-            restored_at_us,
-            consensus,
+            server.consensus.clone(),
             driver.clone(),
         ));
     }

@@ -27,6 +27,13 @@ struct Restore {
 }
 
 impl Lineage {
+    /// Returns whether `later` has passed through the same restores, and then through others.
+    pub fn precedes(&self, later: &Self) -> bool {
+        let restore_count = self.restores.len();
+        restore_count < later.restores.len()
+            && later.restores.iter().take(restore_count).eq(&self.restores)
+    }
+
     pub fn record_restore(&mut self, credential_floor: SessionTimestamp) {
         let backup_floor = self.backup_floor.take().unwrap_or(credential_floor);
         self.restores.push_back(Restore { backup_floor, credential_floor });

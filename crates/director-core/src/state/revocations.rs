@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::credential_merge::Lineage;
 use super::{DirectorState, Session, SessionId};
 use crate::{Action, RulesVersion};
 
@@ -18,7 +19,7 @@ const MAX_REVOCATIONS: usize = 65_536;
 /// The end of a token or an invitation, also by the removal of its host or the end of its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revocation {
-    pub timestamp: SessionTimestamp,
+    timestamp: SessionTimestamp,
     hash: SecretHash,
 }
 
@@ -26,6 +27,7 @@ pub struct Revocation {
 #[derive(Clone, Debug)]
 pub struct RevocationSource {
     clock_floor: SessionTimestamp,
+    lineage: Lineage,
     revocations: OrdSet<Revocation>,
 }
 
@@ -87,7 +89,11 @@ impl DirectorState {
 
     pub fn export_revocations(&self) -> RevocationSource {
         let revocations = self.revocations.entries.clone();
-        RevocationSource { clock_floor: self.clock_floor, revocations }
+        RevocationSource {
+            clock_floor: self.clock_floor,
+            lineage: self.lineage.clone(),
+            revocations,
+        }
     }
 
     /// Call it in each restore. With `None`, the state takes no revocation from another one.
@@ -96,11 +102,24 @@ impl DirectorState {
     }
 
     /// Lists the revocations of `source` that the latest restore of this state may have undone.
+    /// `source` may be a drill.
     pub fn list_missed_revocations(&self, source: &RevocationSource) -> Vec<Revocation> {
-        let gap = self.revocations.gap.filter(|gap| source.clock_floor > gap.credential_floor);
-        let is_missed =
-            |entry: &Revocation| gap.is_some_and(|gap| entry.timestamp > gap.backup_floor);
-        source.revocations.iter().copied().filter(is_missed).collect()
+        self.select_revocations(source, |gap| source.clock_floor > gap.credential_floor)
+    }
+
+    /// The same if `source` is of a group from which this one was restored, and so no drill.
+    pub fn list_ancestor_revocations(&self, source: &RevocationSource) -> Vec<Revocation> {
+        self.select_revocations(source, |_| source.lineage.precedes(&self.lineage))
+    }
+
+    fn select_revocations(
+        &self,
+        source: &RevocationSource,
+        is_source_used: impl Fn(&RevocationGap) -> bool,
+    ) -> Vec<Revocation> {
+        let Some(gap) = self.revocations.gap.filter(is_source_used) else { return Vec::new() };
+        let revocations = source.revocations.iter().copied();
+        revocations.filter(|revocation| revocation.timestamp > gap.backup_floor).collect()
     }
 
     /// Lists the actions that revoke those credentials of `revocations` that are valid.
@@ -154,6 +173,25 @@ mod tests {
             action => panic!("action={action:?}"),
         };
         restored.list_revoking_actions(&revocations).into_iter().map(get_host).collect()
+    }
+
+    #[test]
+    fn only_a_group_from_which_a_state_was_restored_is_its_ancestor() {
+        let mut replica = Replica::new(2);
+        let (mut restored, floor) = (replica.state.clone(), replica.state.clock_floor);
+        restored.mark_restored();
+        let (backup, drill) = (replica.state.clone(), restored.clone());
+        restored.set_revocation_gap(Some(RevocationGap {
+            backup_floor: floor,
+            credential_floor: floor,
+        }));
+        replica.timestamp.0 += 1;
+        for (state, expected_count) in [(backup, 2), (drill, 0)] {
+            replica.state = state;
+            replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+            let source = replica.state.export_revocations();
+            assert_eq!(restored.list_ancestor_revocations(&source).len(), expected_count);
+        }
     }
 
     #[test]

@@ -14,7 +14,7 @@ mod startup;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, SetOnce, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
@@ -142,7 +142,7 @@ impl Driver {
         action.validate_text_lengths().map_err(CommandError::from)?;
         self.wait_until_started().await?;
         self.admit_action(&action).await?;
-        let (consensus, timestamp) = (&self.inner.consensus, self.get_timestamp());
+        let (consensus, timestamp) = (&self.inner.consensus, self.wait_for_timestamp().await?);
         if let Some((session, publisher)) =
             consensus.read_local(|state| action.find_offset_publisher(state))
         {
@@ -218,14 +218,20 @@ impl Driver {
         &self,
         update: impl FnOnce(&mut GroupClock<ReplicaId>, MonotonicTime) -> T,
     ) -> T {
-        let mut clock = self.inner.clock.lock();
-        let now = clock.advance_time(sample_clocks(|| self.get_monotonic_time()));
+        let (mut clock, now) = self.lock_clock();
         update(&mut clock.group, now)
     }
 
-    fn is_clock_verified(&self) -> bool {
-        self.update_clock(|_, _| ());
-        self.inner.clock.lock().is_verified()
+    fn lock_clock(&self) -> (MutexGuard<'_, ReplicaClock>, MonotonicTime) {
+        let mut clock = self.inner.clock.lock();
+        let now = clock.advance_time(sample_clocks(|| self.get_monotonic_time()));
+        (clock, now)
+    }
+
+    /// Returns `None` while the session clock may be behind by a pause of this process.
+    fn get_verified_timestamp(&self) -> Option<SessionTimestamp> {
+        let (mut clock, now) = self.lock_clock();
+        clock.is_verified().then(|| clock.group.get_timestamp(now))
     }
 }
 

@@ -1,9 +1,11 @@
 //! Keeps a gain of this machine's monotonic clock out of the session clock, which all replicas take
 //! from the most advanced one and never set back. See `journal/bug-one-replica-moves-session-clock.md`.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use trackmesh_director_core::{GroupClock, SessionClock};
+use trackmesh_director_core::{ClockReport, GroupClock, SessionClock};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::consensus::ReplicaId;
@@ -16,8 +18,10 @@ const MAX_ALLOWANCE_US: i64 = 5000;
 /// A longer time between two readings is a pause or a jump. It exceeds the lag at which the session
 /// clock steps to the Unix time of the majority.
 const MAX_READING_GAP_US: i64 = 6_000_000;
-/// Three times the interval between the reports of a replica.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Reports that arrive at such intervals are current, unlike those that a connection has buffered.
+const REPORT_INTERVALS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(1);
+/// A gap was a jump if this many consecutive reports of each voter of a majority lack it.
+const REFUTING_REPORT_COUNT: u32 = 3;
 /// A gap was a pause if the other clocks have advanced by its length, less this.
 const MAX_VERIFICATION_ERROR_US: u64 = 1_000_000;
 
@@ -31,14 +35,16 @@ pub(super) struct ClockSample {
     pub boot_us: i64,
 }
 
-/// A gap that does not count until the group's reports confirm it.
-#[derive(Clone, Copy)]
+/// A gap that does not count until the group's reports confirm it, and lasts until they refute it.
 struct UnverifiedGap {
     /// The session clock if it was a pause.
     paused_clock: SessionClock,
+    /// How far that led the Unix time of the majority, which confirms a pause of all replicas.
+    lead_us: Option<i64>,
     /// False after a suspend, which the hardware clock may measure in whole seconds.
     is_exact: bool,
-    deadline: MonotonicTime,
+    /// For each voter, the arrival of its last current report, and how many preceded it in a row.
+    reports: BTreeMap<ReplicaId, (MonotonicTime, u32)>,
 }
 
 pub(super) struct ReplicaClock {
@@ -72,26 +78,59 @@ impl ReplicaClock {
             self.now.0 += counted_us;
         } else {
             let gap_us = if is_exact { counted_us } else { counted_us + suspended_us };
-            let timestamp_us = self.group.get_timestamp(self.now).0.saturating_add_signed(gap_us);
+            let earlier_gap = self.gap.iter().map(|gap| gap.paused_clock.get_timestamp(self.now));
+            let timestamp = earlier_gap.fold(self.group.get_timestamp(self.now), Ord::max);
+            let timestamp_us = timestamp.0.saturating_add_signed(gap_us);
+            let is_exact = is_exact && self.gap.is_none();
+            let unix_time = self.group.get_unix_time(self.now);
+            let lead_us = match &self.gap {
+                Some(gap) => gap.lead_us,
+                None => {
+                    unix_time.and_then(|unix_time| timestamp.0.checked_signed_diff(unix_time.0))
+                }
+            };
             let paused_clock = SessionClock::new(self.now, SessionTimestamp(timestamp_us));
-            self.gap = Some(UnverifiedGap {
-                paused_clock,
-                is_exact,
-                deadline: self.now + VERIFICATION_TIMEOUT,
-            });
+            self.gap =
+                Some(UnverifiedGap { paused_clock, lead_us, is_exact, reports: BTreeMap::new() });
         }
         self.verify_gap();
         self.now
     }
 
+    /// Call [`Self::advance_time`] first.
+    pub fn handle_report(
+        &mut self,
+        voters: &BTreeSet<ReplicaId>,
+        sender: ReplicaId,
+        report: ClockReport,
+    ) {
+        let now = self.now;
+        self.group.handle_report(now, voters, sender, report);
+        self.verify_gap();
+        let Some(UnverifiedGap { reports, .. }) = &mut self.gap else { return };
+        let (arrived_at, count) = reports.entry(sender).or_insert((now, 0));
+        if now - *arrived_at >= REPORT_INTERVALS.start {
+            *count = if REPORT_INTERVALS.contains(&(now - *arrived_at)) { *count + 1 } else { 0 };
+            *arrived_at = now;
+        }
+        let refutes_gap = |id: &&ReplicaId| {
+            reports.get(id).is_some_and(|(_, count)| *count >= REFUTING_REPORT_COUNT)
+        };
+        if 2 * voters.iter().filter(refutes_gap).count() > voters.len() {
+            self.gap = None;
+        }
+    }
+
     fn verify_gap(&mut self) {
         let Some(gap) = self.gap.take() else { return };
         let expected = gap.paused_clock.get_timestamp(self.now);
-        if self.group.get_timestamp(self.now).0 + MAX_VERIFICATION_ERROR_US >= expected.0 {
-            if gap.is_exact {
-                self.group.observe_lower_bound(self.now, expected);
-            }
-        } else if self.now < gap.deadline {
+        let unix_reading_us = (self.group.get_unix_time(self.now).zip(gap.lead_us))
+            .map_or(0, |(unix_time, lead_us)| unix_time.0.saturating_add_signed(lead_us));
+        let reading_us = self.group.get_timestamp(self.now).0.max(unix_reading_us);
+        if reading_us + MAX_VERIFICATION_ERROR_US >= expected.0 {
+            let timestamp_us = if gap.is_exact { expected.0 } else { reading_us.min(expected.0) };
+            self.group.observe_lower_bound(self.now, SessionTimestamp(timestamp_us));
+        } else {
             self.gap = Some(gap);
         }
     }
@@ -128,8 +167,6 @@ pub(super) fn sample_clocks(read_monotonic_time: impl Fn() -> MonotonicTime) -> 
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_director_core::ClockReport;
-
     use super::*;
 
     const ORIGIN_US: i64 = 1 << 50;
@@ -138,6 +175,14 @@ mod tests {
     /// Runs three replicas for a minute. `read_sample` maps the real time to the monotonic and raw clocks of replica 0,
     /// or to `None` while it is paused. Returns the greatest error of any verified session clock.
     fn measure_max_error_us(read_sample: impl Fn(i64) -> Option<[i64; 2]>) -> i64 {
+        measure_with_partition(0..0, read_sample)
+    }
+
+    /// The same, while replica 0 exchanges no report with the others during `partition_us`.
+    fn measure_with_partition(
+        partition_us: Range<i64>,
+        read_sample: impl Fn(i64) -> Option<[i64; 2]>,
+    ) -> i64 {
         let create_sample = |time_us: i64, [monotonic_us, raw_us]: [i64; 2]| ClockSample {
             monotonic: MonotonicTime(monotonic_us),
             raw_us,
@@ -157,14 +202,12 @@ mod tests {
                         max_error_us.max(session_time.0.abs_diff(unix_time.0).cast_signed());
                 }
                 for &(receiver, sample) in running.iter().filter(|_| time_us % (5 * STEP_US) == 0) {
-                    let now = clocks[receiver].advance_time(create_sample(time_us, sample));
+                    if (sender == 0) != (receiver == 0) && partition_us.contains(&time_us) {
+                        continue;
+                    }
+                    clocks[receiver].advance_time(create_sample(time_us, sample));
                     let report = ClockReport { unix_time, session_time: Some(session_time) };
-                    clocks[receiver].group.handle_report(
-                        now,
-                        &voters,
-                        ReplicaId(sender as u64),
-                        report,
-                    );
+                    clocks[receiver].handle_report(&voters, ReplicaId(sender as u64), report);
                 }
             }
         }
@@ -201,6 +244,33 @@ mod tests {
                 since_us => (since_us >= suspended_us).then_some([time_us - suspended_us; 2]),
             });
             assert!(error_us < 1000, "suspended_us={suspended_us} error_us={error_us}");
+        }
+    }
+
+    #[test]
+    fn a_pause_stays_unverified_during_a_partition() {
+        let error_us = measure_with_partition(10_000_000..30_000_000, |time_us| {
+            (!(10_000_000..18_000_000).contains(&time_us)).then_some([time_us; 2])
+        });
+        assert!(error_us < 1000, "error_us={error_us}");
+    }
+
+    #[test]
+    fn a_pause_of_a_sole_voter_counts_although_its_session_clock_leads() {
+        const LEAD_US: u64 = 3_600_000_000;
+        let create_sample = |time_us| ClockSample {
+            monotonic: MonotonicTime(time_us),
+            raw_us: time_us,
+            boot_us: time_us,
+        };
+        let (mut clock, id) = (ReplicaClock::new(create_sample(0)), ReplicaId(0));
+        clock.group.observe_lower_bound(MonotonicTime(0), SessionTimestamp(LEAD_US));
+        for time_us in [0, 20_000_000] {
+            let now = clock.advance_time(create_sample(time_us));
+            let unix_time = SessionTimestamp(time_us.cast_unsigned());
+            clock.handle_report(&[id].into(), id, ClockReport { unix_time, session_time: None });
+            assert!(clock.is_verified());
+            assert_eq!(clock.group.get_timestamp(now).0, LEAD_US + unix_time.0);
         }
     }
 

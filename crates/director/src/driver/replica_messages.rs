@@ -154,7 +154,7 @@ fn handle_clock_report(driver: &Driver, sender: ReplicaId, report: ClockReport) 
     let consensus = &driver.inner.consensus;
     let voters = consensus.get_status().members.into_iter().filter(|member| member.is_voter);
     let voters = voters.map(|member| member.replica_id).collect();
-    driver.update_clock(|clock, now| clock.handle_report(now, &voters, sender, report));
+    driver.lock_clock().0.handle_report(&voters, sender, report);
     if report.session_time.is_none() && driver.is_started() {
         consensus.send_message(sender, encode_wire(&create_clock_message(driver)));
     }

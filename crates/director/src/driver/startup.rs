@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trackmesh_director_core::{Action, CheckpointSigner, Command, GroupStatus};
+use trackmesh_protocol::time::SessionTimestamp;
 
 use super::Driver;
 use super::replica_messages::broadcast_clock_report;
@@ -19,10 +20,7 @@ impl Driver {
     /// Call it before reading the session clock or serving the state to a client.
     pub async fn wait_until_started(&self) -> Result<(), ConsensusError> {
         if self.is_started() {
-            while !self.is_clock_verified() {
-                sleep(POLL_INTERVAL).await;
-            }
-            return Ok(());
+            return self.wait_for_timestamp().await.map(drop);
         }
         // Its error names the cause if the replica has no leader.
         self.inner.consensus.read_linearizable(|_| ()).await?;
@@ -31,6 +29,22 @@ impl Driver {
                 "the replica is starting, and received no session time within {START_TIMEOUT:?}"
             ))
         })
+    }
+
+    /// Reads the session clock, once it is known to include any pause of this process.
+    pub(super) async fn wait_for_timestamp(&self) -> Result<SessionTimestamp, ConsensusError> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            match self.get_verified_timestamp() {
+                Some(timestamp) => return Ok(timestamp),
+                None if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                None => {
+                    return Err(ConsensusError::Unavailable(format!(
+                        "the replica was paused, and received no session time from a majority within {START_TIMEOUT:?}"
+                    )));
+                }
+            }
+        }
     }
 
     pub(super) fn is_started(&self) -> bool {
