@@ -10,7 +10,8 @@ failed only if the plan offered that host as the publisher of a step within thos
 **Fix.** The `Hello` has the final timestamps of the ended incarnation, and the replica commits them as an ordinary exit.
 
 The step was also wrong. A removed host whose connection has closed cannot report its exit, and docs/api.md allows 12 s after
-`edit confirm-stopped`. The step now first waits, for at most that time and P3's 2 s, until an edit of its publisher is accepted.
+`edit confirm-stopped`. The step now waits for that time if its publisher has just been removed. A first version waited for any
+accepted edit; an independent tester (a model) showed that this would also have hidden the bug above.
 
 **Test.** `a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent` and
 `a_host_that_joins_again_states_the_greatest_timestamp_that_it_sent`.

@@ -169,27 +169,22 @@ async function removePartitionedPublisher(show, random) {
 
 const isInForce = (edit) => ["accepted", "indeterminate"].includes(getVerdict(edit));
 
-/**
- * Waits until the workload has an accepted edit of `host` whose target has passed. After an earlier
- * step has ended a process that could not report its exit, `indeterminate` is right for 12 s.
- */
-function waitForAcceptedEdit(host) {
-  const start = getTime();
-  const isAccepted = (edit) =>
-    edit.start >= start &&
-    getTrackNames(host).includes(edit.body.track) &&
-    getVerdict(edit) === "accepted" &&
-    edit.views.at(-1).target_timestamp_us <= getTime() * 1000;
-  const limitMs = STOP_CONFIRMATION_LIMIT_MS + REPAIR_LIMIT_MS;
-  return waitUntil("edits are accepted again", limitMs, () => record.edits.some(isAccepted));
+/** A removed host may be unable to report its exit. Its edits are then `indeterminate` for 12 s. */
+async function findPairWithoutRecentRemoval(show, random) {
+  for (;;) {
+    const pair = await findPublisherAndChild(show, random);
+    const confirmationTime = pair[0].removalConfirmationTime ?? -Infinity;
+    const remainingMs = confirmationTime + STOP_CONFIRMATION_LIMIT_MS - getTime();
+    if (remainingMs <= 0) return pair;
+    await sleep(remainingMs);
+  }
 }
 
 async function removeWithoutControlLinks(show, random) {
-  const [publisher, child] = await findPublisherAndChild(show, random);
+  const [publisher, child] = await findPairWithoutRecentRemoval(show, random);
   const candidates = show.getOtherHosts(publisher, child).filter(({ isRelay }) => !isRelay);
   const subscriber = random.drawItem(candidates);
   const [track] = getTrackNames(publisher);
-  await waitForAcceptedEdit(publisher);
   await show.requireDelivery(show.getOtherHosts(child), async () => {
     await cutLinks(getMachines([publisher, child, subscriber]), show.replicas);
     await show.removeHost(child);
