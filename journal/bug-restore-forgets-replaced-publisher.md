@@ -36,7 +36,10 @@ crew added them again, and a spare's `blank` was `accepted` while the subscriber
 a later state also takes every process that may run according to it, by the session's name. That covers a session which the backup lacks,
 and a spare whose predecessor returns first.
 
-**Cost:** In a restored session, each new guest's edits are `indeterminate`, and in force, until one `edit confirm-stopped`.
+Another tester (a model) deleted the restored session and created it again, which ended the first rule. A session now passes it on to the next one with its name
+(`a_restored_session_that_is_created_again_still_assumes_the_processes_of_the_lost_history`).
+
+**Cost:** Under a restored session's name, each new guest's edits are `indeterminate`, and in force, until one `edit confirm-stopped`.
 
 **What remains:** without a later state, a session that the backup lacks has exactly the inputs of a new one, and a returning predecessor
 exactly those of a history without its spare. A rule that is right for both accepts no edit of any host of any session after a restore until

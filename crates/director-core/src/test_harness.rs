@@ -54,7 +54,7 @@ impl Replica {
     }
 
     pub fn get_session(&self) -> &Session {
-        self.state.get_session(SESSION_ID).unwrap()
+        self.state.find_session(SESSION_NAME).unwrap()
     }
 
     pub fn apply_action(&mut self, action: Action) -> CommandResult {

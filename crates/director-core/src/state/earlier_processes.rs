@@ -33,11 +33,16 @@ pub(super) struct EarlierProcess {
 pub(super) type EarlierProcesses = Arc<Vec<EarlierProcess>>;
 /// By deleted session, its folded name and its processes, until a session has that name again.
 pub(super) type DetachedProcesses = OrdMap<SessionId, (Arc<str>, EarlierProcesses)>;
+/// By the folded name of a deleted session that has had an epoch, its `RecoveryState::fenced_names`.
+pub(super) type DetachedFencedNames = OrdMap<String, OrdSet<String>>;
 
 impl DirectorState {
     /// Call it before the session `id` is removed.
     pub(super) fn detach_processes(&mut self, id: SessionId) {
         let session = &self.sessions[&id];
+        if let Some(names) = &session.recovery.fenced_names {
+            self.detached_fenced_names.insert(fold_name(&session.name), names.clone());
+        }
         let mut processes = Vec::clone(&session.earlier_processes);
         processes.extend(session.list_running_processes().into_iter().map(|process| {
             EarlierProcess {

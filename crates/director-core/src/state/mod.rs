@@ -71,6 +71,8 @@ pub struct DirectorState {
     missing_session_keys: idempotency::IdempotencyTable,
     #[serde(default)]
     detached_processes: earlier_processes::DetachedProcesses,
+    #[serde(default)]
+    detached_fenced_names: earlier_processes::DetachedFencedNames,
     clock_floor: SessionTimestamp,
     #[serde(default)]
     signer: CheckpointSigner,
@@ -271,7 +273,7 @@ impl DirectorState {
         validate_range("session_count", self.sessions.len() + 1, 1..=MAX_SESSIONS)?;
         let id = self.next_session_id;
         self.next_session_id.0 += 1;
-        let session = Session {
+        let mut session = Session {
             id,
             name: name.into(),
             created_at: now,
@@ -280,6 +282,7 @@ impl DirectorState {
             earlier_processes: self.take_detached_processes(name),
             ..Session::default()
         };
+        session.recovery.fenced_names = self.detached_fenced_names.remove(&fold_name(name));
         self.session_ids.insert(session.name.clone(), id);
         self.sessions.insert(id, Arc::new(session));
         Ok((Response::Done, Some(id)))

@@ -809,3 +809,16 @@ fn known_issue_a_session_that_no_surviving_state_has_starts_without_fences() {
     add_joined_hosts(&mut replica, 1);
     assert!(is_subscriber_exposed(&replica), "the process of the lost history is unknown");
 }
+
+#[test]
+fn a_restored_session_that_is_created_again_still_assumes_the_processes_of_the_lost_history() {
+    let mut replica = Replica::new(0);
+    let backup = replica.state.clone();
+    add_joined_hosts(&mut replica, 0);
+    restore_backup(&mut replica, &backup, 1);
+    replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+    start_group(&mut replica, 2);
+    replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+    add_joined_hosts(&mut replica, 1);
+    assert!(is_subscriber_exposed(&replica));
+}
