@@ -24,7 +24,7 @@ to a host's first incarnation would stop test sources that flag no keyframe.
 
 **Fix:** One inter frame has too few fixed bits to prove its format, but one frame that lacks them disproves it. A connection therefore counts as
 encoded video while *each* of its payloads has the syntax of an inter frame of VP8, VP9, AV1, length-prefixed H.264 or H.265, or a block of
-Matroska, FLV or IVF. This needs no timeout.
+Matroska, FLV or IVF. This needs no timeout. At first only VP8 counted inside IVF, and a tester (a model) passed VP9 and AV1 that way.
 
 **Rejected:** Applying the rule of a restart to every connection, or to each that opens under a mask. Both withhold random filler without keyframes for 15 s.
 

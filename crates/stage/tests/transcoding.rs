@@ -371,7 +371,7 @@ fn a_moving_mask_over_dark_content_keeps_to_the_bitrate() {
 
 #[test]
 fn a_moving_mask_over_fine_dark_content_leaves_no_long_pause() {
-    let bitrate_bps = 60_000;
+    let bitrate_bps = 25_000;
     let options = "-tune zerolatency -vf lutyuv=y=30:u=128:v=128,drawgrid=w=12:h=18:t=2:c=0x909090";
     let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
     for (index, job) in jobs.iter_mut().enumerate() {

@@ -115,11 +115,12 @@ impl EncoderMonitor {
     /// from which to derive renditions.
     pub fn find_source_refusal(&self, now: MonotonicTime, track: &Track) -> Option<EncoderState> {
         let source = self.encoders.iter().find(|it| it.find_rendition(track) == Some(0))?;
+        let is_starved = now - source.last_published_at >= ENCODER_TIMEOUT;
+        let errors = source.frame_error.iter().filter(|_| is_starved).chain(&source.keyframe_error);
         // The stage makes smaller pictures of a frame that exceeds the uplink.
-        let error = source.keyframe_error.as_ref().or(source.frame_error.as_ref());
-        let is_too_large = matches!(error, Some(PublishError::FrameExceedsUplink { .. }));
-        let state = source.get_state(now);
-        (!is_too_large && matches!(state, EncoderState::Refused { .. })).then_some(state)
+        let mut errors = errors.filter(|it| !matches!(it, PublishError::FrameExceedsUplink { .. }));
+        let error = errors.next().filter(|_| now - source.last_frame_at < ENCODER_TIMEOUT)?;
+        Some(EncoderState::Refused { reason: error.to_string() })
     }
 
     /// Forgets the encoders whose stream has left `manifest`.

@@ -50,6 +50,10 @@ pub(super) fn has_long_start_code(payload: &[u8]) -> bool {
 /// Returns whether `payload` has the syntax of a frame between two with a signature. About 3% of
 /// random payloads have it too, but each frame of such a stream does.
 pub(super) fn has_inter_frame_syntax(payload: &[u8]) -> bool {
+    is_bare_inter_frame(payload) || is_container_block(payload)
+}
+
+fn is_bare_inter_frame(payload: &[u8]) -> bool {
     let is_vp9 = match payload {
         // Profiles 0 to 2, error resilient or without a reset of the frame context.
         [0x85 | 0x87 | 0x95 | 0x97 | 0xa5 | 0xa7, ..]
@@ -70,7 +74,6 @@ pub(super) fn has_inter_frame_syntax(payload: &[u8]) -> bool {
             matches!(unit, [0x01 | 0x21 | 0x41 | 0x61, 0x80..=0xff, ..] | [6 | 9, ..])
                 || matches!(unit, [0..=0x12, 1..=7, 0x80..=0xff, ..])
         })
-        || is_container_block(payload)
 }
 
 /// The frame tag has the type, a version of up to 3 and the size of the first partition.
@@ -88,7 +91,7 @@ fn is_container_block(payload: &[u8]) -> bool {
             u32::from_be_bytes([0, *high, *middle, *low]) as usize + 15 == payload.len()
         }
         _ => payload.split_at_checked(IVF_HEADER_BYTES).is_some_and(|(header, frame)| {
-            header.starts_with(&(frame.len() as u32).to_le_bytes()) && is_vp8_inter_frame(frame)
+            header.starts_with(&(frame.len() as u32).to_le_bytes()) && is_bare_inter_frame(frame)
         }),
     }
 }

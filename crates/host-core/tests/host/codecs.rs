@@ -343,14 +343,17 @@ fn real_inter_frames_pass_only_until_a_mask() {
             .output()
             .expect("the test needs ffmpeg");
         assert!(output.status.success(), "options={options} output={output:?}");
-        let (mut frames, mut rest) = (Vec::new(), &output.stdout[32..]);
+        let (mut frames, mut blocks, mut rest) = (Vec::new(), Vec::new(), &output.stdout[32..]);
         while let Some((header, tail)) = rest.split_first_chunk::<12>() {
             let frame;
             (frame, rest) = tail.split_at(u16::from_le_bytes([header[0], header[1]]).into());
             frames.push(frame.to_vec());
+            blocks.push([header, frame].concat());
         }
         let expected = Vec::from_iter((0..39).map(|index| index < 20));
-        assert_eq!(publish_without_keyframe(&frames[1..], 20), expected, "options={options}");
+        for payloads in [frames, blocks] {
+            assert_eq!(publish_without_keyframe(&payloads[1..], 20), expected, "options={options}");
+        }
     }
 }
 

@@ -682,3 +682,14 @@ fn a_rendition_of_the_stage_is_refused_with_its_source() {
     assert!(matches!(source, Some(EncoderState::Refused { .. })), "source={source:?}");
     assert_eq!(rendition, source);
 }
+
+#[test]
+fn a_keyframe_that_exceeded_the_uplink_hides_no_later_refusal_from_a_rendition() {
+    let mut show = Show::start(false);
+    let keyframe = [&[0, 0, 1, 0x65][..], &vec![7; 2_000_000]].concat();
+    let result = show.network.publish_frame(None, true, &keyframe);
+    assert!(matches!(result, Err(PublishError::FrameExceedsUplink { .. })), "result={result:?}");
+    show.first_timestamp.0 -= 600_000;
+    show.publish_until(100);
+    assert!(matches!(show.get_encoder_state(1), Some(EncoderState::Refused { .. })));
+}
