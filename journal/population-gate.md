@@ -48,3 +48,10 @@ A mutation is a text replacement in a copy of the source. A patch file would bre
 | A restart during a director outage needed `exclude_fault_period` for all hosts | Only the new process waits, and a paused host does not |
 | A staged or just saved subscription waits for a director | Kept: no host can plan a route |
 | A failed host's own tracks and subscriptions | Kept |
+
+## The full gate on 0.2.1
+
+At `be19d43`, none of 560 runs fails. Of 190 metrics, one is better (`replaced-publisher` misses 39 frames instead of 45) and one is worse, so the
+command exits with status 1: `wire_bytes_per_payload_byte` of `returning-relay`. On seeds 1 to 10, its mean is 2.11 with 0.2.0 and 2.22 since `708d98d`.
+On seed 2, the same frames are delivered, and about 115 kB more are sent in the 2 s in which the partition ends. That began between 0.2.0 and `5023be7`,
+and was not traced to one commit. The stored result was not updated.
