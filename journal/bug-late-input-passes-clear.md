@@ -27,7 +27,7 @@ Another showed that plain use reaches the bound: when one input pauses, ffmpeg d
 | Lateness counted up to 10 s, and one greater step counted as a pause | It has no bound. The host warns from 10 s on. The newest 16 ended edits never expire, so that such an encoder keeps a `mask` instead of turning black |
 | A forward step of the session clock discarded the mapping with its lateness | The next mapping inherits the least transit. A frame that was captured before the step also states the step |
 | A late encoder that skipped over 2 s of its backlog started a mapping without the rest | The same inheritance |
-| A new connection, also to a restarted host, cannot show lateness | The host stores it for each late track. A connection inherits it if its time continues. The directors list a `clear` for 10 s, so a new incarnation withholds frames that are older |
+| A new connection, also to a restarted host, cannot show lateness | The host stores it for each late track. A connection inherits it if its time continues and, over UDP, its address is the same. Without the address, a tester (a model) gave a restarted encoder 14 s of false lateness. The directors list a `clear` for 10 s, so a new incarnation withholds frames that are older |
 | Without the bound, a jump of the monotonic clock by an hour counted as an hour of lateness (a review of the fix) | The session clock's loss counts only at the rate at which it slews |
 
 **Forced:** a delay after capture and a clock that pauses or runs slow give the same bytes at the same times, so one of the two must lose. Hiding wins.

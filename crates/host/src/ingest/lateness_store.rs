@@ -11,8 +11,8 @@ use trackmesh_support::{read_text_file, write_secret_file};
 /// A record stays valid while its stream continues. A recent one tells that from another encoder.
 const REFRESH_INTERVAL_US: u64 = 5_000_000;
 
-/// By the name of the track and its rendition.
-type LatenessRecords = BTreeMap<String, StreamLateness>;
+/// By the name of the track and its rendition, each with what identifies its encoder.
+type LatenessRecords = BTreeMap<String, (String, StreamLateness)>;
 
 #[derive(Default)]
 pub struct LatenessStore {
@@ -32,19 +32,20 @@ impl LatenessStore {
         Ok(Self { records })
     }
 
-    pub fn find_lateness(&self, stream: &str) -> Option<StreamLateness> {
-        self.records.borrow().get(stream).copied()
+    pub fn find_lateness(&self, stream: &str, source: &str) -> Option<StreamLateness> {
+        self.records.borrow().get(stream).filter(|it| it.0 == source).map(|it| it.1)
     }
 
     /// Takes the lateness of a frame of `stream`.
-    pub fn record_frame(&self, stream: &str, lateness: Option<StreamLateness>) {
+    pub fn record_frame(&self, stream: &str, source: &str, lateness: Option<StreamLateness>) {
         self.records.send_if_modified(|records| {
             let Some(lateness) = lateness else { return records.remove(stream).is_some() };
-            let is_due = (records.get(stream)).is_none_or(|old| {
-                old.arrived_at.0.abs_diff(lateness.arrived_at.0) >= REFRESH_INTERVAL_US
+            let is_due = records.get(stream).is_none_or(|(old_source, old)| {
+                old_source != source
+                    || old.arrived_at.0.abs_diff(lateness.arrived_at.0) >= REFRESH_INTERVAL_US
             });
             if is_due {
-                records.insert(stream.to_owned(), lateness);
+                records.insert(stream.to_owned(), (source.to_owned(), lateness));
             }
             is_due
         });
@@ -73,13 +74,14 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("lateness");
         let store = LatenessStore::open(path.clone()).unwrap();
-        store.record_frame("camera", lateness);
+        store.record_frame("camera", "udp 127.0.0.1:1", lateness);
         while !path.exists() {
             tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }
         let store = LatenessStore::open(path).unwrap();
-        assert_eq!(store.find_lateness("camera"), lateness);
-        store.record_frame("camera", None);
-        assert_eq!(store.find_lateness("camera"), None);
+        assert_eq!(store.find_lateness("camera", "udp 127.0.0.1:1"), lateness);
+        assert_eq!(store.find_lateness("camera", "udp 127.0.0.1:2"), None);
+        store.record_frame("camera", "udp 127.0.0.1:1", None);
+        assert_eq!(store.find_lateness("camera", "udp 127.0.0.1:1"), None);
     }
 }

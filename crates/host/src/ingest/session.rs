@@ -37,6 +37,8 @@ pub struct IngestSession {
     host: HostHandle,
     /// The transport without the encoder's address.
     protocol: String,
+    /// What a later connection of the same encoder shares with this one. Only UDP keeps its address.
+    source: String,
     mapping: TrackMapping,
     pipeline: IngestPipeline,
     /// By stream index; `None` if the stream has no track or a newer encoder has replaced it.
@@ -60,6 +62,7 @@ impl IngestSession {
         mapping: TrackMapping,
     ) -> Result<Self, Problem> {
         let protocol = transport.split(' ').next().unwrap_or_default().to_owned();
+        let source = if protocol == "udp" { &transport } else { &protocol }.clone();
         let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
         let pipeline = match protocol.as_str() {
             "whip" => IngestPipeline::with_independent_streams(),
@@ -69,6 +72,7 @@ impl IngestSession {
         Ok(Self {
             host: host.clone(),
             protocol,
+            source,
             mapping,
             pipeline,
             publishers: Vec::new(),
@@ -380,13 +384,16 @@ impl IngestSession {
         if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
             self.pipeline.handle_keyframe_request(now, stream_index);
         }
-        let lateness = self.host.lateness.find_lateness(&name);
-        if let Some(lateness) = lateness.filter(|_| self.protocol != "whip") {
+        if let Some(lateness) = self.host.lateness.find_lateness(&name, &self.source) {
             self.pipeline.inherit_lateness(now, &frame, lateness);
         }
         let frame = self.pipeline.handle_frame(now, frame)?;
         if self.publishers[stream_index].is_some() {
-            self.host.lateness.record_frame(&name, self.pipeline.find_lateness(stream_index));
+            self.host.lateness.record_frame(
+                &name,
+                &self.source,
+                self.pipeline.find_lateness(stream_index),
+            );
         }
         if let (None, Some(frame)) = (&self.publishers[stream_index], &frame)
             && let Err(error) = self.resume_stream(now, stream_index, frame).await

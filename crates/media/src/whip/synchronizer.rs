@@ -20,7 +20,7 @@ const MAX_REPORT_LEAD_US: i64 = 1_000_000;
 const MIN_STEP_US: i64 = 200_000;
 /// Audio that gains less than half of this on real time during it has no backlog.
 const PAUSE_CONFIRMATION_US: i64 = 100_000;
-/// A resumption that no other stream has shown to be a pause by then is left to the next report.
+/// A resumption that no other stream has shown to be a pause by then no longer holds up reports.
 const RESUMPTION_TIMEOUT_US: i64 = 1_000_000;
 /// Audio that arrives earlier than before an assumed pause by more than this was only delayed.
 const MAX_RESUMED_LEAD_US: i64 = 40_000;
@@ -99,6 +99,8 @@ struct StreamClock {
     /// The longest time without a frame of any stream, since the latest frame of this one.
     max_idle_us: i64,
     resumption: Option<Resumption>,
+    /// Until the next report, a stream that resumes on time still shows that this was a pause.
+    expired_resumption: Option<Resumption>,
     /// The latest resumption that counted as a pause, and the part of `offset_us` that it may revert.
     assumed_pause: Option<(Resumption, i64)>,
     /// The part of `offset_us` that pauses have added which no report has confirmed.
@@ -140,8 +142,9 @@ impl StreamClock {
         let is_expired = |it: &mut Resumption| {
             !it.is_isolated && arrival_us - it.arrival_us >= RESUMPTION_TIMEOUT_US
         };
-        if self.resumption.take_if(is_expired).is_some() {
+        if let Some(resumption) = self.resumption.take_if(is_expired) {
             self.apply_early_confirmation();
+            (self.expired_resumption, self.early_confirmation_us) = (Some(resumption), 0);
         }
         if let Some(resumption) = (self.resumption)
             .take_if(|it| it.is_isolated && arrival_us - it.arrival_us >= PAUSE_CONFIRMATION_US)
@@ -161,6 +164,15 @@ impl StreamClock {
             *pause_us -= excess_us;
             self.unconfirmed_pause_us = (self.unconfirmed_pause_us - excess_us).max(0);
             self.apply_correction(-excess_us);
+        }
+    }
+
+    /// Takes the `lateness_us` of another stream's frame.
+    fn record_other_frame(&mut self, lateness_us: i64) {
+        let is_punctual = |it: &mut Resumption| 2 * lateness_us < it.age_us - it.previous_age_us;
+        self.resumption = self.resumption.or_else(|| self.expired_resumption.take_if(is_punctual));
+        if let Some(resumption) = &mut self.resumption {
+            resumption.is_isolated |= is_punctual(resumption);
         }
     }
 
@@ -205,6 +217,7 @@ impl StreamClock {
         }) else {
             return false;
         };
+        self.expired_resumption = None;
         let since_report_us =
             frame.convert_to_microseconds(frame.count_ticks_since(report.rtp_timestamp));
         let rtp_origin_us = report.wall_clock_us + since_report_us - stream_time_us;
@@ -272,10 +285,7 @@ impl Synchronizer {
             stream.newest_rtp_timestamp = frame.rtp_timestamp;
             stream.newest_ticks += advance_ticks;
             stream.detect_pause(frame.arrival_us, stream_time_us);
-            for resumption in self.streams.values_mut().flat_map(|other| &mut other.resumption) {
-                resumption.is_isolated |=
-                    2 * stream.lateness_us < resumption.age_us - resumption.previous_age_us;
-            }
+            self.streams.values_mut().for_each(|it| it.record_other_frame(stream.lateness_us));
             if stream.record_report(frame, stream_time_us) {
                 let reports = self.streams.values_mut().flat_map(|other| &mut other.reported);
                 reports.for_each(|reported| reported.is_outdated = true);

@@ -395,8 +395,12 @@ fn check_delayed_audio(end_ms: i64) {
 
 /// Sends like Chromium for 40 s, and no frames from 8 s for `outage_ms`. The RTP time of the audio
 /// pauses meanwhile if `is_paused`; otherwise all later frames are delayed. Returns the stream index,
-/// capture time, timestamp and added delay of each frame, in ms.
-fn map_frames_after_outage(stream_count: usize, outage_ms: i64, is_paused: bool) -> Vec<[i64; 4]> {
+/// capture time, timestamp and added delay of each frame, in ms. Video, if any, returns `video_lag_ms` later.
+fn map_frames_after_outage(
+    video_lag_ms: Option<i64>,
+    outage_ms: i64,
+    is_paused: bool,
+) -> Vec<[i64; 4]> {
     let (mut synchronizer, mut reports) = (Synchronizer::new(true), [None; 2]);
     let mut pipeline = IngestPipeline::with_independent_streams();
     pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
@@ -405,7 +409,9 @@ fn map_frames_after_outage(stream_count: usize, outage_ms: i64, is_paused: bool)
     {
         let late_ms = if arrival_ms < 8_000 { 0 } else { outage_ms };
         let capture_ms = if is_paused { arrival_ms } else { arrival_ms - late_ms };
-        for index in 0..stream_count {
+        let has_video =
+            video_lag_ms.is_some_and(|it| !(8_000..8_000 + outage_ms + it).contains(&arrival_ms));
+        for index in 0..=usize::from(has_video) {
             let rtp_timestamp = 48 * [arrival_ms - late_ms, capture_ms][index] as u32;
             if capture_ms % [5_000, 1_000][index] == 900 {
                 let wall_clock_us = (1_000_000 + capture_ms) * 1000;
@@ -430,24 +436,30 @@ fn map_frames_after_outage(stream_count: usize, outage_ms: i64, is_paused: bool)
 }
 
 #[test]
-fn audio_that_resumes_together_with_the_video_is_on_time() {
-    for pause_ms in [500, 1_500, 4_000, 15_000] {
-        for frame @ [_, capture_ms, timestamp_ms, _] in map_frames_after_outage(2, pause_ms, true) {
-            let is_detecting = (0..200).contains(&(capture_ms - 8_000 - pause_ms));
-            assert!(is_detecting || (timestamp_ms - capture_ms).abs() < 100, "frame={frame:?}");
+fn audio_that_resumes_with_or_before_the_video_is_on_time_once_that_has_resumed() {
+    for lag_ms in [0, 1_300, 2_000] {
+        for pause_ms in [500, 1_500, 4_000, 15_000] {
+            let frames = map_frames_after_outage(Some(lag_ms), pause_ms, true);
+            for frame @ [_, capture_ms, timestamp_ms, _] in frames {
+                let is_detecting = (0..200 + lag_ms).contains(&(capture_ms - 8_000 - pause_ms));
+                assert!(
+                    is_detecting || (timestamp_ms - capture_ms).abs() < 100,
+                    "lag_ms={lag_ms} pause_ms={pause_ms} frame={frame:?}"
+                );
+            }
         }
     }
 }
 
 #[test]
 fn a_pause_of_the_audio_clock_delays_no_clear_after_the_next_report() {
-    for (stream_count, shortest_ms) in [(1, 140), (2, 220)] {
+    for (video_lag_ms, shortest_ms) in [(None, 140), (Some(0), 220), (Some(1_300), 220)] {
         for pause_ms in [shortest_ms, 500, 1_500, 4_000, 7_900, 15_000] {
-            let frames = map_frames_after_outage(stream_count, pause_ms, true);
+            let frames = map_frames_after_outage(video_lag_ms, pause_ms, true);
             for frame @ [_, capture_ms, timestamp_ms, delay_ms] in frames {
                 assert!(
                     capture_ms < 15_000 + pause_ms || delay_ms == 0 && timestamp_ms == capture_ms,
-                    "stream_count={stream_count} pause_ms={pause_ms} frame={frame:?}"
+                    "video_lag_ms={video_lag_ms:?} pause_ms={pause_ms} frame={frame:?}"
                 );
             }
         }
@@ -456,11 +468,11 @@ fn a_pause_of_the_audio_clock_delays_no_clear_after_the_next_report() {
 
 #[test]
 fn a_delay_of_all_streams_is_no_pause() {
-    for stream_count in [1, 2] {
+    for video_lag_ms in [None, Some(0), Some(1_300)] {
         for outage_ms in [220, 500, 1_500, 4_000, 15_000] {
-            let frames = map_frames_after_outage(stream_count, outage_ms, false);
+            let frames = map_frames_after_outage(video_lag_ms, outage_ms, false);
             let exposed = frames.iter().find(|it| it[2] - it[3] > it[1] + 80);
-            assert_eq!(exposed, None, "stream_count={stream_count} outage_ms={outage_ms}");
+            assert_eq!(exposed, None, "video_lag_ms={video_lag_ms:?} outage_ms={outage_ms}");
         }
     }
 }
