@@ -88,9 +88,11 @@ A slow uplink with jitter has [its own page](bug-slow-uplink-with-jitter-reads-a
 
 ## Still open
 
-- `jitter-40-hosts` still freezes. Packets keep their order, so 30 ms of mean jitter adds about 100 ms to each hop, and popular tracks need three or more.
+- `jitter-40-hosts` now misses 2,917 frames instead of 16,232, and its longest freeze fell from 11.8 to 2.6 s. Lost keyframes still leave some pictures undecodable for 12 s.
+  Packets keep their order, so 30 ms of mean jitter adds about 100 ms to each hop, and popular tracks need three or more.
 - `burst-loss` drops 20 consecutive packets of a path on average, which on a link with one audio track is an outage of 400 ms. Its longest freeze was on
   a track with one subscriber, so no other path existed. No fix was found for the video that the repairs miss.
+  The longer timeouts change nothing beyond the noise: seeds 1 to 5 missed 126 to 930 frames before, and 48 to 894 after.
 - In `aligned-keyframes`, single uplinks queue for 250 to 350 ms while they send all keyframes at once. The planner knows no keyframe sizes. No fix was tried.
 - `video-6mbps` and `uplink-limit-too-high` fail by subscriptions that the planner sheds at a scene change. The estimates of the latter are right, at 95% of the capacity.
 - Beside paced cross traffic, the median router queue exceeds 20 ms on 12 of 80 seeds: `known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds`.

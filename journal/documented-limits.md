@@ -90,7 +90,7 @@ Entries of both sources that describe the same thing share a row.
 
 ## Not examined yet
 
-- A host with repeated stalls froze a subscription for 8.8 s on separate machines; stalls of all uplinks, and starved CPUs. The run on 1,000 machines was not repeated.
+- A host with repeated stalls froze a subscription for 8.8 s on separate machines, and starved CPUs; [only simulated](transport-leads.md). The run on 1,000 machines was not repeated.
 - CPU time is not planned.
 - The media stage's delay was never measured against 400 ms.
 - Three failures of which no record was kept.

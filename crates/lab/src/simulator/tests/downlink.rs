@@ -236,6 +236,41 @@ fn other_faults_are_no_slow_downlink() {
 }
 
 #[test]
+#[should_panic(expected = "a downlink was estimated")]
+fn known_issue_slow_uplinks_of_all_hosts_read_as_slow_downlinks() {
+    let load = Load {
+        host_count: 4,
+        video_count: 3,
+        video_bps: 2_500_000,
+        audio_count: 6,
+        audio_bps: 32_000,
+        queue_ms: 600,
+    };
+    let text = load.format_scenario("kind.uplink_factor = 0.2, host_share = 1.0");
+    for seed in 1..=20 {
+        assert_eq!(run_scenario(&text, seed).1, 0, "a downlink was estimated: seed={seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "video displaced the audio")]
+fn known_issue_a_slow_downlink_without_directors_silences_its_host() {
+    let text = r#"
+        duration = "5s"
+        host_defaults = { queue = "600ms" }
+        faults = [
+            { at = "500ms", duration = "4500ms", kind = "director_crash", victim = "all_replicas" },
+            { at = "1s", duration = "4s", kind.downlink = "2M", victim.host = "host-01" },
+        ]
+        [[sessions]]
+        generator = { host_count = 4, change_interval = "0s", edit_interval = "0s" }
+        "#;
+    // One of the four hosts may miss 2 s of the 5 s.
+    let share = check_workload(&expand_text(text, 1)).metrics.on_time_share.audio;
+    assert!(share >= Some(0.9), "video displaced the audio: on_time_share={share:?}");
+}
+
+#[test]
 #[ignore = "takes about 10 minutes; prints the cases of journal/downlink-estimator.md"]
 fn slow_downlink_is_detected_in_sessions_of_up_to_40_hosts() {
     let mut false_estimate_count = 0;
