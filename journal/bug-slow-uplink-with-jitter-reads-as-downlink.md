@@ -30,3 +30,12 @@ Probes stay noisy: over 120 seeds of the second test, the median estimate is typ
 | Counting a probe's delay only if it exceeds the median | The same: a standing queue raises the median |
 | A lower loss threshold with jitter | No clear gain |
 | A smaller allowance (12 reversals instead of 32) | Sudden jitter halved the estimate for up to 9.7 s |
+
+## The estimate stayed below the limit
+
+- **Found by** an independent tester (a model), as a regression of this fix. After a slow period with jitter, the estimate stayed at 90% of the limit, and video stayed shed.
+- **Cause.** The probe that restored the limit passed under 97% of it, and so lowered it again. The larger margin after that decrease then kept every probe from restoring it.
+- **Fix.** A probe at the limit lowers nothing, and the margin does not apply to a restoration. With jitter, a probe restores the limit if it passes 89% of it.
+- **Cost.** On 60 further seeds, the limit returned within 3.6 s with uniform jitter, but took 1 to 12 s with the exponential one. With jitter, a capacity
+  just below the limit can be taken for the limit.
+- **Test:** `estimate_returns_to_the_limit_and_stays_there_after_a_slow_uplink_with_jitter`.

@@ -25,6 +25,8 @@ const OVERLOADED_PROBE_SHARE: f64 = 0.97;
 const MAX_DECREASE_COUNT: u32 = 2;
 /// After such a decrease the capacity is near, and noise alone would let a probe exceed it again.
 const OVERLOADED_UTILIZATION: f64 = 0.93;
+/// How much jitter typically lowers the result of a probe.
+const JITTER_DEFICIT_SHARE: f64 = 0.08;
 
 pub struct Prober {
     /// When the next probe starts, or the current one stops sending or waiting for feedback.
@@ -138,7 +140,7 @@ impl Prober {
         if let Some(capacity_bps) =
             evaluate_probe(probe, estimate).filter(|_| !self.is_loss_limited)
         {
-            let capacity_bps = capacity_bps * self.get_utilization();
+            let capacity_bps = self.apply_margin(capacity_bps, estimate);
             self.record_increase(estimate.increase_to(now, capacity_bps, path));
         }
         if added_delay < QUEUE_THRESHOLD && self.is_increasing {
@@ -154,7 +156,7 @@ impl Prober {
         if let Some(capacity_bps) =
             evaluate_probe(&probe, estimate).filter(|_| !probe.has_excessive_loss())
         {
-            let capacity_bps = capacity_bps * self.get_utilization();
+            let capacity_bps = self.apply_margin(capacity_bps, estimate);
             self.record_increase(estimate.increase_to(now, capacity_bps, probe.get_path_state()));
         }
         // A probe that only pacing limited is no reason to back off.
@@ -175,15 +177,18 @@ impl Prober {
             }
         }
         let min_bps = estimate.current_bps as f64 * OVERLOADED_PROBE_SHARE;
+        // A probe at the limit can be too slow to outweigh the jitter that it counts.
         let must_decrease = probe.get_path_state() == PathState::Jitter
+            && probe.rate_bps < estimate.limit_bps
             && probe.compute_capacity_bps().is_some_and(|capacity_bps| capacity_bps < min_bps)
             && self.decrease_count < MAX_DECREASE_COUNT;
         self.decrease_count += u32::from(must_decrease);
         must_decrease
     }
 
-    fn get_utilization(&self) -> f64 {
-        if self.decrease_count > 0 { OVERLOADED_UTILIZATION } else { 1.0 }
+    fn apply_margin(&self, capacity_bps: f64, estimate: &Estimate) -> f64 {
+        let needs_margin = self.decrease_count > 0 && !estimate.can_restore_limit(capacity_bps);
+        capacity_bps * if needs_margin { OVERLOADED_UTILIZATION } else { 1.0 }
     }
 
     fn record_increase(&mut self, increase: Option<Increase>) {
@@ -195,10 +200,13 @@ impl Prober {
     }
 }
 
-/// Returns the capacity that `probe` measured, or the limit if only pacing kept it below that.
+/// Returns the capacity that `probe` measured, or the limit if only pacing or jitter kept it below that.
 fn evaluate_probe(probe: &CapacityProbe, estimate: &Estimate) -> Option<f64> {
     let capacity_bps = probe.compute_capacity_bps()?;
+    let has_jitter = probe.get_path_state() == PathState::Jitter;
+    let jitter_deficit_bps = if has_jitter { capacity_bps * JITTER_DEFICIT_SHARE } else { 0.0 };
+    let deficit_bps = probe.compute_pacing_deficit_bps().max(jitter_deficit_bps);
     let has_reached_limit = probe.rate_bps == estimate.limit_bps
-        && estimate.can_restore_limit(capacity_bps + probe.compute_pacing_deficit_bps());
+        && estimate.can_restore_limit(capacity_bps + deficit_bps);
     Some(if has_reached_limit { estimate.limit_bps as f64 } else { capacity_bps })
 }

@@ -481,3 +481,20 @@ fn slow_uplink_with_jitter_is_no_slow_downlink_and_its_estimate_recovers() {
         assert!(max_bps >= Some(15_000_000), "seed={seed} max_bps={max_bps:?}");
     }
 }
+
+#[test]
+fn estimate_returns_to_the_limit_and_stays_there_after_a_slow_uplink_with_jitter() {
+    let results = Vec::from_iter((0..12).map(|seed| {
+        let mut network = create_sole_links_with_jitter(seed);
+        network.has_uniform_jitter = seed % 3 > 0;
+        network.nodes[0].capacity_bps = [4_500_000, 12_000_000][seed as usize % 2];
+        run_load(&mut network, 5000, |_| {});
+        network.nodes[0].capacity_bps = 4 * LIMIT_BPS;
+        let estimates = sample_estimates(&mut network, 15_000);
+        (network.has_uniform_jitter, estimates.partition_point(|&bps| bps < LIMIT_BPS))
+    }));
+    assert!(
+        results.iter().all(|&(is_uniform, ms)| ms <= if is_uniform { 4000 } else { 10_000 }),
+        "(has_uniform_jitter, reduced_ms)={results:?}"
+    );
+}
