@@ -39,3 +39,11 @@ Probes stay noisy: over 120 seeds of the second test, the median estimate is typ
 - **Cost.** On 60 further seeds, the limit returned within 3.6 s with uniform jitter, but took 1 to 12 s with the exponential one. With jitter, a capacity
   just below the limit can be taken for the limit.
 - **Test:** `estimate_returns_to_the_limit_and_stays_there_after_a_slow_uplink_with_jitter`.
+
+## A longer path blocked every probe
+
+- **Found by** the same tester. When a slow period with jitter ended on a path that was 120 ms longer, video stayed shed for 30 s or more.
+- **Cause.** A probe subtracted at most half of the jitter allowance from its delay, so the rest of a standing delay counted as its own queue.
+- **Fix.** It subtracts the lowest recent delays in full. The measurements above did not get worse.
+- **Cost.** Such an estimate needs 4 to 7 s to reach 7.5 Mbps.
+- **Test:** `estimate_with_jitter_recovers_on_a_longer_path`.

@@ -104,7 +104,7 @@ impl JitterMeter {
     /// Returns the excess of `queue_delay` over the lowest recent delays. Unlike the allowance, which
     /// covers the worst jitter, that hides no queue.
     pub fn compute_excess_delay(&self, queue_delay: Duration) -> Duration {
-        queue_delay.saturating_sub(self.select_delay(LOW_DELAY_PERCENTILE).min(self.allowance / 2))
+        queue_delay.saturating_sub(self.select_delay(LOW_DELAY_PERCENTILE))
     }
 
     fn select_delay(&self, percentile: usize) -> Duration {

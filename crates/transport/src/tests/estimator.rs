@@ -498,3 +498,19 @@ fn estimate_returns_to_the_limit_and_stays_there_after_a_slow_uplink_with_jitter
         "(has_uniform_jitter, reduced_ms)={results:?}"
     );
 }
+
+#[test]
+fn estimate_with_jitter_recovers_on_a_longer_path() {
+    let reduced_ms = Vec::from_iter((0..8).map(|seed| {
+        let mut network = create_sole_links_with_jitter(seed);
+        network.nodes[0].capacity_bps = 4_500_000;
+        run_load(&mut network, 4000, |_| {});
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.extra_delay_us) = (4 * LIMIT_BPS, 120_000);
+        sample_estimates(&mut network, 20_000).partition_point(|&bps| bps < 7_500_000)
+    }));
+    assert!(
+        reduced_ms.iter().all(|&duration_ms| duration_ms <= 10_000),
+        "reduced_ms={reduced_ms:?}"
+    );
+}
