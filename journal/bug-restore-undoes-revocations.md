@@ -48,7 +48,8 @@ replicas runs. So each one that starts without data searches its own machine in 
 
 **Regression.** An independent tester (a model) left a drill's directory on such a machine, and its revocations ended the show, also at a later `add-replica`.
 No operator sees them first there. So only the founding replicas search, and use only the groups from which this one was restored
-(`only_a_group_from_which_a_state_was_restored_is_its_ancestor`). A live group that was restored after the backup has the same files as a drill, so the replicas skip it too.
+(`only_a_group_from_which_a_state_was_restored_is_its_ancestor`). Each restore has an ID, because a tester then showed that a drill passed for an earlier restore of the same backup.
+A live group that was restored after the backup has the same files as a drill, so the replicas skip it too.
 
 **Limits.** The credentials are valid between the start of the group and that commit, and a replica that is killed in between does not search again.
 If no machine of the new group has a later state, its inputs equal those of a group that revoked nothing. It could then only refuse every restore, or end

@@ -217,6 +217,7 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
                 }
             }
             backup.state.mark_restored();
+            backup.state.set_restore_id(trackmesh_support::read_unix_time_us());
             new_group.restore_backup(backup)?;
             print_new_group(&new_group);
             match source {

@@ -24,6 +24,9 @@ pub(super) struct Lineage {
 struct Restore {
     backup_floor: SessionTimestamp,
     credential_floor: SessionTimestamp,
+    /// Tells two restores of one backup apart.
+    #[serde(default)]
+    id: i64,
 }
 
 impl Lineage {
@@ -36,7 +39,7 @@ impl Lineage {
 
     pub fn record_restore(&mut self, credential_floor: SessionTimestamp) {
         let backup_floor = self.backup_floor.take().unwrap_or(credential_floor);
-        self.restores.push_back(Restore { backup_floor, credential_floor });
+        self.restores.push_back(Restore { backup_floor, credential_floor, id: 0 });
     }
 }
 
@@ -44,6 +47,11 @@ impl DirectorState {
     /// Returns whether the group with `signer`, or a restore of it, has started on this state.
     pub fn has_signer(&self, signer: CheckpointSigner) -> bool {
         self.signer == signer
+    }
+
+    /// Call it after `mark_restored`, with a value that no other restore of the backup has.
+    pub fn set_restore_id(&mut self, id: i64) {
+        self.lineage.restores.back_mut().into_iter().for_each(|restore| restore.id = id);
     }
 
     pub fn count_restores(&self) -> usize {

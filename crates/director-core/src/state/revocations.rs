@@ -180,7 +180,10 @@ mod tests {
         let mut replica = Replica::new(2);
         let (mut restored, floor) = (replica.state.clone(), replica.state.clock_floor);
         restored.mark_restored();
-        let (backup, drill) = (replica.state.clone(), restored.clone());
+        let (backup, mut drill) = (replica.state.clone(), restored.clone());
+        drill.set_restore_id(1);
+        // The second restore takes the credentials of the first, whose backup was that of the drill.
+        restored.mark_restored();
         restored.set_revocation_gap(Some(RevocationGap {
             backup_floor: floor,
             credential_floor: floor,

@@ -91,7 +91,7 @@ impl Caller {
 
     /// Returns a state that includes every write acknowledged before the request.
     pub async fn read_state(&self, api: &ApiState) -> Result<DirectorState, Problem> {
-        api.driver.wait_until_started().await?;
+        api.driver.wait_for_clock().await?;
         if self.is_state_current {
             return Ok(api.consensus.read_local(DirectorState::clone));
         }

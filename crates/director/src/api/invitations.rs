@@ -34,6 +34,7 @@ pub(super) async fn create_invitation(
     let expires_in_seconds = request.expires_in_seconds.unwrap_or(DEFAULT_LIFETIME_SECONDS);
     validate_range("expires_in_seconds", expires_in_seconds, 1..=MAX_LIFETIME_SECONDS)
         .map_err(convert_error)?;
+    api.driver.wait_for_clock().await?;
     let (session, host) = (access.session, request.host);
     let build_action = |secret: &Secret| Action::CreateInvitation {
         session: session.clone(),

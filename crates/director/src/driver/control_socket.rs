@@ -59,7 +59,7 @@ impl Driver {
         if !consensus.get_leadership().is_ready {
             return Err(Rejection::Unavailable("it is catching up after a restart".to_owned()));
         }
-        self.wait_until_started().await.map_err(convert_error)?;
+        self.wait_for_clock().await.map_err(convert_error)?;
         if let Some(timestamp) = find_proven_timestamp(&self.read_state(), hello) {
             self.observe_lower_bound(timestamp);
         }

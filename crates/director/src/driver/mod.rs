@@ -142,7 +142,7 @@ impl Driver {
         action.validate_text_lengths().map_err(CommandError::from)?;
         self.wait_until_started().await?;
         self.admit_action(&action).await?;
-        let (consensus, timestamp) = (&self.inner.consensus, self.wait_for_timestamp().await?);
+        let (consensus, timestamp) = (&self.inner.consensus, self.wait_for_clock().await?);
         if let Some((session, publisher)) =
             consensus.read_local(|state| action.find_offset_publisher(state))
         {

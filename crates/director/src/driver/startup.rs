@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trackmesh_director_core::{Action, CheckpointSigner, Command, GroupStatus};
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::{SessionTimestamp, to_microseconds};
 
 use super::Driver;
 use super::replica_messages::broadcast_clock_report;
@@ -17,10 +17,10 @@ const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
 const START_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Driver {
-    /// Call it before reading the session clock or serving the state to a client.
+    /// Call it before serving the state to a client.
     pub async fn wait_until_started(&self) -> Result<(), ConsensusError> {
         if self.is_started() {
-            return self.wait_for_timestamp().await.map(drop);
+            return Ok(());
         }
         // Its error names the cause if the replica has no leader.
         self.inner.consensus.read_linearizable(|_| ()).await?;
@@ -31,13 +31,22 @@ impl Driver {
         })
     }
 
-    /// Reads the session clock, once it is known to include any pause of this process.
-    pub(super) async fn wait_for_timestamp(&self) -> Result<SessionTimestamp, ConsensusError> {
-        let deadline = Instant::now() + START_TIMEOUT;
+    /// Waits until the replica has started, and its session clock is known to include any pause of
+    /// this process. Returns the session time at which the latter wait began, from which an edit's
+    /// offset counts.
+    pub async fn wait_for_clock(&self) -> Result<SessionTimestamp, ConsensusError> {
+        self.wait_until_started().await?;
+        if let Some(timestamp) = self.get_verified_timestamp() {
+            return Ok(timestamp);
+        }
+        let started_at = Instant::now();
         loop {
             match self.get_verified_timestamp() {
-                Some(timestamp) => return Ok(timestamp),
-                None if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                Some(timestamp) => {
+                    let waited_us = to_microseconds(started_at.elapsed());
+                    return Ok(SessionTimestamp(timestamp.0.saturating_add_signed(-waited_us)));
+                }
+                None if started_at.elapsed() < START_TIMEOUT => sleep(POLL_INTERVAL).await,
                 None => {
                     return Err(ConsensusError::Unavailable(format!(
                         "the replica was paused, and received no session time from a majority within {START_TIMEOUT:?}"
