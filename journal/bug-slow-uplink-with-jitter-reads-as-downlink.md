@@ -47,3 +47,11 @@ Probes stay noisy: over 120 seeds of the second test, the median estimate is typ
 - **Fix.** It subtracts the lowest recent delays in full. The measurements above did not get worse.
 - **Cost.** Such an estimate needs 4 to 7 s to reach 7.5 Mbps.
 - **Test:** `estimate_with_jitter_recovers_on_a_longer_path`.
+
+## The announcement hid a slow downlink
+
+- **Found by** the same tester. A sender with a longer path or 100 ms of jitter announced a queue without end, so its subscriber never estimated its downlink and received no video.
+- **Cause.** Each announcement cleared the receiver's evidence, and the sender cannot tell such a delay from a queue.
+- **Fix.** Announcements excuse overloads for 2 s, in which a sender clears its queue. One that still recurs counts. False estimates stayed at 3 of 144.
+- **Cost.** Behind such a sender, a slow downlink is shed 2 to 3 s later than otherwise.
+- **Test:** `slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender`.

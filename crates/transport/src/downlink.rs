@@ -152,15 +152,18 @@ impl DownlinkEstimator {
         }
     }
 
-    /// Discards the symptoms on the sole link, and an estimate that they have just caused, because
-    /// `peer` has found them on its other link too.
+    /// Records that `peer` finds a delay on its other link too. An estimate that the sole link has
+    /// just caused is withdrawn, because the announcement waited in the same queue.
     pub fn handle_sender_queue(&mut self, now: MonotonicTime, peer: HostId) {
-        if self.sole_link.is_sole_sender(now, peer) {
-            self.history.clear();
-            self.probe = None;
-            self.estimate.take_if(|estimate| now - estimate.created_at < MIN_HOLD_TIME);
+        if self.sole_link.record_announcement(now, peer)
+            && self
+                .estimate
+                .as_ref()
+                .is_some_and(|estimate| now - estimate.created_at < MIN_HOLD_TIME)
+            && self.sole_link.try_excuse_overload(now)
+        {
+            self.estimate = None;
         }
-        self.sole_link.restart_observation();
     }
 
     fn evaluate_history(&mut self, now: MonotonicTime, stalls: &StallHistory) {
@@ -245,6 +248,9 @@ impl DownlinkEstimator {
         let queue_delay = self.history.get_queue_delay();
         self.history.clear();
         (self.probe, self.demand_probing) = (None, DemandProbing::new());
+        if self.estimate.is_none() && self.sole_link.try_excuse_overload(now) {
+            return;
+        }
         if let Some(estimate) = &mut self.estimate
             && capacity_bps > estimate.capacity_bps * (1.0 - RATE_TOLERANCE)
         {

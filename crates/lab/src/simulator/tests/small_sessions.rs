@@ -72,6 +72,26 @@ fn slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manife
 }
 
 #[test]
+fn slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender() {
+    let text = r#"
+        duration = "10s"
+        faults = [{ at = "2s", duration = "8s", kind.downlink = "4M", victim.host = "guest" }]
+        [[sessions]]
+        hosts.alice.private = true
+        hosts.guest = { private = true, queue = "300ms" }
+        hosts.relay = { role = "relay", uplink = "100M", jitter = "40ms" }
+        tracks."alice/camera" = { kind = "video", bitrate = "3M" }
+        tracks."alice/screen" = { kind = "video", bitrate = "3M" }
+        tracks."guest/camera" = { kind = "video", bitrate = "3M" }
+        subscriptions = { guest = ["alice/camera", "alice/screen"], alice = ["guest/camera"] }
+        "#;
+    for seed in 1..=3 {
+        let metrics = check_workload(&expand_text(text, seed)).metrics;
+        assert!(metrics.shed_subscriptions > 0, "seed={seed}");
+    }
+}
+
+#[test]
 fn queue_of_a_broadcast_does_not_read_as_jitter() {
     let text = r#"
         duration = "20s"
