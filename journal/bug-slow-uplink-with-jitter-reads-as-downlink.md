@@ -53,5 +53,6 @@ Probes stay noisy: over 120 seeds of the second test, the median estimate is typ
 - **Found by** the same tester. A sender with a longer path or 100 ms of jitter announced a queue without end, so its subscriber never estimated its downlink and received no video.
 - **Cause.** Each announcement cleared the receiver's evidence, and the sender cannot tell such a delay from a queue.
 - **Fix.** Announcements excuse overloads for 2 s, in which a sender clears its queue. One that still recurs counts. False estimates stayed at 3 of 144.
-- **Cost.** Behind such a sender, a slow downlink is shed 2 to 3 s later than otherwise.
+- **Cost.** Behind such a sender, a slow downlink is shed after 3 to 6 s instead of 2:
+  `known_issue_jitter_at_the_only_sender_delays_the_detection_of_a_slow_downlink`. Without the announcement, a slow uplink was misattributed for up to 20 s.
 - **Test:** `slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender`.

@@ -71,11 +71,9 @@ fn slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manife
     }
 }
 
-#[test]
-fn slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender() {
-    let text = r#"
-        duration = "10s"
-        faults = [{ at = "2s", duration = "8s", kind.downlink = "4M", victim.host = "guest" }]
+/// Asserts that `guest`, whose only sender has heavy jitter, is shed within `timeout_s` of a slow downlink.
+fn assert_shedding_behind_jitter(timeout_s: u64) {
+    let sessions = r#"
         [[sessions]]
         hosts.alice.private = true
         hosts.guest = { private = true, queue = "300ms" }
@@ -85,10 +83,28 @@ fn slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_lin
         tracks."guest/camera" = { kind = "video", bitrate = "3M" }
         subscriptions = { guest = ["alice/camera", "alice/screen"], alice = ["guest/camera"] }
         "#;
+    let text = format!(
+        r#"
+        duration = "{}s"
+        faults = [{{ at = "2s", kind.downlink = "4M", victim.host = "guest" }}]
+        {sessions}"#,
+        2 + timeout_s
+    );
     for seed in 1..=3 {
-        let metrics = check_workload(&expand_text(text, seed)).metrics;
-        assert!(metrics.shed_subscriptions > 0, "seed={seed}");
+        let metrics = check_workload(&expand_text(&text, seed)).metrics;
+        assert!(metrics.shed_subscriptions > 0, "nothing was shed: seed={seed}");
     }
+}
+
+#[test]
+fn slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender() {
+    assert_shedding_behind_jitter(8);
+}
+
+#[test]
+#[should_panic(expected = "nothing was shed")]
+fn known_issue_jitter_at_the_only_sender_delays_the_detection_of_a_slow_downlink() {
+    assert_shedding_behind_jitter(2);
 }
 
 #[test]
