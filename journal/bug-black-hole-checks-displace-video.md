@@ -6,6 +6,7 @@
 - **Fix.** The checks and the probes may each use 1/16 of the limit. Checks to relay nodes are never refused, because only they end a tunnel. A peer that
   still responds gets the usual slow heartbeats. The same script now measures 170 kbps of UDP, and all video arrives.
 - **Cost.** At that limit, a repaired link is found after up to 2.5 s instead of 0.5 s. From 6.2 Mbps on, the probes of 20 links keep their interval.
+  An independent tester (a model) measured a first freeze of 4.3 s instead of 3.3 s at that limit with 10 peers, and no change at 25 Mbps.
 - **Tests:** `black_holes_on_many_links_use_a_small_share_of_a_low_uplink_limit`, `full_size_checks_use_a_small_share_of_a_low_uplink_limit`.
 
 ## Still open

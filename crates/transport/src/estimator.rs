@@ -379,7 +379,7 @@ impl UplinkEstimator {
                 return self.decrease_estimate(now, capacity_bps, Duration::ZERO);
             }
             Some(LossVerdict::Random { previous_estimate_bps }) => {
-                self.estimate.revert_decrease(previous_estimate_bps);
+                self.estimate.revert_decrease(previous_estimate_bps.max(self.estimate.current_bps));
                 self.drain_until = MonotonicTime::MIN;
                 self.queue_history = QueueHistory::Abrupt;
             }
@@ -444,3 +444,6 @@ impl UplinkEstimator {
         self.episode_start = start;
     }
 }
+
+#[cfg(test)]
+mod tests;
