@@ -51,7 +51,8 @@ quantizer at 34 to 40, whatever the target. Only the least quantizer overrides t
 An independent tester (a model) then showed a regression at 250 kbps: pauses of over 400 ms turned the MPEG-TS output black 1 to 3 times in a drag. Pictures are now
 left out for under 200 ms. The quantizers are 44 and 51, and beyond them the size is halved, at most twice. That drag then had 187 of 200 pictures instead of 44, and no black.
 The drag of the table had 169 and 178 on a busy machine, where its script demands about 180. A halved picture kept 40 blue pixels, so the number of kept samples that fails
-the check now falls with the size of the plane.
+the check now falls with each halving. Scaling it by the size of the plane, tried first, cost bright 320x180 video 10 dB, as another tester (a model) showed. That tester also
+saw black at 6 frames/s, so the 200 ms count to the next picture (`a_moving_mask_over_small_bright_video_takes_few_keyframes`, `a_moving_mask_leaves_out_no_picture_of_a_slow_source`).
 
 **Cost:** A coarser or smaller picture and a lower frame rate while a mask moves over dark content, and for up to 2 s after.
 

@@ -46,3 +46,7 @@ turns each short stall black.
 **Cost:** Two more control messages, and 4 small ones a second in each direction while a track is stopped or slower than 2.5 frames/s.
 
 **Test:** `a_subscriber_that_holds_a_picture_gets_its_edits_from_a_director`, `a_subscriber_gets_the_edits_in_force_that_follow_its_held_picture`.
+
+Another tester (a model) found two faults of that fix. Eight scheduled edits displaced a current one, so those that apply now come first
+(`scheduled_edits_do_not_displace_the_current_one_of_a_held_picture`); only a track's newest 1,024 are searched. And a cleared blank stayed listed while no
+director answered, so a frame at or after an edit's target now ends it too.

@@ -435,6 +435,15 @@ impl Delivery {
         witnesses.filter_map(|witness| witness.find_newest_timestamp(Incarnation(u32::MAX))).max()
     }
 
+    /// Forgets each edit from a director whose target a frame has reached. The log then has the truth.
+    pub fn prune_held_picture_edits(&mut self) {
+        self.edit_logs.held_pictures.edits.retain(|held| {
+            let witness = self.tracks.get(&held.track).map(|track| &track.witness);
+            let newest = witness.and_then(|it| it.find_newest_timestamp(Incarnation(u32::MAX)));
+            newest < Some(held.edit.target_timestamp_us)
+        });
+    }
+
     /// Lists the last picture of each subscribed video track that has stopped recently, or that has
     /// edits which its log lacks. `was_still` tells that a track's picture was current until recently.
     pub fn list_held_pictures(

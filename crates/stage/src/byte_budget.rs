@@ -27,7 +27,8 @@ impl ByteBudget {
     }
 
     /// Returns whether the picture at `timestamp` may be left out without a visible pause.
-    pub fn allows_skip(&self, timestamp: SessionTimestamp) -> bool {
-        timestamp.0.saturating_sub(self.last_timestamp.0) < MAX_PICTURE_INTERVAL_US
+    pub fn allows_skip(&self, timestamp: SessionTimestamp, frame_rate: f32) -> bool {
+        let next_us = timestamp.0.saturating_add((1e6 / frame_rate) as u64);
+        next_us.saturating_sub(self.last_timestamp.0) <= MAX_PICTURE_INTERVAL_US
     }
 }

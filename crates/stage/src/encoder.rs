@@ -34,6 +34,8 @@ const COARSE_QUANTIZERS: [c_int; 2] = [44, 51];
 #[derive(Clone, PartialEq)]
 pub struct EncoderSettings {
     pub size: PictureSize,
+    /// By how much a moving mask has reduced `size`.
+    pub mask_divisor: u32,
     pub bitrate_bps: u64,
     pub display_format: DisplayFormat,
 }
@@ -121,7 +123,7 @@ impl Encoder {
             || self.needs_verification && self.verifier.is_none();
         if let Some(budget) = self.budget.as_ref().filter(|it| it.is_exceeded(timestamp)) {
             self.has_exceeded_budget = true;
-            if !force_keyframe && budget.allows_skip(timestamp) {
+            if !force_keyframe && budget.allows_skip(timestamp, frame_rate) {
                 return Ok((Vec::new(), false));
             }
         }
@@ -129,7 +131,7 @@ impl Encoder {
         let (payload, keyframe) =
             self.call_encoder(picture, timestamp, frame_rate, force_keyframe)?;
         if keyframe && refresh != Refresh::Idle {
-            self.verifier = Some(MaskVerifier::new()?);
+            self.verifier = Some(MaskVerifier::new(self.settings.mask_divisor)?);
         }
         let black_luma = self.settings.display_format.get_black_luma();
         if let Some(verifier) = &mut self.verifier

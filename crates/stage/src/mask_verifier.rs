@@ -13,19 +13,19 @@ const MIN_VISIBLE_DIFFERENCE: u8 = 8;
 const MAX_KEPT_DIFFERENCE: u8 = 4;
 /// Fewer kept samples of one plane are noise at the edge of a mask.
 const MIN_KEPT_COUNT: usize = 16;
-/// In a smaller plane, each sample shows more, so one in this many is enough.
-const SAMPLES_PER_KEPT_SAMPLE: usize = 14_400;
 
 pub struct MaskVerifier {
     decoder: Decoder,
+    min_kept_count: usize,
     /// The previous picture, as the encoder got it and as it was decoded.
     previous: Option<[[Vec<u8>; 3]; 2]>,
 }
 
 impl MaskVerifier {
-    /// The first picture must be a keyframe.
-    pub fn new() -> anyhow::Result<Self> {
-        Ok(Self { decoder: Decoder::new()?, previous: None })
+    /// The first picture must be a keyframe. A picture reduced by `size_divisor` shows more in each sample.
+    pub fn new(size_divisor: u32) -> anyhow::Result<Self> {
+        let min_kept_count = MIN_KEPT_COUNT.div_ceil(size_divisor.pow(2) as usize);
+        Ok(Self { decoder: Decoder::new()?, min_kept_count, previous: None })
     }
 
     /// Records `payload`, which encodes `input`. Returns whether it still shows the previous picture
@@ -57,7 +57,7 @@ impl MaskVerifier {
                         && input.planes[0][(index / width * width * factor + index % width) * factor]
                             == black_luma
                 });
-                kept.count() >= (output[plane].len() / SAMPLES_PER_KEPT_SAMPLE).clamp(1, MIN_KEPT_COUNT)
+                kept.count() >= self.min_kept_count
             })
         });
         self.previous = Some([input.planes.clone(), output]);

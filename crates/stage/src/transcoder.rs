@@ -180,8 +180,12 @@ impl Transcoder {
                 let source = larger.as_ref().unwrap_or(&picture);
                 scaled = Some(source.scale_to(size, &mut self.resizer)?);
             }
-            let settings =
-                EncoderSettings { size, bitrate_bps, display_format: display_format.clone() };
+            let settings = EncoderSettings {
+                size,
+                mask_divisor: *divisor,
+                bitrate_bps,
+                display_format: display_format.clone(),
+            };
             let mut encoder = match self.encoders.remove(&rendition) {
                 Some(encoder) if encoder.settings == settings => encoder,
                 _ => Encoder::new(settings, frame_rate)?,

@@ -388,3 +388,26 @@ fn a_moving_mask_over_fine_dark_content_leaves_no_long_pause() {
     let actual_bps = (byte_count * 8 * 25 / (FRAME_COUNT / 2)) as u64;
     assert!(actual_bps < bitrate_bps * 5 / 4, "actual_bps={actual_bps}");
 }
+
+#[test]
+fn a_moving_mask_leaves_out_no_picture_of_a_slow_source() {
+    let options = "-tune zerolatency -frames 30 -vf lutyuv=y=16+(val-16)/4";
+    let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps: 10_000, ..OUTPUT }]);
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.timestamp = SessionTimestamp(index as u64 * 166_667);
+        job.masks = vec![Region { x: 0.02 * index as f64, y: 0.2, width: 0.3, height: 0.6 }];
+    }
+    assert!(transcode_jobs(&jobs).iter().all(|picture| !picture.payload.is_empty()));
+}
+
+#[test]
+fn a_moving_mask_over_small_bright_video_takes_few_keyframes() {
+    let mut jobs =
+        build_jobs("-tune zerolatency", &[StageOutput { bitrate_bps: 200_000, ..OUTPUT }]);
+    for (index, job) in jobs.iter_mut().enumerate() {
+        let x = 0.02 * (index * 2 / 5).abs_diff(20) as f64;
+        job.masks = vec![Region { x, y: 0.2, width: 0.3, height: 0.4 }];
+    }
+    let keyframe_count = transcode_jobs(&jobs).iter().filter(|picture| picture.keyframe).count();
+    assert!(keyframe_count <= 10, "keyframe_count={keyframe_count}");
+}

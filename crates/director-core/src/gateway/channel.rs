@@ -35,8 +35,8 @@ pub(super) struct HostChannel {
     edit_batch: EditBatch,
     query_batch: QueryBatch,
     renewals: RenewalSender,
-    /// The latest `HostMessage::HeldPictures`, until it is answered.
-    held_pictures: Option<Vec<(TrackId, SessionTimestamp)>>,
+    /// The latest `HostMessage::HeldPictures` with its time, until it is answered.
+    held_pictures: Option<(Vec<(TrackId, SessionTimestamp)>, SessionTimestamp)>,
     /// The latest `DirectorMessage::EarlierTimestamp`.
     earlier_timestamp: Option<SessionTimestamp>,
     pub is_closed: bool,
@@ -116,7 +116,7 @@ impl HostChannel {
             }
             HostMessage::HeldPictures(mut pictures) => {
                 pictures.truncate(MAX_HELD_PICTURES);
-                self.held_pictures = Some(pictures);
+                self.held_pictures = Some((pictures, timestamp));
             }
             HostMessage::Report(_)
             | HostMessage::Hello(_)
@@ -263,9 +263,9 @@ impl HostChannel {
             self.earlier_timestamp = Some(timestamp);
             return Some(DirectorMessage::EarlierTimestamp(timestamp));
         }
-        if let Some(pictures) = self.held_pictures.take() {
+        if let Some((pictures, now)) = self.held_pictures.take() {
             let edits = pictures.into_iter().flat_map(|(track, timestamp)| {
-                session.list_held_picture_edits(self.host, track, timestamp)
+                session.list_held_picture_edits(self.host, track, timestamp, now)
             });
             return Some(DirectorMessage::HeldPictureEdits(edits.collect()));
         }

@@ -306,3 +306,28 @@ fn a_subscriber_gets_the_edits_in_force_that_follow_its_held_picture() {
     assert_eq!(count_edits(&replica, 1, 0), Some(0), "the picture has the edit");
     assert_eq!(count_edits(&replica, 2, 1), Some(0), "the host does not subscribe");
 }
+
+#[test]
+fn scheduled_edits_do_not_displace_the_current_one_of_a_held_picture() {
+    let mut replica = Replica::new(2);
+    let mut connections = [0, 1].map(|index| replica.connect_host(&create_join(index, 1)).unwrap());
+    let picture_timestamp = replica.timestamp;
+    let edits = Vec::from_iter((0..20).map(|index| {
+        let target = EditTarget::Offset(1 + index * 60 * SECOND_US as i64);
+        let edit = replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target).unwrap();
+        let verdict = Verdict::Accepted { target: edit.target.unwrap() };
+        let action =
+            Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict, witnesses: vec![] };
+        replica.apply_action(action).unwrap();
+        edit
+    }));
+    replica.timestamp.0 += SECOND_US;
+    let message = HostMessage::HeldPictures(vec![(edits[0].track, picture_timestamp)]);
+    connections[1].handle_message(Some(replica.get_session()), message, replica.timestamp);
+    let messages = replica.drain_messages(&mut connections[1]);
+    assert!(
+        messages
+            .iter()
+            .any(|it| matches!(it, HeldPictureEdits(held) if held[0].edit.id == edits[0].id))
+    );
+}

@@ -24,7 +24,7 @@ const MAX_EDITS_PER_SESSION: usize = 262_144;
 /// At twice either limit, only a command whose target is within this time takes further memory.
 const MAX_OVERFLOW_LEAD_US: u64 = 10_000_000;
 /// A held picture is seconds old, so the edits that follow it are among this many of the newest.
-const MAX_SEARCHED_EDITS: usize = 256;
+const MAX_SEARCHED_EDITS: usize = 1024;
 const MAX_EDITS_PER_HELD_PICTURE: usize = 8;
 
 pub(super) fn resolve_target(
@@ -151,12 +151,13 @@ impl Session {
     }
 
     /// Lists the edits that hide part of the picture of `track` at `timestamp` from their targets on,
-    /// if `host` subscribes to it. Those without a `clear` come first, and among them blanks.
+    /// if `host` subscribes to it. Those that apply at `now` come first, and among them blanks.
     pub(crate) fn list_held_picture_edits(
         &self,
         host: HostId,
         track: TrackId,
         timestamp: SessionTimestamp,
+        now: SessionTimestamp,
     ) -> Vec<HeldPictureEdit> {
         if !self.manifest.tracks.get(&track).is_some_and(|it| it.subscriptions.contains_key(&host))
         {
@@ -176,7 +177,10 @@ impl Session {
                 )
                 .then_some(HeldPictureEdit { track, edit, ends_at })
             }));
-        edits.sort_by_key(|held| (held.ends_at.is_some(), !held.edit.operation.removes_payload()));
+        edits.sort_by_key(|HeldPictureEdit { edit, ends_at, .. }| {
+            let has_ended = ends_at.is_some_and(|end| end <= now);
+            (has_ended, edit.target_timestamp_us.max(now), !edit.operation.removes_payload())
+        });
         edits.truncate(MAX_EDITS_PER_HELD_PICTURE);
         edits
     }

@@ -386,6 +386,7 @@ impl HostCore {
             && let Some(session_time) = member.clock.get_verified_timestamp(now)
             && member.relay.delivery.edit_logs.held_pictures.admit_query(now)
         {
+            member.relay.delivery.prune_held_picture_edits();
             let pictures =
                 member.relay.delivery.list_held_pictures(member.host, session_time, was_still);
             if !pictures.is_empty() {

@@ -473,6 +473,19 @@ fn a_subscriber_that_holds_a_picture_gets_its_edits_from_a_director() {
     assert_eq!(query_edits(&mut network, &[blank]), 1);
     network.advance_time(1000);
     assert_eq!(count_current_edits(&network), 0);
+
+    // The blank was cleared, and frames return while no director answers.
+    network.hosts[1].core.query_held_pictures(network.now, |_| false);
+    let message = DirectorMessage::HeldPictureEdits(vec![blank]);
+    network.hosts[1].core.handle_director_message(network.now, message);
+    network.isolate_hosts(&[]);
+    let frame_count = network.hosts[1].frames.len();
+    for _ in 0..40 {
+        network.hosts[1].core.query_held_pictures(network.now, |_| false);
+        network.publish_frames(3);
+    }
+    assert!(network.hosts[1].frames.len() > frame_count);
+    assert_eq!(count_current_edits(&network), 0, "the frames show that the blank has ended");
 }
 
 fn count_current_edits(network: &Network) -> usize {
