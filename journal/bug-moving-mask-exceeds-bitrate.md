@@ -59,3 +59,6 @@ saw black at 6 frames/s, so the 200 ms count to the next picture (`a_moving_mask
 **Test:** `a_moving_mask_over_dark_content_keeps_to_the_bitrate`, `a_moving_mask_keeps_no_color_of_dark_content`, `a_moving_mask_over_fine_dark_content_leaves_no_long_pause`,
 `a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe`. `a_moving_mask_keeps_no_dark_content` read the twelfth picture, which may now be
 left out; it reads every picture whose mask covers the sample.
+
+**Still open:** A source of 6 frames/s has no picture that may be left out, so only the coarser quantizers and smaller sizes remain. The tester's drag over a dark grid
+then sent 180 kbps for 100. Leaving pictures out there turned the output black. Test: `known_issue_a_moving_mask_over_a_slow_dark_source_exceeds_the_bitrate`.

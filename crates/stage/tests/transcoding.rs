@@ -411,3 +411,18 @@ fn a_moving_mask_over_small_bright_video_takes_few_keyframes() {
     let keyframe_count = transcode_jobs(&jobs).iter().filter(|picture| picture.keyframe).count();
     assert!(keyframe_count <= 10, "keyframe_count={keyframe_count}");
 }
+
+#[test]
+#[should_panic(expected = "the moving mask exceeds the bitrate")]
+fn known_issue_a_moving_mask_over_a_slow_dark_source_exceeds_the_bitrate() {
+    let bitrate_bps = 25_000;
+    let options = "-tune zerolatency -vf lutyuv=y=30:u=128:v=128,drawgrid=w=12:h=18:t=2:c=0x909090";
+    let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.timestamp = SessionTimestamp(index as u64 * 166_667);
+        job.masks = vec![Region { x: 0.03 * index as f64, y: 0.2, width: 0.3, height: 0.4 }];
+    }
+    let byte_count: usize = transcode_jobs(&jobs[..18]).iter().map(|it| it.payload.len()).sum();
+    let actual_bps = (byte_count * 8 / 3) as u64;
+    assert!(actual_bps < bitrate_bps * 5 / 4, "the moving mask exceeds the bitrate: {actual_bps}");
+}
