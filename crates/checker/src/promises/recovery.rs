@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Analysis;
 use crate::criteria::Recovery;
-use crate::event::{EditVerdict, Event};
+use crate::event::{EditVerdict, Event, FaultScope};
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, MILLISECOND_US, SECOND_US, to_milliseconds};
 use crate::report::Rule;
@@ -102,6 +102,14 @@ fn check_failed_hosts(run: &Run, findings: &mut Findings) {
         let window = Interval::new(fault.start_us - MAX_REMOVAL_DELAY_US, deadline_us);
         let faults = run.faults.iter().filter(|other| other.interval.overlaps(window));
         let fault_count = BTreeSet::from_iter(faults.map(|other| other.fault.fault)).len();
+        // Of two groups, or of only two hosts, either side may be declared down.
+        let session_hosts = run.hosts.values().filter(|it| it.session == run.hosts[&host].session);
+        if session_hosts.count() < 3
+            || run.host_faults().filter(|(_, other)| other.overlaps(window)).count() > 1
+            || run.find_faults(FaultScope::Director).any(|other| other.overlaps(window))
+        {
+            continue;
+        }
         let latest_plan = run.plans().rfind(|(time_us, plan)| {
             plan.session == run.hosts[&host].session && *time_us <= deadline_us
         });

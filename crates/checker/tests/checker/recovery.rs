@@ -78,6 +78,20 @@ fn recovery_rejects_a_failed_host_that_stays_in_the_plan() {
 }
 
 #[test]
+fn recovery_expects_no_removal_after_one_fault_with_several_victims() {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 2000, exclude_fault_period: true, allow_shedding: false });
+    run.add_plan(1000, PlanObservation::default());
+    for host in [RELAY, LEAF] {
+        let fault = Fault { fault: 0, description: "cut".into(), scope: FaultScope::Host(host) };
+        run.add_event(3000, Event::FaultStarted(fault.into()));
+    }
+    run.add_event(6000, Event::FaultEnded { fault: 0 });
+    run.assert_passes();
+}
+
+#[test]
 fn recovery_rejects_a_later_freeze() {
     let mut run = build_recovering_run();
     run.remove_deliveries(LEAF_VIDEO, 8000..8600);
