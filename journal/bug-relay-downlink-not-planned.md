@@ -5,10 +5,12 @@ pictures froze for 8.8 s, and the plan listed both subscriptions as running.
 
 **Cause:** The planner applied a reported downlink only to a host's subscriptions, and a relay node has none.
 
-**Fix:** The same budget now selects the tracks that a relay node may forward: first those with a subscriber that has no link to the publisher,
-then those that it already forwards. Subscriptions that need it for another track are downgraded or shed with `downlink_capacity`. In that
-scenario, 98 to 100% of the expected frames are then on time (3 seeds).
+**Failed attempt:** In `0e28d5b`, the same budget selected the tracks that a relay node may forward. In that scenario, 98 to 100% of the expected frames
+were then on time (3 seeds). An independent tester (a model) found two regressions, and the change was undone:
 
-**Cost:** A relay node is charged for each permitted rendition of a track, because its children may take different ones.
+- A relay node's `demand_bps` is 0, so it withdrew its estimate after each shedding. Video flapped, and stayed shed for 30 s after the downlink had recovered, instead of 0.4 s.
+- It was charged for every lower rendition, so a load that fitted stayed downgraded.
 
-**Test:** `slow_downlink_of_a_relay_node_sheds_the_video_that_does_not_fit`, `slow_downlink_of_a_relay_node_sheds_only_what_no_other_one_can_forward`.
+**Not tried:** Giving a relay node a demand, and charging it only for the renditions that its children can take.
+
+**Test:** `known_issue_slow_downlink_of_a_relay_node_sheds_nothing`.

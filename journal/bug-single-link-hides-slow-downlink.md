@@ -20,4 +20,4 @@ A queue at the sender's uplink and one at the receiver's downlink give both ends
 packets can tell them apart. The rate is right either way; only the reported cause is wrong. A fix needs a third path, such as packets to a director timed
 with each probe, and was not tried.
 
-A relay node's slow downlink is detected, and now also planned: `bug-relay-downlink-not-planned.md`.
+A relay node's slow downlink is detected, but not planned: `bug-relay-downlink-not-planned.md`.

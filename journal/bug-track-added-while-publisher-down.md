@@ -10,7 +10,8 @@ would have applied a version that a restore could reuse.
 
 **Cost:** Each peer of such a publisher gets a snapshot whenever that publisher's routes change.
 
-**Not covered:** An envelope holds 63 KiB, and omits the snapshot first. Each connection notices additions itself, so one that opens later sends no snapshot.
+**Still open:** An envelope holds 63 KiB, and omits the snapshot first. Each connection notices additions itself, so one that opens later sends no snapshot.
+An independent tester (a model) showed that with a director restart: `known_issue_a_new_connection_omits_the_snapshot_for_an_added_track`.
 
 **Test:** `a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track`, and the stored schedules `track-added-while-down-7004061`
 and `track-added-in-cut-7008235`.

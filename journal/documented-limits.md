@@ -61,7 +61,7 @@ Entries of both sources that describe the same thing share a row.
 | Video that fits is shed by declared bitrates; Wi-Fi pauses, jitter and loss | Partly [fixed](bug-jitter-and-loss-lower-uplink-estimate.md); the rest is open |
 | A link that drops large datagrams | [Fixed](bug-black-hole-opens-no-tunnel.md) |
 | A route alternates between two trees | Fixed in the planner |
-| A relay node's downlink is not planned | [Fixed](bug-relay-downlink-not-planned.md) |
+| A relay node's downlink is not planned | Open: [a fix was undone](bug-relay-downlink-not-planned.md) |
 | A weak publisher's child forwards nothing, without directors | Within P3. Simulated with `drop_media` in the `weak-publishers` session, 12 seeds froze for at most 300 ms |
 | Preemption sheds running video at a demand of 0.67 | Not reproduced. The campaign counts such shedding as a freeze, and none of 4,200 new schedules failed by it |
 | A subscription that was queued in a director outage starts after 1 s | Not reproduced with 10 simulated hosts: on 12 seeds, the p99 was at most 707 ms. Not repeated on separate machines |

@@ -298,8 +298,6 @@ impl Draft<'_> {
             let mut nodes = streams.iter().flat_map(|stream| stream.tree.nodes());
             return Err(if nodes.any(|node| self.network.get_link(host, node.host).is_usable) {
                 DegradationCause::DelayBudget
-            } else if streams.iter().all(|stream| self.lacks_relay_downlink(stream, host)) {
-                DegradationCause::DownlinkCapacity
             } else {
                 DegradationCause::NoLink
             });
@@ -342,7 +340,6 @@ impl Draft<'_> {
         let relays = self.network.relays.iter().copied().filter(|relay| {
             self.network.get_link(host, *relay).is_usable
                 && self.streams[stream].tree.find_index(*relay).is_none()
-                && self.fits_downlink(&self.streams[stream], *relay)
                 && !self.list_linked_hosts(stream, *relay).is_empty()
         });
         self.list_linked_hosts(stream, host).into_iter().chain(relays).collect()

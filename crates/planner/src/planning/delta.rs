@@ -172,7 +172,7 @@ impl Draft<'_> {
         match renditions.iter().rfind(|other| other.id < stream.id) {
             None => DegradationCause::RenditionNotSent,
             Some(better)
-                if self.fits_downlink(better, host) && !self.lacks_relay_downlink(better, host) =>
+                if self.downlink_limits.permits_stream(better.id, self.network.hosts[host].id) =>
             {
                 DegradationCause::UplinkCapacity
             }

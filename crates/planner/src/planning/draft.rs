@@ -114,8 +114,8 @@ impl<'a> Draft<'a> {
         Self {
             input: *input,
             ledger: Ledger::new(network.hosts.len()),
-            downlink_limits: DownlinkLimits::new(input, &network),
             network,
+            downlink_limits: DownlinkLimits::new(input),
             is_overloaded: false,
             is_reserve_scarce: false,
             is_lightly_loaded: false,

@@ -124,7 +124,6 @@ impl Draft<'_> {
         let mut relays: Vec<_> = (self.network.relays.iter())
             .map(|relay| Node::new_detached(*relay, false, node.is_staged))
             .filter(|relay| get_link(relay).is_usable && self.can_insert(stream, relay))
-            .filter(|relay| self.fits_downlink(state, relay.host))
             .collect();
         relays.sort_by(|left, right| get_link(left).cost_ms.total_cmp(&get_link(right).cost_ms));
         relays

@@ -147,17 +147,16 @@ impl Draft<'_> {
     }
 
     /// Returns whether `parent` is a relay node through which every path from the publisher to
-    /// `host` leads, so that no backup could repair its failure. A relay node is no path if it is
-    /// full and congested, or if its downlink does not permit the stream.
+    /// `host` leads, so that no backup could repair its failure. A full, congested relay node is
+    /// no path.
     fn is_only_path(&self, stream: &Stream, parent: HostIndex, host: HostIndex) -> bool {
         let (network, publisher) = (&self.network, stream.tree.nodes()[0].host);
         if !network.hosts[parent].is_relay || network.get_link(host, publisher).is_usable {
             return false;
         }
         let is_working = |relay: &HostIndex| {
-            self.fits_downlink(stream, *relay)
-                && (!network.hosts[*relay].is_congested
-                    || self.get_headroom_bps(*relay) >= stream.usage.copy_bps)
+            !network.hosts[*relay].is_congested
+                || self.get_headroom_bps(*relay) >= stream.usage.copy_bps
         };
         let subscribers = stream.track.iter().flat_map(|track| track.subscriptions.keys());
         let mut unvisited: Vec<_> = (subscribers.filter_map(|id| network.find_host(*id)))

@@ -21,8 +21,7 @@ impl Draft<'_> {
         for stream in 0..self.streams.len() {
             let state = &self.streams[stream];
             let former_subscribers = state.tree.select_hosts(|node| {
-                let is_relay = self.network.hosts[node.host].is_relay;
-                !(node.is_subscriber || is_relay && self.fits_downlink(state, node.host))
+                !node.is_subscriber && !self.network.hosts[node.host].is_relay
             });
             self.remove_hosts(stream, &former_subscribers);
             while let Some(node) = self.find_edge_correction(stream) {

@@ -135,10 +135,7 @@ impl Draft<'_> {
             ..Constraints::PROTECTED
         };
         let node = Node::new_detached(host, is_subscriber, true);
-        self.fits_downlink(state, host)
-            && constraints
-                .required_parent
-                .is_some_and(|parent| state.tree.find_index(parent).is_some())
+        constraints.required_parent.is_some_and(|parent| state.tree.find_index(parent).is_some())
             && self.attach_leaf(stream, node, constraints)
     }
 

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Rendition, Track, TrackKind};
+use trackmesh_protocol::manifest::{Rendition, Track};
 use trackmesh_protocol::plan::{DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -417,29 +417,4 @@ fn subscriber_that_loses_most_links_one_by_one_moves_to_its_last_supplier() {
     }
     session.settle_plan();
     assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(4));
-}
-
-#[test]
-fn slow_downlink_of_a_relay_node_sheds_only_what_no_other_one_can_forward() {
-    for relay_count in [1, 2] {
-        let mut session =
-            create_settled_session(Parameters { relay_count, private_count: 2, ..REFERENCE });
-        let relay = HostId(40);
-        session.get_measurement_mut(relay).downlink_estimate_bps = Some(15_000_000);
-        session.settle_plan();
-        let routes = session.plan.streams.values().map(|routes| &routes.current);
-        let relayed = routes.filter(|route| route.find_index(relay).is_some());
-        let relayed_bps: u64 = relayed.map(|route| route.wire_bitrate_bps()).sum();
-        assert!(relayed_bps <= 13_500_000, "relay_count={relay_count} relayed_bps={relayed_bps}");
-        let shed = session.plan.degradations.iter().filter(|it| it.state == DegradationState::Shed);
-        let shed = Vec::from_iter(shed);
-        assert_eq!(shed.is_empty(), relay_count == 2, "shed={shed:?}");
-        for entry in shed {
-            let kind = session.manifest.tracks[&entry.track].kind;
-            assert_eq!((kind, entry.cause), (TrackKind::Video, DegradationCause::DownlinkCapacity));
-        }
-        session.get_measurement_mut(relay).downlink_estimate_bps = None;
-        session.settle_plan();
-        assert_eq!(session.count_degradations(DegradationState::Shed), 0);
-    }
 }

@@ -185,3 +185,31 @@ fn a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy()
         assert_eq!(fixture.send_envelope(envelope), None);
     }
 }
+
+#[test]
+#[should_panic(expected = "the new connection sends no snapshot")]
+fn known_issue_a_new_connection_omits_the_snapshot_for_an_added_track() {
+    use crate::{MemberChange, MemberStatus, MemberUpdate};
+
+    let mut replica = Replica::new(2);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
+    let (host, incarnation) = (HostId(0), Incarnation(1));
+    let change = MemberChange::Status(MemberStatus::Down);
+    let updates = vec![MemberUpdate { host, incarnation, change }];
+    replica.apply_action(Action::UpdateMembers { session: SESSION_ID, updates }).unwrap();
+    replica.drain_messages(&mut connection);
+    replica.change_manifest(
+        json!([{"op": "add_track", "track": "h0/screen", "kind": "video", "bitrate_bps": 500_000}]),
+    );
+    let mut new_connection = replica.connect_host(&replica.create_resume(1)).unwrap();
+    let key = derive_keys(0, 0, 1).renewals;
+    let has_snapshot = |connection| {
+        replica.drain_messages(connection).iter().any(|message| {
+            let DirectorMessage::Renewal(envelope) = message else { return false };
+            key.open_envelope::<Renewal>(envelope).is_some_and(|it| it.snapshot.is_some())
+        })
+    };
+    assert!(has_snapshot(&mut connection));
+    assert!(has_snapshot(&mut new_connection), "the new connection sends no snapshot");
+}
