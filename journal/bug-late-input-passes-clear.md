@@ -37,6 +37,7 @@ Lateness that is there from an encoder's first frame and never shrinks cannot be
 of punctual encoders would also show lateness that arises while the host is down, but would now and then take a restarted healthy encoder for a late one.
 
 **Not covered:** lateness that began under 2 s before a crash, and a restart after the encoder's 33-bit time has wrapped (26.5 hours).
+Both have a `known_issue_a_restart_forgets_lateness_*` test; no fix was tried.
 
 **Cost:** an encoder that has fallen behind or paused stays on air, but each `clear` is late by that much until it restarts. An encoder that connects within 10 s of a `clear`
 loses its first 500 ms. Two tests that demanded the bound now demand the opposite.

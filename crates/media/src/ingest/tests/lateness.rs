@@ -271,3 +271,44 @@ fn a_new_connection_keeps_the_lateness_only_of_an_encoder_whose_time_continues()
         assert_eq!(delays_s.iter().min(), Some(&expected_s), "start_s={start_s}");
     }
 }
+
+/// Sends audio that becomes 7 s late for `late_duration_us`, and then restarts the host. Its new
+/// connection has times that are lower by `wrap_us`. Returns the added delay of its first frame.
+fn measure_inherited_delay_us(late_duration_us: u64, wrap_us: u64) -> u64 {
+    let create_pipeline = || {
+        let mut pipeline = IngestPipeline::default();
+        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+        pipeline
+    };
+    let create_frame =
+        |time_us: u64| build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
+    let compute_arrival = |time_us: u64| {
+        let lateness_us = if time_us < 5 * SECOND_US { 0 } else { 7 * SECOND_US };
+        SessionTimestamp(SESSION_START_US + time_us + lateness_us)
+    };
+    let (mut first, mut second) = (create_pipeline(), create_pipeline());
+    let end_us = 5 * SECOND_US + late_duration_us;
+    for time_us in (0..end_us).step_by(20_000) {
+        first.handle_frame(compute_arrival(time_us), create_frame(time_us + wrap_us)).unwrap();
+    }
+    let (now, frame) = (compute_arrival(end_us + SECOND_US), create_frame(end_us + SECOND_US));
+    if let Some(lateness) = first.find_lateness(0) {
+        second.inherit_lateness(now, &frame, lateness);
+    }
+    second.handle_frame(now, frame).unwrap().unwrap().added_delay.as_micros() as u64
+}
+
+#[test]
+#[should_panic(expected = "the restart forgets the lateness")]
+fn known_issue_a_restart_forgets_lateness_that_has_just_begun() {
+    assert!(measure_inherited_delay_us(5 * SECOND_US, 0) >= 7 * SECOND_US);
+    let delay_us = measure_inherited_delay_us(SECOND_US / 2, 0);
+    assert!(delay_us >= 7 * SECOND_US, "the restart forgets the lateness");
+}
+
+#[test]
+#[should_panic(expected = "the restart forgets the lateness")]
+fn known_issue_a_restart_forgets_lateness_after_the_time_has_wrapped() {
+    let delay_us = measure_inherited_delay_us(5 * SECOND_US, (1 << 33) * SECOND_US / 90_000);
+    assert!(delay_us >= 7 * SECOND_US, "the restart forgets the lateness");
+}
