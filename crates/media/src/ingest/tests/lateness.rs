@@ -273,7 +273,7 @@ fn a_new_connection_keeps_the_lateness_only_of_an_encoder_whose_time_continues()
 }
 
 /// Sends audio that becomes 7 s late for `late_duration_us`, and then restarts the host. Its new
-/// connection has times that are lower by `wrap_us`. Returns the added delay of its first frame.
+/// connection has times that are lower by `wrap_us`. Returns the least delay that it adds.
 fn measure_inherited_delay_us(late_duration_us: u64, wrap_us: u64) -> u64 {
     let create_pipeline = || {
         let mut pipeline = IngestPipeline::default();
@@ -291,11 +291,14 @@ fn measure_inherited_delay_us(late_duration_us: u64, wrap_us: u64) -> u64 {
     for time_us in (0..end_us).step_by(20_000) {
         first.handle_frame(compute_arrival(time_us), create_frame(time_us + wrap_us)).unwrap();
     }
-    let (now, frame) = (compute_arrival(end_us + SECOND_US), create_frame(end_us + SECOND_US));
-    if let Some(lateness) = first.find_lateness(0) {
-        second.inherit_lateness(now, &frame, lateness);
-    }
-    second.handle_frame(now, frame).unwrap().unwrap().added_delay.as_micros() as u64
+    let delays_us = (end_us..end_us + 5 * SECOND_US).step_by(20_000).map(|time_us| {
+        let (now, frame) = (compute_arrival(time_us), create_frame(time_us));
+        if let Some(lateness) = first.find_lateness(0) {
+            second.inherit_lateness(now, &frame, lateness);
+        }
+        second.handle_frame(now, frame).unwrap().unwrap().added_delay.as_micros() as u64
+    });
+    delays_us.min().unwrap()
 }
 
 #[test]
