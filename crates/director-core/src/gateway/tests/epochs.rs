@@ -561,6 +561,26 @@ fn a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent(
     assert!(!is_exposed(SessionTimestamp(sent_through.0 + 1)));
 }
 
+#[test]
+#[should_panic(expected = "the rejoin assumes the greatest lead")]
+fn known_issue_a_rejoin_discards_the_final_timestamps() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let sent_through = replica.timestamp;
+    let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
+    rejoin.retained.as_mut().unwrap().final_timestamps.sent_through = Some(sent_through);
+    let replaced = rejoin.retained.as_ref().unwrap().checkpoint.incarnation;
+    let mut replacement = create_join(0, 2);
+    let HelloIntent::Join { instance, .. } = &mut replacement.intent else { unreachable!() };
+    instance.0 += 1;
+    replica.connect_host(&replacement).unwrap();
+    replica.connect_host(&rejoin).unwrap();
+    let session = replica.get_session();
+    let publisher = session.manifest.find_host("h0").unwrap();
+    let target = SessionTimestamp(sent_through.0 + SECOND_US);
+    let exposures = session.list_exposures(publisher, Incarnation(replaced.0 + 1), target);
+    assert!(exposures.is_empty(), "the rejoin assumes the greatest lead");
+}
+
 /// Returns the `clear`, which the leader has settled before the publisher revealed the rollback.
 fn roll_back_to_pending_clear() -> (Replica, Edit) {
     let (mut replica, ..) = create_replica_with_backup();
