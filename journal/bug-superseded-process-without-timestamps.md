@@ -16,7 +16,9 @@ accepted edit; an independent tester (a model) showed that this would also have 
 **Still open.** The step failed again in 2 of 4 runs. A superseded process first joins successfully once, because the first join of its
 replacement has no start time. That join ends its first incarnation without timestamps. By the code, its later confirmation is then ignored, because the
 replacement has already confirmed the fence. The fix to try is to apply `final_timestamps` in `record_join`, under a new rules version.
-Until then, the step also waits after a superseded process, and `known_issue_a_rejoin_discards_the_final_timestamps` shows the bug.
+Until then, the step also waits after a superseded process, and `known_issue_a_rejoin_discards_the_final_timestamps` shows the cause.
+An independent reviewer (a model) noted that this test lacks the second host that makes the verdict `indeterminate`, and that the wait
+also hides a regression of the fix above. Narrow the wait to removals again with the fix.
 
 **Test.** `a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent` and
 `a_host_that_joins_again_states_the_greatest_timestamp_that_it_sent`.
