@@ -13,12 +13,25 @@ The step was also wrong. A removed host whose connection has closed cannot repor
 `edit confirm-stopped`. The step now waits for that time if its publisher has just been removed. A first version waited for any
 accepted edit; an independent tester (a model) showed that this would also have hidden the bug above.
 
-**Still open.** The step failed again in 2 of 4 runs. A superseded process first joins successfully once, because the first join of its
-replacement has no start time. That join ends its first incarnation without timestamps. By the code, its later confirmation is then ignored, because the
-replacement has already confirmed the fence. The fix to try is to apply `final_timestamps` in `record_join`, under a new rules version.
-Until then, the step also waits after a superseded process, and `known_issue_a_rejoin_discards_the_final_timestamps` shows the cause.
-An independent reviewer (a model) noted that this test lacks the second host that makes the verdict `indeterminate`, and that the wait
-also hides a regression of the fix above. Narrow the wait to removals again with the fix.
-
 **Test.** `a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent` and
 `a_host_that_joins_again_states_the_greatest_timestamp_that_it_sent`.
+
+## The rejoin that succeeds
+
+**Found by** CI again: the step failed in 2 of 4 runs. For release 0.2.1 it waited after a superseded process too, which also hid the bug above.
+
+**Cause.** A superseded process first joins successfully once, because the first join of its replacement has no start time. The replacement then
+joins again too. Each of those joins ended an incarnation without timestamps, and the process's later confirmation was ignored, because the other
+one had already confirmed the fence.
+
+**Fix.** From rules version 5 on, a join with a proven checkpoint counts as the exit of that checkpoint's incarnation, with its final timestamps.
+The step waits only after removals again. With two replaced publishers on real processes, the `blank` of each was `indeterminate` with release 0.2.1, and is now `accepted`.
+
+**Not chosen.** Applying the timestamps to every fence with the same process ID. The host would have to accumulate what it received across
+incarnations, and a delayed join could bound a later incarnation. A checkpoint of an earlier epoch still bounds nothing, because the fences of an
+epoch also stand for the processes of the lost commands.
+
+**Cost.** A new rules version. No message has changed.
+
+**Tests.** `the_final_timestamps_of_rejoins_decide_the_verdict_after_two_replacements`, `a_rejoin_bounds_the_exposure_by_the_timestamp_that_its_process_sent`,
+`a_rejoin_after_a_restore_does_not_bound_the_frames_of_the_lost_history`, `a_log_of_release_0_2_1_replays_to_the_state_that_release_had`.

@@ -21,7 +21,9 @@ impl RulesVersion {
     pub const V3: Self = Self(3);
     /// Release 0.2.1.
     pub const V4: Self = Self(4);
-    pub const CURRENT: Self = Self::V4;
+    /// Release 0.2.2.
+    pub const V5: Self = Self(5);
+    pub const CURRENT: Self = Self::V5;
 }
 
 impl Default for RulesVersion {

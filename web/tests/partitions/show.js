@@ -284,7 +284,7 @@ export class Show {
     if (wasRemoved || ended.some(({ entry }) => entry.exitStatus === "SIGKILL")) {
       await this.crew.writeRoute(`${SESSION_PATH}/stop-confirmations`, { host: host.name });
     }
-    if (wasRemoved || ended.length > 0) host.processExitTime = getTime();
+    if (wasRemoved) host.removalConfirmationTime = getTime();
   }
 
   waitForVersion(name, limitMs, hosts, version) {

@@ -169,22 +169,19 @@ async function removePartitionedPublisher(show, random) {
 
 const isInForce = (edit) => ["accepted", "indeterminate"].includes(getVerdict(edit));
 
-/**
- * A removed host may be unable to report its exit. Its edits are then `indeterminate` for 12 s.
- * After a superseded process, that is `known_issue_a_rejoin_discards_the_final_timestamps`.
- */
-async function findPairWithoutRecentExit(show, random) {
+/** A removed host may be unable to report its exit. Its edits are then `indeterminate` for 12 s. */
+async function findPairWithoutRecentRemoval(show, random) {
   for (;;) {
     const pair = await findPublisherAndChild(show, random);
-    const exitTime = pair[0].processExitTime ?? -Infinity;
-    const remainingMs = exitTime + STOP_CONFIRMATION_LIMIT_MS - getTime();
+    const confirmationTime = pair[0].removalConfirmationTime ?? -Infinity;
+    const remainingMs = confirmationTime + STOP_CONFIRMATION_LIMIT_MS - getTime();
     if (remainingMs <= 0) return pair;
     await sleep(remainingMs);
   }
 }
 
 async function removeWithoutControlLinks(show, random) {
-  const [publisher, child] = await findPairWithoutRecentExit(show, random);
+  const [publisher, child] = await findPairWithoutRecentRemoval(show, random);
   const candidates = show.getOtherHosts(publisher, child).filter(({ isRelay }) => !isRelay);
   const subscriber = random.drawItem(candidates);
   const [track] = getTrackNames(publisher);

@@ -48,17 +48,15 @@ async fn oversized_commands_of_rules_version_2_keep_their_results() {
 /// were removed. Release 0.2.0 replayed the same directory into `backup`.
 #[tokio::test]
 async fn a_log_of_release_0_2_0_replays_to_the_state_that_release_had() {
-    let archive = Archive::extract("director-0.2.0").await;
-    archive
-        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=offline")
-        .await;
-    let [expected_state, state] = ["backup", "offline"].map(|name| archive.read_backup(name));
-    assert!(state == expected_state, "an entry of rules version 3 was applied differently");
-    let expected = archive.read_expected_replies();
-    assert_eq!(expected.len(), 7);
-    let director = archive.start_director("group.toml", "data").await;
-    director.check_retries(&archive).await;
-    director.check_replies(expected).await;
+    check_replayed_state("director-0.2.0").await;
+}
+
+/// The snapshot has the session `earlier`, and the log the session `show`. In both, two publishers
+/// were replaced, and their old and new processes then joined again with final timestamps. The log
+/// also has the joins that follow a restore. Release 0.2.1 replayed the same directory into `backup`.
+#[tokio::test]
+async fn a_log_of_release_0_2_1_replays_to_the_state_that_release_had() {
+    check_replayed_state("director-0.2.1").await;
 }
 
 #[tokio::test]
@@ -245,6 +243,20 @@ async fn check_restored_revocations(get_old_parent: impl Fn(&Archive) -> PathBuf
     let tokens = read_route("/v1/tokens").await.1;
     assert_eq!(tokens["tokens"], json!([]), "the restore has undone a revocation");
     assert_eq!(read_route("/v1/sessions/earlier/manifest").await.0, 200);
+}
+
+async fn check_replayed_state(name: &str) {
+    let archive = Archive::extract(name).await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=offline")
+        .await;
+    let [expected_state, state] = ["backup", "offline"].map(|name| archive.read_backup(name));
+    assert!(state == expected_state, "an entry of archive={name} was applied differently");
+    let expected = archive.read_expected_replies();
+    assert_eq!(expected.len(), 7);
+    let director = archive.start_director("group.toml", "data").await;
+    director.check_retries(&archive).await;
+    director.check_replies(expected).await;
 }
 
 async fn check_archive(name: &str) {

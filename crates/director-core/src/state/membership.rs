@@ -258,6 +258,13 @@ impl Session {
             forgotten_through: None,
         };
         Arc::make_mut(&mut self.members).insert(host, member);
+        // The fences from before an epoch also stand for the processes of the lost commands.
+        if self.rules_version >= RulesVersion::V5
+            && let Some(RetainedState { checkpoint, final_timestamps, .. }) = retained
+            && !self.is_of_earlier_epoch(checkpoint)
+        {
+            self.record_exit(host, checkpoint.incarnation, Some(*final_timestamps));
+        }
         self.record_join(host, retained.is_some(), &process_history.exited_ids);
         Arc::make_mut(&mut self.invitations)
             .entry(host)

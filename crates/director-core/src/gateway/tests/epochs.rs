@@ -562,8 +562,7 @@ fn a_superseded_join_bounds_the_exposure_by_the_timestamp_that_its_process_sent(
 }
 
 #[test]
-#[should_panic(expected = "the rejoin assumes the greatest lead")]
-fn known_issue_a_rejoin_discards_the_final_timestamps() {
+fn a_rejoin_bounds_the_exposure_by_the_timestamp_that_its_process_sent() {
     let (mut replica, ..) = create_replica_with_backup();
     let sent_through = replica.timestamp;
     let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
@@ -576,9 +575,26 @@ fn known_issue_a_rejoin_discards_the_final_timestamps() {
     replica.connect_host(&rejoin).unwrap();
     let session = replica.get_session();
     let publisher = session.manifest.find_host("h0").unwrap();
-    let target = SessionTimestamp(sent_through.0 + SECOND_US);
-    let exposures = session.list_exposures(publisher, Incarnation(replaced.0 + 1), target);
-    assert!(exposures.is_empty(), "the rejoin assumes the greatest lead");
+    let is_exposed =
+        |target| !session.list_exposures(publisher, Incarnation(replaced.0 + 1), target).is_empty();
+    assert!(is_exposed(sent_through));
+    assert!(
+        !is_exposed(SessionTimestamp(sent_through.0 + 1)),
+        "the rejoin assumes the greatest lead"
+    );
+    // The timestamps say nothing about the replacement, which may still run.
+    assert!(is_subscriber_exposed(&replica));
+}
+
+#[test]
+fn a_rejoin_after_a_restore_does_not_bound_the_frames_of_the_lost_history() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let rejoin = create_rejoin(&replica, RetainedEdits::default());
+    restore_backup(&mut replica, &backup, 1);
+    let publisher = replica.connect_host(&rejoin).unwrap();
+    let target = SessionTimestamp(replica.timestamp.0 + SECOND_US);
+    let session = replica.get_session();
+    assert!(!session.list_exposures(publisher.host, publisher.incarnation, target).is_empty());
 }
 
 /// Returns the `clear`, which the leader has settled before the publisher revealed the rollback.

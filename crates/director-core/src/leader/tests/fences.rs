@@ -1,4 +1,6 @@
-use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, ProcessHistory};
+use trackmesh_protocol::control::{
+    Checkpoint, FenceConfirmation, FinalTimestamps, ProcessHistory, RetainedState,
+};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -487,5 +489,68 @@ fn a_session_that_is_created_again_awaits_the_processes_of_the_deleted_one() {
             cluster.replica.state.find_session(SESSION_NAME).unwrap().edits.get(edit.id).unwrap();
         assert_eq!(record.exposed_hosts, expected, "evidence={evidence}");
         assert_eq!(record.edit.verdict == accepted, expected.is_empty(), "evidence={evidence}");
+    }
+}
+
+/// Joins the process of host `index` that is `instance`, and that started at `instance` microseconds.
+/// `ended` has its last checkpoint and final timestamps. Returns its new checkpoint, unless it is rejected.
+fn join_process(
+    cluster: &mut Cluster,
+    (index, instance): (u32, u64),
+    ended: Option<(Checkpoint, FinalTimestamps)>,
+) -> Option<Checkpoint> {
+    let (nonce, addresses) = (cluster.now.0 as u64 + 1, Vec::new());
+    let hello = Hello {
+        intent: HelloIntent::Join { nonce, instance: InstanceId(instance), addresses },
+        // A process learns its start time from its first join.
+        started_at: ended.map(|_| SessionTimestamp(instance)),
+        retained: ended.map(|(checkpoint, final_timestamps)| RetainedState {
+            checkpoint,
+            tracks: BTreeMap::new(),
+            is_private: false,
+            unedited_tracks: Vec::new(),
+            has_running_predecessor: false,
+            final_timestamps,
+        }),
+        ..create_join(index, 0)
+    };
+    cluster.get_host(index).connection = cluster.replica.connect_host(&hello).ok()?;
+    let checkpoint = cluster.replica.create_checkpoint(index);
+    (0..3).for_each(|index| confirm_fences(cluster, index, None));
+    Some(checkpoint)
+}
+
+#[test]
+fn the_final_timestamps_of_rejoins_decide_the_verdict_after_two_replacements() {
+    let accepted = ("accepted", vec![]);
+    let indeterminate = ("indeterminate", vec!["h0".into(), "h1".into()]);
+    // The target of the blank leads by 1 s.
+    for (rules_version, sent_lead_us, received_lead_us, expected) in [
+        (RulesVersion::CURRENT, 0, 0, &accepted),
+        (RulesVersion::CURRENT, 0, 3 * SECOND_US, &accepted),
+        (RulesVersion::CURRENT, 3 * SECOND_US, 3 * SECOND_US, &indeterminate),
+        (RulesVersion::V4, 0, 0, &indeterminate),
+    ] {
+        let mut cluster = Cluster::from_replica(Replica::with_rules(3, rules_version));
+        (0..3).for_each(|index| cluster.start_host(index));
+        cluster.advance_ms(5000);
+        let [sent_through, received_through] = [sent_lead_us, received_lead_us]
+            .map(|lead_us| Some(SessionTimestamp(cluster.replica.timestamp.0 + lead_us)));
+        let timestamps = FinalTimestamps { sent_through, received_through };
+        let old = [0, 1].map(|index| cluster.replica.create_checkpoint(index));
+        let new = [0, 1].map(|index| join_process(&mut cluster, (index, 1), None).unwrap());
+        for index in 0..2 {
+            let mut rejoin_process = |instance, checkpoint| {
+                join_process(&mut cluster, (index as u32, instance), Some((checkpoint, timestamps)))
+            };
+            let last_checkpoint = rejoin_process(0, old[index]).unwrap();
+            rejoin_process(1, new[index]).unwrap();
+            assert!(rejoin_process(0, last_checkpoint).is_none());
+        }
+        assert_eq!(
+            settle_blank(&mut cluster),
+            *expected,
+            "rules_version={rules_version:?} timestamps={timestamps:?}"
+        );
     }
 }
