@@ -36,7 +36,7 @@ pub struct ShowFile {
     /// The hosts that showed a scene at the export, which may have been removed before it.
     #[serde(default, skip_serializing_if = "is_default")]
     hosts_on_scene: Vec<String>,
-    /// Identifies what each of them showed, if that was not `current_scene`.
+    /// Identifies what each of them showed, which can outlast `current_scene`.
     #[serde(default, skip_serializing_if = "is_default")]
     composition_digests: BTreeMap<String, String>,
     /// `None` if the file has only scenes.
@@ -166,9 +166,7 @@ impl From<ManifestView> for ShowFile {
             scenes: scenes.collect(),
         };
         show.composition_digests = (hosts.iter())
-            .filter(|(name, _)| {
-                show.hosts_on_scene.contains(name) && !show.is_in_current_scene(name)
-            })
+            .filter(|(name, _)| show.hosts_on_scene.contains(name))
             .map(|(name, host)| (name.clone(), host.compute_composition_digest()))
             .collect();
         Self { hosts: Some(hosts), ..show }

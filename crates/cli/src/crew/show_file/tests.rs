@@ -183,3 +183,16 @@ fn an_export_changes_a_host_only_while_it_shows_the_scene_of_that_export() {
     let finale = take_removed_scene(&intro, "aoi/extra");
     assert_eq!(compute_diff(&finale, &exported, false).unwrap(), []);
 }
+
+#[test]
+fn an_export_changes_a_host_after_a_scene_was_taken_for_another_host() {
+    let take_scene = |manifest: &Manifest, name: &str| {
+        manifest.apply_operations(&[Operation::TakeScene { name: name.into() }]).unwrap()
+    };
+    let solo = take_scene(&build_manifest(&format!("{DUET}[scenes.second.aoi]")), "solo");
+    let exported = toml::to_string(&export_manifest(&solo)).unwrap();
+    let edited = exported.replacen("[\"aoi/extra\"]", "[\"aoi/extra\", \"aoi/main\"]", 1);
+
+    let operations = compute_diff(&take_scene(&solo, "second"), &edited, false).unwrap();
+    assert!(matches!(operations[..], [Operation::Subscribe { .. }]), "{operations:?}");
+}
