@@ -51,8 +51,20 @@ No operator sees them first there. So only the founding replicas search, and use
 (`only_a_group_from_which_a_state_was_restored_is_its_ancestor`). Each restore has an ID, because a tester then showed that a drill passed for an earlier restore of the same backup.
 A live group that was restored after the backup has the same files as a drill, so the replicas skip it too.
 
-**Limits.** The credentials are valid between the start of the group and that commit, and a replica that is killed in between does not search again.
+**Limits.** The credentials are valid between the start of the group and that commit.
 If no machine of the new group has a later state, its inputs equal those of a group that revoked nothing. It could then only refuse every restore, or end
 every running host, so that case is forced.
 
 **Test.** `a_new_replica_repeats_the_revocations_that_only_its_machine_holds`. It replaces the expected failure whose later state was on no replica's machine.
+
+## A restart before the group has formed
+
+**Found by** an independent tester (a model). The replicas with the old directories were restarted once while they waited for the first one. A revoked token then saved a change.
+
+**Cause.** A replica searched only if it had no data files, which its first start creates.
+
+**Fix.** It creates `revocation-search.pending` before those files, searches at each start while that exists, and removes it once it has committed what it found.
+That also covers a kill between the start of the group and the commit. Searching at every start was not chosen: a drill on the old directory could then revoke credentials weeks later.
+The message of `restore` and the manual now say that the replicas use only directories of the backup's own group.
+
+**Test.** `a_new_replica_that_restarts_before_its_group_forms_still_repeats_the_revocations`.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Context;
 use tokio::sync::oneshot;
 use trackmesh_director_core::{
     Action, CheckpointSigner, DirectorState, RevocationGap, RevocationSource,
@@ -20,6 +21,14 @@ use crate::server::ServerConfig;
 /// Covers `data.old`, `old/data` and `director-2/data`.
 const SEARCH_DEPTH: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Exists in the data directory of a new replica until it has repeated its machine's revocations.
+const PENDING_SEARCH_FILE_NAME: &str = "revocation-search.pending";
+
+/// A search that [`start_revocation_search`] has started.
+pub(crate) struct RevocationSearch {
+    sources: oneshot::Receiver<Vec<RevocationSource>>,
+    pending_file: PathBuf,
+}
 
 /// The data directories that [`merge_later_states`] has used.
 pub struct MergedStates {
@@ -82,12 +91,20 @@ fn find_later_states(backup: &Backup<DirectorState>, new_group: &NewGroup) -> La
 }
 
 /// Starts the search on the machine of a new replica of a restored group, whose directories the
-/// restore could not read. Call it before the data directory is created.
+/// restore could not read. Call it before the data directory is created. Each later start
+/// searches again, until [`repeat_revocations`] has finished once.
 pub(crate) fn start_revocation_search(
     config: &ServerConfig,
-) -> Option<oneshot::Receiver<Vec<RevocationSource>>> {
-    if config.group.restored_at_us == 0 || Disk::exists_in(&config.data_directory) {
-        return None;
+) -> anyhow::Result<Option<RevocationSearch>> {
+    let pending_file = config.data_directory.join(PENDING_SEARCH_FILE_NAME);
+    if config.group.restored_at_us != 0 && !Disk::exists_in(&config.data_directory) {
+        // Opening the databases syncs the directory.
+        Disk::create_directory(&config.data_directory)?;
+        std::fs::write(&pending_file, "")
+            .with_context(|| format!("cannot create file={pending_file:?}"))?;
+    }
+    if config.group.restored_at_us == 0 || !pending_file.exists() {
+        return Ok(None);
     }
     let signer = CheckpointSigner::new(config.group.tls.get_private_key());
     let (data_directory, group_id) = (config.data_directory.clone(), config.group.group_id.clone());
@@ -101,17 +118,31 @@ pub(crate) fn start_revocation_search(
         let states = read_states(directories, signer, Some(&group_id));
         sender.send(states.map(|(_, state)| state.export_revocations()).collect()).ok();
     });
-    Some(receiver)
+    Ok(Some(RevocationSearch { sources: receiver, pending_file }))
 }
 
 /// Commits the revocations that the `search` has found and the restore has undone. No operator sees
 /// them first, so it takes none from a possible drill, and none once the membership has changed.
 pub(crate) async fn repeat_revocations(
-    search: oneshot::Receiver<Vec<RevocationSource>>,
+    search: RevocationSearch,
     consensus: Consensus<DirectorState>,
     driver: Driver,
 ) {
-    let Some(sources) = search.await.ok().filter(|sources| !sources.is_empty()) else { return };
+    let RevocationSearch { sources, pending_file } = search;
+    let Ok(sources) = sources.await else { return };
+    if !sources.is_empty() {
+        commit_revocations(&sources, &consensus, &driver).await;
+    }
+    if let Err(error) = std::fs::remove_file(&pending_file) {
+        tracing::warn!("cannot remove file={pending_file:?}: {error}");
+    }
+}
+
+async fn commit_revocations(
+    sources: &[RevocationSource],
+    consensus: &Consensus<DirectorState>,
+    driver: &Driver,
+) {
     loop {
         if driver.wait_until_started().await.is_ok()
             && let Ok(state) = consensus.read_linearizable(DirectorState::clone).await

@@ -23,7 +23,7 @@ pub async fn run_director(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     trackmesh_support::raise_open_file_limit();
-    let revocation_search = later_state::start_revocation_search(config);
+    let revocation_search = later_state::start_revocation_search(config)?;
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
     let _stun_server = stun_server::start_udp_server(config.listen_address)?;
     let driver = Driver::start(server.consensus.clone(), messages, config);

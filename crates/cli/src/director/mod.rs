@@ -227,7 +227,8 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
                 None => println!(
                     "No later data directory was found that continues the backup. Without \
                      --latest-backup-file, the tokens and invitations that were revoked after the \
-                     backup are valid again, unless a replica's machine holds their revocation."
+                     backup are valid again, unless the backup's own group left their revocation on a \
+                     replica's machine."
                 ),
             }
         }

@@ -73,6 +73,15 @@ async fn a_restore_keeps_the_revocations_of_the_latest_backup_file() {
 
 #[tokio::test]
 async fn a_new_replica_repeats_the_revocations_that_only_its_machine_holds() {
+    check_repeated_revocations(false).await;
+}
+
+#[tokio::test]
+async fn a_new_replica_that_restarts_before_its_group_forms_still_repeats_the_revocations() {
+    check_repeated_revocations(true).await;
+}
+
+async fn check_repeated_revocations(has_early_restart: bool) {
     let (archive, other_machine) =
         (Archive::extract("director-0.2.0").await, tempfile::tempdir().unwrap());
     let director = archive.start_director("group.toml", "data").await;
@@ -90,12 +99,19 @@ async fn a_new_replica_repeats_the_revocations_that_only_its_machine_holds() {
         ))
         .await;
     let machines = [(addresses[0], archive.0.path()), (addresses[1], other_machine.path())];
-    let [director, _other_director] = machines.map(|(address, machine)| {
+    let start_replica = |(address, machine): (SocketAddr, &std::path::Path)| {
         let mut command =
             archive.build_command(&format!("--group-file=new.toml --listen={address}"));
         let process = command.arg("--data-directory").arg(machine.join("data")).spawn().unwrap();
         Director { process, address, token: archive.read_file("admin.token").trim().to_owned() }
-    });
+    };
+    if has_early_restart {
+        let director = start_replica(machines[1]);
+        wait_until(async || director.build_request(Method::GET, "/healthz").send().await.is_ok())
+            .await;
+        director.stop().await;
+    }
+    let [director, _other_director] = machines.map(start_replica);
     wait_until(async || {
         let Ok(reply) = director.build_request(Method::GET, "/v1/tokens").send().await else {
             return false;
@@ -104,6 +120,8 @@ async fn a_new_replica_repeats_the_revocations_that_only_its_machine_holds() {
         text.contains("earlier-crew") && !text.contains("show-crew")
     })
     .await;
+    let pending_file = other_machine.path().join("data/revocation-search.pending");
+    wait_until(async || !pending_file.exists()).await;
 }
 
 #[tokio::test]
