@@ -9,8 +9,7 @@ no subscriber could show that the target had passed, and the edit became `indete
 **Fix.** For 1 s after a replica starts, an edit waits for its publisher's report. A publisher's join also refuses each pending
 edit that its checkpoint precedes and whose target has passed.
 
-**Cost and limits.** In that second, the edit of a publisher that is absent is answered up to 1 s later, and its `offset_us`
-counts from then.
+**Cost and limits.** In that second, the edit of a publisher that is absent is answered up to 1 s later.
 
 **Tests.** `an_edit_is_refused_if_its_target_passed_while_its_publisher_was_on_the_lost_history`, and the campaign's restore
 schedules.

@@ -28,7 +28,8 @@ between two readings counts only once the group's reports show that the time has
 **Regression.** At first the gap was dropped after 1.5 s in any case. An independent tester (a model) paused a follower and kept it partitioned for longer, and it
 stamped a `clear` early by the pause (`a_pause_stays_unverified_during_a_partition`). A pause of all replicas was lost if the session clock led their system
 clocks, so the advance of those confirms a gap too (`a_pause_of_a_sole_voter_counts_although_its_session_clock_leads`).
-An offset then counted from the end of the wait, so a `blank` began late. It counts from its start; only the tester's script on real processes shows that.
+An offset then counted from the end of the wait, so a `blank` began late. It counts from the request's arrival
+(`an_offset_counts_from_the_request_while_a_paused_replica_verifies_its_clock`).
 
 The same tester found that a replica which resumed from a suspend stamped edits with its lagging clock until the next report. A suspend of over 1 s,
 which `CLOCK_BOOTTIME` shows, is such a gap too (`a_replica_does_not_use_its_clock_after_a_suspend_until_it_has_a_report`).

@@ -98,7 +98,8 @@ pub enum Action {
         track: String,
         target: EditTarget,
         operation: EditOperation,
-        /// Added to an [`EditTarget::Offset`], because targets are on the publisher's clock.
+        /// Added to an [`EditTarget::Offset`], because targets are on the publisher's clock. The time
+        /// that the request has waited is subtracted from it.
         #[serde(default)]
         publisher_clock_lead_us: i64,
     },
@@ -170,6 +171,16 @@ impl Action {
             && let Some(measurement) = measurements.get(&publisher)
         {
             *publisher_clock_lead_us = measurement.clock_lead_us;
+        }
+    }
+
+    /// Makes an edit's offset count from `age_us` before the timestamp of its command. Call it after
+    /// [`Self::set_publisher_clock_lead`].
+    pub fn subtract_request_age(&mut self, age_us: i64) {
+        if let Self::SubmitEdit { target: EditTarget::Offset(_), publisher_clock_lead_us, .. } =
+            self
+        {
+            *publisher_clock_lead_us = publisher_clock_lead_us.saturating_sub(age_us);
         }
     }
 }

@@ -1,14 +1,18 @@
 //! Any replica accepts any request, and a repeated write takes effect once.
 
+use std::time::{Duration, Instant};
+
 use futures_util::future::try_join_all;
+use serde_json::json;
 use tempfile::TempDir;
+use tokio::time::sleep;
 use trackmesh_client::{ClientError, DirectorClient};
 use trackmesh_lab::cluster::{DirectorGroup, Launcher};
 use trackmesh_protocol::api::{ChangeRequest, InvitationRequest, TokenDescription, TokenRole};
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::operation::Operation;
 
-use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT};
+use crate::fixture::{EXECUTABLE, WAIT_TIMEOUT, send_request, wait_until};
 
 /// Returns three replicas with the session `show`, and a client of each.
 async fn start_group() -> (TempDir, DirectorGroup, Vec<DirectorClient>) {
@@ -136,4 +140,72 @@ async fn a_minority_neither_saves_nor_reads() {
         matches!(results, (Err(ClientError::Timeout { .. }), Err(ClientError::Timeout { .. }))),
         "results={results:?}"
     );
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn an_offset_counts_from_the_request_while_a_paused_replica_verifies_its_clock() {
+    use trackmesh_lab::cluster::Signal;
+
+    check_offset_during_wait(async |group| {
+        group.replicas[0].node.send_signal(Signal::Stop).unwrap();
+        sleep(Duration::from_secs(7)).await;
+        group.replicas[0].node.send_signal(Signal::Continue).unwrap();
+    })
+    .await;
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn an_offset_counts_from_the_request_while_a_replica_starts() {
+    check_offset_during_wait(async |group| {
+        group.replicas[0].node.kill_process();
+        group.replicas[0].node.start_process().unwrap();
+    })
+    .await;
+}
+
+/// Pauses replicas 1 and 2, runs `interrupt_replica`, and sends an edit to replica 0, which cannot
+/// know the session time until the others continue.
+#[cfg(unix)]
+async fn check_offset_during_wait(interrupt_replica: impl AsyncFn(&mut DirectorGroup)) {
+    use trackmesh_lab::cluster::Signal;
+
+    const OFFSET_US: u64 = 60_000_000;
+    const WAIT_DURATION: Duration = Duration::from_secs(1);
+
+    let (_directory, mut group, clients) = start_group().await;
+    let change = json!({"operations": [
+        {"op": "add_host", "host": "aoi"},
+        {"op": "add_track", "track": "aoi/camera", "kind": "video", "bitrate_bps": 100_000},
+    ]});
+    clients[0].submit_change("show", &serde_json::from_value(change).unwrap()).await.unwrap();
+    let edit =
+        json!({"track": "aoi/camera", "offset_us": OFFSET_US, "operation": {"type": "blank"}});
+    let http_client = trackmesh_support::tls::create_http_client_builder(None).build().unwrap();
+    let url = group.replicas[0].api_url.clone();
+    let signal_others = |group: &DirectorGroup, signal| {
+        group.replicas[1..].iter().for_each(|replica| replica.node.send_signal(signal).unwrap());
+    };
+    // A slow election can end the request with status 503, which has no target.
+    for _ in 0..5 {
+        clients[0].get_manifest("show").await.unwrap();
+        let (start_timestamp, started_at) = (clients[0].get_clock().await.unwrap(), Instant::now());
+        signal_others(&group, Signal::Stop);
+        interrupt_replica(&mut group).await;
+        wait_until(async || http_client.get(format!("{url}/healthz")).send().await.is_ok()).await;
+        let request = http_client.post(format!("{url}/v1/sessions/show/edits"));
+        let request = request.bearer_auth(&group.token.0).json(&edit);
+        let expected_us = start_timestamp.0 + started_at.elapsed().as_micros() as u64 + OFFSET_US;
+        let ((status, reply), ()) = tokio::join!(send_request(request), async {
+            sleep(WAIT_DURATION).await;
+            signal_others(&group, Signal::Continue);
+        });
+        if status != 503 {
+            let error_us = reply["target_timestamp_us"].as_u64().unwrap().abs_diff(expected_us);
+            assert!(Duration::from_micros(error_us) < WAIT_DURATION * 3 / 4, "error_us={error_us}");
+            return;
+        }
+    }
+    panic!("each edit got status=503");
 }

@@ -1,11 +1,14 @@
 //! Edit commands and their verdicts.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
+use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, CommandError, EditRecord, EditTarget, Response, Session, SessionId,
 };
@@ -23,6 +26,17 @@ use super::problem::convert_error;
 /// Longer than the leader takes to settle an edit whose publisher has failed.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Must be the first extractor, because authentication waits for a replica that is starting.
+pub(super) struct ArrivalTime(Instant);
+
+impl FromRequestParts<ApiState> for ArrivalTime {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(_: &mut Parts, _: &ApiState) -> Result<Self, Infallible> {
+        Ok(Self(Instant::now()))
+    }
+}
+
 /// Commits an edit command and waits for the publisher's verdict.
 #[utoipa::path(post, path = "/v1/sessions/{session}/edits", tag = "edits",
     params(SessionPath, IdempotencyKey), request_body = EditRequest, responses(
@@ -31,6 +45,7 @@ const VERDICT_TIMEOUT: Duration = Duration::from_secs(4);
     (status = 409, body = EditView, description = "The verdict is `refused`."),
 ))]
 pub(super) async fn submit_edit(
+    ArrivalTime(received_at): ArrivalTime,
     State(api): State<ApiState>,
     CrewAccess(access): CrewAccess,
     key: IdempotencyKey,
@@ -44,7 +59,8 @@ pub(super) async fn submit_edit(
         operation: edit.operation,
         publisher_clock_lead_us: 0,
     };
-    let (session, record) = match api.driver.submit_with_token(action, token_hash).await? {
+    let (session, record) = match api.driver.submit_request(action, token_hash, received_at).await?
+    {
         Response::Edit { session, record } => {
             (session, wait_for_verdict(&api, session, record.edit.id).await.unwrap_or(record))
         }

@@ -136,18 +136,30 @@ impl Driver {
     /// On success the local state has applied it, unless it is a manifest change.
     pub async fn submit_with_token(
         &self,
+        action: Action,
+        token_hash: Option<SecretHash>,
+    ) -> Result<Response, SubmitError> {
+        self.submit_request(action, token_hash, Instant::now()).await
+    }
+
+    /// As [`Self::submit_with_token`]. An edit's offset counts from `received_at`.
+    pub async fn submit_request(
+        &self,
         mut action: Action,
         token_hash: Option<SecretHash>,
+        received_at: Instant,
     ) -> Result<Response, SubmitError> {
         action.validate_text_lengths().map_err(CommandError::from)?;
         self.wait_until_started().await?;
         self.admit_action(&action).await?;
         let (consensus, timestamp) = (&self.inner.consensus, self.wait_for_clock().await?);
+        let age_us = to_microseconds(received_at.elapsed());
         if let Some((session, publisher)) =
             consensus.read_local(|state| action.find_offset_publisher(state))
         {
             action.set_publisher_clock_lead(publisher, &self.fetch_measurements(session).await?);
         }
+        action.subtract_request_age(age_us);
         let command = Command { token_hash, ..Command::new(timestamp, action) };
         let result = match command.action {
             Action::ChangeManifest { .. } => consensus.commit_on_leader(&command).await,

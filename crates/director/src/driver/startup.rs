@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trackmesh_director_core::{Action, CheckpointSigner, Command, GroupStatus};
-use trackmesh_protocol::time::{SessionTimestamp, to_microseconds};
+use trackmesh_protocol::time::SessionTimestamp;
 
 use super::Driver;
 use super::replica_messages::broadcast_clock_report;
@@ -32,20 +32,13 @@ impl Driver {
     }
 
     /// Waits until the replica has started, and its session clock is known to include any pause of
-    /// this process. Returns the session time at which the latter wait began, from which an edit's
-    /// offset counts.
+    /// this process. Returns the session time.
     pub async fn wait_for_clock(&self) -> Result<SessionTimestamp, ConsensusError> {
         self.wait_until_started().await?;
-        if let Some(timestamp) = self.get_verified_timestamp() {
-            return Ok(timestamp);
-        }
         let started_at = Instant::now();
         loop {
             match self.get_verified_timestamp() {
-                Some(timestamp) => {
-                    let waited_us = to_microseconds(started_at.elapsed());
-                    return Ok(SessionTimestamp(timestamp.0.saturating_add_signed(-waited_us)));
-                }
+                Some(timestamp) => return Ok(timestamp),
                 None if started_at.elapsed() < START_TIMEOUT => sleep(POLL_INTERVAL).await,
                 None => {
                     return Err(ConsensusError::Unavailable(format!(
