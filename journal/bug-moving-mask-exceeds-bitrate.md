@@ -60,5 +60,17 @@ saw black at 6 frames/s, so the 200 ms count to the next picture (`a_moving_mask
 `a_picture_that_the_stage_skips_causes_no_gap_and_no_keyframe`. `a_moving_mask_keeps_no_dark_content` read the twelfth picture, which may now be
 left out; it reads every picture whose mask covers the sample.
 
-**Still open:** A source of 6 frames/s has no picture that may be left out, so only the coarser quantizers and smaller sizes remain. The tester's drag over a dark grid
-then sent 180 kbps for 100. Leaving pictures out there turned the output black. Test: `known_issue_a_moving_mask_over_a_slow_dark_source_exceeds_the_bitrate`.
+## A slow source exceeded the bitrate
+
+**Found by:** The same tester. A drag over a dark grid at 6 frames/s sent 180 kbps for 100. Leaving pictures out there had turned the output black.
+
+**Cause:** Such a source has no picture that may be left out, and each coarser step waited for one more oversized keyframe. Each smaller size also began without a budget.
+
+**Fix:** A keyframe that would leave the budget exceeded at a next picture that cannot be left out is encoded again at the next coarser quantizer. A smaller size then has a budget from its first picture.
+The test's drag takes 31 kbps for 25 instead of 45, and 22 after its first four pictures.
+
+**Failed attempt:** Carrying the debt over to the smaller size. The stage went on to a quarter of the size at the coarsest quantizer, and used an eighth of the bitrate.
+
+**Cost:** Up to two more encodings of a picture at each size, and the coarse picture comes sooner.
+
+**Test:** `a_moving_mask_over_a_slow_dark_source_keeps_to_the_bitrate`.

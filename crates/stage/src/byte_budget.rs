@@ -8,7 +8,7 @@ const MAX_DEBT_US: u64 = 150_000;
 /// The MPEG-TS output turns black if an edit finds no picture within 400 ms.
 const MAX_PICTURE_INTERVAL_US: u64 = 200_000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ByteBudget {
     /// When an uplink at the bitrate has sent the recorded pictures.
     sent_at: SessionTimestamp,
@@ -24,6 +24,14 @@ impl ByteBudget {
 
     pub fn is_exceeded(&self, timestamp: SessionTimestamp) -> bool {
         self.sent_at.0.saturating_sub(timestamp.0) > MAX_DEBT_US
+    }
+
+    /// Returns whether the latest picture leaves the budget exceeded at the next one, which cannot be
+    /// left out at `frame_rate`.
+    pub fn needs_smaller_picture(&self, frame_rate: f32) -> bool {
+        let next =
+            SessionTimestamp(self.last_timestamp.0.saturating_add((1e6 / frame_rate) as u64));
+        self.is_exceeded(next) && !self.allows_skip(next, frame_rate)
     }
 
     /// Returns whether the picture at `timestamp` may be left out without a visible pause.

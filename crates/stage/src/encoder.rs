@@ -138,18 +138,48 @@ impl Encoder {
             && verifier.record_picture(picture, &payload, black_luma)?
             && needs_verification
         {
-            let budget = self.budget.take().unwrap_or_default();
-            let coarser = COARSE_QUANTIZERS.into_iter().find(|it| *it > self.min_quantizer);
-            if let Some(min_quantizer) = coarser.filter(|_| self.has_exceeded_budget) {
-                *self = Self::with_min_quantizer(self.settings.clone(), frame_rate, min_quantizer)?;
+            self.budget.get_or_insert_default();
+            if self.has_exceeded_budget {
+                self.raise_min_quantizer(frame_rate)?;
             }
-            self.budget = Some(budget);
             return self.encode_picture(picture, timestamp, frame_rate, true, Refresh::Keyframe);
         }
-        if let Some(budget) = &mut self.budget {
+        if let Some(mut budget) = self.budget.clone() {
             budget.record_picture(timestamp, payload.len(), self.settings.bitrate_bps);
+            if keyframe
+                && budget.needs_smaller_picture(frame_rate)
+                && self.raise_min_quantizer(frame_rate)?
+            {
+                return self.encode_picture(
+                    picture,
+                    timestamp,
+                    frame_rate,
+                    true,
+                    Refresh::Keyframe,
+                );
+            }
+            self.budget = Some(budget);
         }
         Ok((payload, keyframe))
+    }
+
+    /// Starts again with the next coarser quantizer and the same budget. Returns false at the coarsest.
+    fn raise_min_quantizer(&mut self, frame_rate: f32) -> anyhow::Result<bool> {
+        let coarser = COARSE_QUANTIZERS.into_iter().find(|it| *it > self.min_quantizer);
+        let Some(min_quantizer) = coarser else { return Ok(false) };
+        let budget = self.budget.take();
+        *self = Self::with_min_quantizer(self.settings.clone(), frame_rate, min_quantizer)?;
+        self.budget = budget;
+        Ok(true)
+    }
+
+    /// Returns the encoder that succeeds this one after `needs_smaller_size`. If no picture can be
+    /// left out to make up for its first keyframes, it has a budget from the start.
+    pub fn reduce_size(&self, settings: EncoderSettings, frame_rate: f32) -> anyhow::Result<Self> {
+        let mut encoder = Self::new(settings, frame_rate)?;
+        let is_slow = self.budget.as_ref().is_some_and(|it| it.needs_smaller_picture(frame_rate));
+        encoder.budget = is_slow.then(ByteBudget::default);
+        Ok(encoder)
     }
 
     /// Returns whether a moving mask exceeds the budget even at the coarsest quantizer.

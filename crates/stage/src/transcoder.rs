@@ -188,6 +188,9 @@ impl Transcoder {
             };
             let mut encoder = match self.encoders.remove(&rendition) {
                 Some(encoder) if encoder.settings == settings => encoder,
+                Some(encoder) if encoder.settings.mask_divisor < settings.mask_divisor => {
+                    encoder.reduce_size(settings, frame_rate)?
+                }
                 _ => Encoder::new(settings, frame_rate)?,
             };
             let mut request = self

@@ -413,8 +413,7 @@ fn a_moving_mask_over_small_bright_video_takes_few_keyframes() {
 }
 
 #[test]
-#[should_panic(expected = "the moving mask exceeds the bitrate")]
-fn known_issue_a_moving_mask_over_a_slow_dark_source_exceeds_the_bitrate() {
+fn a_moving_mask_over_a_slow_dark_source_keeps_to_the_bitrate() {
     let bitrate_bps = 25_000;
     let options = "-tune zerolatency -vf lutyuv=y=30:u=128:v=128,drawgrid=w=12:h=18:t=2:c=0x909090";
     let mut jobs = build_jobs(options, &[StageOutput { bitrate_bps, ..OUTPUT }]);
