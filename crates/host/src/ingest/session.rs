@@ -220,13 +220,22 @@ impl IngestSession {
 
     /// Returns the total bitrate that the manifest now declares for the video streams, if any.
     pub async fn find_video_bitrate_bps(&self) -> Option<u64> {
-        let (host_id, manifest) = self.host.get_membership().await.ok()?;
-        (manifest.tracks.values())
-            .filter(|track| track.publisher == host_id && track.kind == TrackKind::Video)
-            .flat_map(|track| {
-                self.targets.iter().flatten().filter_map(|target| target.find_bitrate_bps(track))
-            })
-            .reduce(u64::saturating_add)
+        let bitrates_bps = self.list_video_bitrates_bps(&self.targets).await;
+        bitrates_bps.into_iter().flatten().reduce(u64::saturating_add)
+    }
+
+    /// Returns the bitrate that the manifest now declares for each of `targets` that is video.
+    pub async fn list_video_bitrates_bps(
+        &self,
+        targets: &[Option<TrackTarget>],
+    ) -> Vec<Option<u64>> {
+        let Ok((host_id, manifest)) = self.host.get_membership().await else { return Vec::new() };
+        let find_bitrate_bps = |target: &Option<TrackTarget>| {
+            (manifest.tracks.values())
+                .filter(|track| track.publisher == host_id && track.kind == TrackKind::Video)
+                .find_map(|track| target.as_ref()?.find_bitrate_bps(track))
+        };
+        targets.iter().map(find_bitrate_bps).collect()
     }
 
     /// Fails if another encoder has reserved one of `targets`.

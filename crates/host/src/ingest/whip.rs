@@ -43,6 +43,8 @@ pub async fn start_whip_connection(
                 .map_err(convert_whip_error)?;
         let targets = session.assign_tracks(&receiver.list_streams()).await?;
         session.wait_for_tracks(&targets).await?;
+        let bitrates_bps = session.list_video_bitrates_bps(&targets).await;
+        let answer = receiver.limit_stream_bitrates(&answer, &bitrates_bps);
         Ok((sockets, receiver, answer))
     };
     let (sockets, receiver, answer) =

@@ -20,8 +20,8 @@ use trackmesh_protocol::time::to_microseconds;
 
 use self::dtls::{create_crypto_provider, is_close_notification};
 use self::offer::{
-    OfferedStream, is_browser, list_offered_streams, parse_offer, reports_capture_time,
-    restore_payload_types, select_formats,
+    OfferedStream, insert_bitrate_limits, is_browser, list_offered_streams, parse_offer,
+    reports_capture_time, restore_payload_types, select_formats,
 };
 use self::picture_assembler::PictureAssembler;
 use self::repair_window::{RepairWindow, RtpHeader, parse_rtp_header};
@@ -97,6 +97,7 @@ struct WhipStream {
 pub struct WhipReceiver {
     /// Whether a stream may end while the others continue, so that they prove nothing about it.
     pub is_browser: bool,
+    is_libwebrtc: bool,
     rtc: Rtc,
     streams: Vec<WhipStream>,
     synchronizer: Synchronizer,
@@ -153,6 +154,7 @@ impl WhipReceiver {
         let receiver = Self {
             streams: offered_streams.into_iter().filter_map(build_stream).collect(),
             is_browser: is_browser(offer_text),
+            is_libwebrtc: reports_capture_time(offer_text),
             rtc,
             synchronizer: Synchronizer::new(reports_capture_time(offer_text)),
             events: VecDeque::new(),
@@ -169,6 +171,18 @@ impl WhipReceiver {
     /// Returns the streams that the encoder offers to send, in the order of its media lines.
     pub fn list_streams(&self) -> Vec<StreamDescription> {
         self.streams.iter().map(|stream| stream.description.clone()).collect()
+    }
+
+    /// Returns `answer` with a limit for each stream whose entry of `bitrates_bps` is below the
+    /// greatest, because libwebrtc divides the total of `announce_bitrate_limit` equally.
+    pub fn limit_stream_bitrates(&self, answer: &str, bitrates_bps: &[Option<u64>]) -> String {
+        let max_bps = bitrates_bps.iter().flatten().max();
+        let limits_bps =
+            self.streams.iter().zip(bitrates_bps).filter_map(|(stream, bitrate_bps)| {
+                let limit_bps = bitrate_bps.filter(|it| self.is_libwebrtc && Some(it) < max_bps)?;
+                Some((stream.mid, limit_bps))
+            });
+        insert_bitrate_limits(answer, &Vec::from_iter(limits_bps))
     }
 
     /// Returns whether `announce_bitrate_limit` is due, after a frame of the stream.

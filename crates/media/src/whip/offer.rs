@@ -10,6 +10,9 @@ use trackmesh_protocol::limits::MAX_TRACKS_PER_HOST;
 
 const MAX_OFFER_BYTES: usize = 256 << 10;
 const DYNAMIC_PAYLOAD_TYPES: Range<u8> = 96..128;
+/// The least bitrate of a video encoder in libwebrtc, and the most that fits its 32-bit rates.
+const MIN_LIMIT_KBPS: u64 = 30;
+const MAX_LIMIT_KBPS: u64 = 2_000_000;
 
 pub(super) fn parse_offer(text: &str) -> Result<SdpOffer, String> {
     if text.len() > MAX_OFFER_BYTES {
@@ -148,6 +151,30 @@ pub(super) fn restore_payload_types(
         Vec::from_iter(line.split(' ').enumerate().map(restore_word)).join(" ") + "\r\n"
     };
     answer.lines().map(restore_line).collect()
+}
+
+/// Adds to each media line of `answer` its limit from `limits_bps`, in the form that libwebrtc reads.
+/// It applies `b=AS`, or else `x-google-max-bitrate`, to the whole connection too. `b=AS:0` removes
+/// that limit, and leaves the stream's own.
+pub(super) fn insert_bitrate_limits(answer: &str, limits_bps: &[(Mid, u64)]) -> String {
+    let limit_section = |section: &str| {
+        let has_mid = |mid: &Mid| section.lines().any(|line| line == format!("a=mid:{mid}"));
+        let Some((_, limit_bps)) = limits_bps.iter().find(|(mid, _)| has_mid(mid)) else {
+            return section.to_owned();
+        };
+        let limit_kbps = (limit_bps / 1000).clamp(MIN_LIMIT_KBPS, MAX_LIMIT_KBPS);
+        let limit_line = |line: &str| {
+            if line.starts_with("c=") {
+                format!("{line}\r\nb=AS:0")
+            } else if line.starts_with("a=fmtp:") && !line.contains("apt=") {
+                format!("{line};x-google-max-bitrate={limit_kbps}")
+            } else {
+                line.to_owned()
+            }
+        };
+        Vec::from_iter(section.split("\r\n").map(limit_line)).join("\r\n")
+    };
+    Vec::from_iter(answer.split("\r\nm=").map(limit_section)).join("\r\nm=")
 }
 
 fn describe_codec(specification: CodecSpec) -> String {

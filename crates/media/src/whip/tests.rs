@@ -596,3 +596,23 @@ fn the_first_picture_with_several_marked_slices_is_whole() {
     let whole = Ok((1, join_units(&[PREDICTED_SLICE, b"\x41\x40\x21"]).to_vec()));
     assert_eq!(assembler.frames[1..], [whole]);
 }
+
+#[test]
+fn only_libwebrtc_gets_a_limit_for_each_stream_below_the_greatest_bitrate() {
+    let offer = build_offer(&[("video", 96, "H264/90000\na=fmtp:96 packetization-mode=1"); 2]);
+    let extension = "a=extmap:7 http://www.webrtc.org/experiments/rtp-hdrext/video-timing\r\n";
+    let list_limits = |offer: &str, bitrates_bps: [u64; 2]| {
+        let (receiver, answer) = create_answer(offer);
+        let answer = receiver.limit_stream_bitrates(&answer, &bitrates_bps.map(Some));
+        let has_limit = |section: &str| {
+            section.contains("\r\nb=AS:0\r\n") && section.contains(";x-google-max-bitrate=150\r\n")
+        };
+        assert_eq!(answer.matches("b=AS").count(), answer.matches("x-google-max").count());
+        Vec::from_iter(answer.split("m=video").skip(1).map(has_limit))
+    };
+    assert_eq!(list_limits(&offer, [900_000, 150_000]), [false, false]);
+    let offer = offer + extension;
+    assert_eq!(list_limits(&offer, [900_000, 150_000]), [false, true]);
+    assert_eq!(list_limits(&offer, [150_000, 900_000]), [true, false]);
+    assert_eq!(list_limits(&offer, [150_000, 150_000]), [false, false]);
+}
