@@ -37,11 +37,11 @@ Lateness that is there from an encoder's first frame and never shrinks cannot be
 of punctual encoders would also show lateness that arises while the host is down, but would now and then take a restarted healthy encoder for a late one.
 
 **Not covered:** lateness that began under 2 s before a crash, and a restart after the encoder's 33-bit time has wrapped (26.5 hours).
-Both have a `known_issue_a_restart_forgets_lateness_*` test; no fix was tried.
+[A later fix](bug-lateness-lost-at-reconnection.md) covers both, and stores punctual encoders after all.
 
 **Cost:** an encoder that has fallen behind or paused stays on air, but each `clear` is late by that much until it restarts. An encoder that connects within 10 s of a `clear`
 loses its first 500 ms. Two tests that demanded the bound now demand the opposite.
 
 **Test:** `crates/media/src/ingest/tests/lateness.rs`, `a_lasting_delay_of_audio_is_stated_until_it_ends`,
 `a_backlog_whose_reports_show_a_pause_states_its_delay_and_is_reverted`, `a_delay_of_any_length_moves_no_frame_past_a_clear`, `a_picture_that_is_delayed_for_long_keeps_a_cleared_mask_too`,
-`a_new_process_has_the_lateness_until_its_stream_is_punctual`, `a_new_incarnation_withholds_frames_that_are_older_than_the_clears_it_knows`.
+`a_udp_encoder_keeps_its_connection_through_a_stall_of_over_60_s`, `a_new_process_has_the_lateness_until_its_stream_is_punctual`, `a_new_incarnation_withholds_frames_that_are_older_than_the_clears_it_knows`.

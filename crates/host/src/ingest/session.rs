@@ -39,6 +39,8 @@ pub struct IngestSession {
     protocol: String,
     /// What a later connection of the same encoder shares with this one. Only UDP keeps its address.
     source: String,
+    /// Distinguishes the stored lateness of this connection from that of others on its tracks.
+    connection_id: u32,
     mapping: TrackMapping,
     pipeline: IngestPipeline,
     /// By stream index; `None` if the stream has no track or a newer encoder has replaced it.
@@ -73,6 +75,7 @@ impl IngestSession {
             host: host.clone(),
             protocol,
             source,
+            connection_id: rand::random(),
             mapping,
             pipeline,
             publishers: Vec::new(),
@@ -393,16 +396,13 @@ impl IngestSession {
         if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
             self.pipeline.handle_keyframe_request(now, stream_index);
         }
-        if let Some(lateness) = self.host.lateness.find_lateness(&name, &self.source) {
-            self.pipeline.inherit_lateness(now, &frame, lateness);
-        }
+        let list_candidates = || self.host.lateness.list_candidates(&name, &self.source);
+        self.pipeline.inherit_lateness(now, &frame, list_candidates);
         let frame = self.pipeline.handle_frame(now, frame)?;
-        if self.publishers[stream_index].is_some() {
-            self.host.lateness.record_frame(
-                &name,
-                &self.source,
-                self.pipeline.find_lateness(stream_index),
-            );
+        if self.publishers[stream_index].is_some()
+            && let Some(lateness) = self.pipeline.find_lateness(stream_index)
+        {
+            self.host.lateness.record_frame(&name, self.connection_id, &self.source, lateness);
         }
         if let (None, Some(frame)) = (&self.publishers[stream_index], &frame)
             && let Err(error) = self.resume_stream(now, stream_index, frame).await

@@ -6,12 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::timeline::{
-    MAX_ARRIVAL_AGE_US, MAX_BURST_US, MAX_JUMP_US, MAX_STREAM_SKEW_US, Point, Timeline,
-};
+use super::stream_lateness::{LatenessCandidates, StreamLateness};
+use super::timeline::{MAX_ARRIVAL_AGE_US, MAX_JUMP_US, Point, Timeline};
 use super::{IngestError, SourceFrame};
 
 /// A smaller decrease of a stream's time is jitter, and a larger one a restart.
@@ -35,16 +33,6 @@ pub(super) enum FrameOrder {
     Reordered,
 }
 
-/// A frame of a stream that has fallen behind real time. A later connection of its encoder has
-/// the same lateness, and cannot show it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StreamLateness {
-    decode_time_us: i64,
-    /// The earliest time at which the frame may have been captured.
-    pub(super) captured_at: SessionTimestamp,
-    pub arrived_at: SessionTimestamp,
-}
-
 #[derive(Default)]
 struct StreamClock {
     timeline_id: Option<u64>,
@@ -63,6 +51,8 @@ struct StreamClock {
     assumed_pause_us: i64,
     /// The punctual transit of a discarded timeline or an earlier connection, until the next frame.
     inherited_transit_us: Option<i64>,
+    /// The time of the first frame since the stream's time last restarted, on any connection.
+    first_decode_time_us: Option<i64>,
 }
 
 #[derive(Default)]
@@ -96,33 +86,35 @@ impl EncoderClock {
         self.clock_step = Some((now.0.cast_signed(), total_us));
     }
 
-    /// Applies `lateness` to the stream of `frame`, unless that has started or has another encoder.
+    /// Applies the lateness of the candidate that `frame` continues, unless its stream has started.
     pub fn inherit_lateness(
         &mut self,
         now: SessionTimestamp,
         frame: &SourceFrame,
-        lateness: StreamLateness,
+        candidates: &LatenessCandidates,
     ) {
-        let advance_us = frame.decode_time_us - lateness.decode_time_us;
-        let elapsed_us = now.0.saturating_sub(lateness.arrived_at.0).cast_signed();
         let stream = self.streams.entry(frame.stream_index).or_default();
-        // An encoder that has restarted is far from the time that its predecessor would have reached.
-        if stream.timeline_id.is_none() && advance_us >= (elapsed_us / 2 - MAX_BURST_US).max(0) {
+        if stream.timeline_id.is_none()
+            && let Some(lateness) = candidates.select_record(now, frame.decode_time_us)
+        {
             stream.inherited_transit_us =
                 Some(lateness.captured_at.0.cast_signed() - lateness.decode_time_us);
             stream.decode_time_us = lateness.decode_time_us;
+            stream.first_decode_time_us = Some(lateness.decode_time_us - lateness.run_time_us);
         }
     }
 
-    /// Describes the stream's latest frame, unless its encoder is punctual.
+    /// Describes the stream's latest frame.
     pub fn find_lateness(&self, stream_index: usize) -> Option<StreamLateness> {
         let timeline = self.timelines.get(&self.find_timeline_id(stream_index)?)?;
-        let decode_time_us = self.streams[&stream_index].decode_time_us;
+        let StreamClock { decode_time_us, first_decode_time_us, .. } = self.streams[&stream_index];
         let convert_time = |time_us: i64| SessionTimestamp(time_us.max(0).cast_unsigned());
-        (timeline.compute_lateness_us() > MAX_STREAM_SKEW_US).then(|| StreamLateness {
+        Some(StreamLateness {
             decode_time_us,
             captured_at: convert_time(decode_time_us + timeline.punctual_transit_us),
             arrived_at: convert_time(timeline.frontier.session_us),
+            is_punctual: !timeline.has_lateness(),
+            run_time_us: decode_time_us - first_decode_time_us?,
         })
     }
 
@@ -213,6 +205,8 @@ impl EncoderClock {
         if let Some(current) = current.filter(|_| is_continued) {
             new_timeline.punctual_transit_us = current.punctual_transit_us.min(arrival.offset_us());
         }
+        stream.first_decode_time_us =
+            stream.first_decode_time_us.filter(|_| is_continued).or(Some(arrival.encoder_us));
         let inherited_transit_us = stream.inherited_transit_us.take().filter(|_| is_continued);
         let other = self.timelines.iter().rfind(|(id, timeline)| {
             Some(**id) != stream.timeline_id

@@ -5,6 +5,7 @@ mod cadence;
 mod clock;
 mod mapping;
 mod pipeline;
+mod stream_lateness;
 mod timeline;
 mod track_order;
 
@@ -14,9 +15,9 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::validation::InvalidValue;
 
 pub use backlog_detector::BacklogDetector;
-pub use clock::StreamLateness;
 pub use mapping::{TrackMapping, TrackTarget};
 pub use pipeline::{IngestPipeline, TrackFrame};
+pub use stream_lateness::{LatenessCandidates, StreamLateness};
 pub use track_order::TrackOrder;
 
 use crate::codec::Codec;

@@ -9,7 +9,8 @@ use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::cadence::CadenceDetector;
-use super::clock::{EncoderClock, FrameOrder, StreamLateness};
+use super::clock::{EncoderClock, FrameOrder};
+use super::stream_lateness::{LatenessCandidates, StreamLateness};
 use super::{IngestError, IngestWarning, LossCause, SourceFrame, StreamDescription};
 use crate::codec::Codec;
 use crate::codec::aac::ChannelLayoutCache;
@@ -137,17 +138,19 @@ impl IngestPipeline {
         }
     }
 
-    /// Call it before `handle_frame`, with what `find_lateness` returned for the frame's track.
+    /// Call it before `handle_frame`, with what `find_lateness` returned for earlier connections.
     pub fn inherit_lateness(
         &mut self,
         now: SessionTimestamp,
         frame: &SourceFrame,
-        lateness: StreamLateness,
+        list_candidates: impl FnOnce() -> LatenessCandidates,
     ) {
-        self.clock.inherit_lateness(now, frame, lateness);
+        if !self.clock.has_independent_streams && self.find_lateness(frame.stream_index).is_none() {
+            self.clock.inherit_lateness(now, frame, &list_candidates());
+        }
     }
 
-    /// Returns `None` for a punctual stream, and for WHIP, whose times restart with each connection.
+    /// Returns `None` before the stream's first frame, and for WHIP, whose times restart with each connection.
     pub fn find_lateness(&self, stream_index: usize) -> Option<StreamLateness> {
         self.clock.find_lateness(stream_index).filter(|_| !self.clock.has_independent_streams)
     }
@@ -281,9 +284,9 @@ impl IngestPipeline {
         } else if delay_ms > *reported_ms + SKEW_DELAY_WARNING_MS {
             *reported_ms = delay_ms;
             Some(IngestWarning::StreamSkew { delay_ms })
-        } else if (self.clock.find_lateness(stream_index))
-            .is_some_and(|it| it.arrived_at.0 > it.captured_at.0 + LATENESS_WARNING_US)
-        {
+        } else if (self.clock.find_lateness(stream_index)).is_some_and(|it| {
+            !it.is_punctual && it.arrived_at.0 > it.captured_at.0 + LATENESS_WARNING_US
+        }) {
             Some(IngestWarning::LateEncoder)
         } else {
             self.clock.has_unrelated_streams(now).then_some(IngestWarning::UnrelatedTimes)

@@ -28,7 +28,7 @@ pub(super) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
 /// A larger error is corrected at once, a smaller one by slewing.
 const STEP_THRESHOLD_US: i64 = 50_000;
 /// Slewing changes intervals by at most 1 part in 500, ten times the drift of a poor oscillator.
-const SLEW_DIVISOR: i64 = 500;
+pub(super) const SLEW_DIVISOR: i64 = 500;
 /// Timestamps never decrease, so a step back divides intervals by this until it is complete.
 const COMPRESSION_FACTOR: i64 = 16;
 /// A larger jump of the encoder's time is a discontinuity.
@@ -230,6 +230,13 @@ impl Timeline {
     /// Returns how far the encoder's time has fallen behind real time.
     pub fn compute_lateness_us(&self) -> i64 {
         self.find_recent_transit_us() - self.punctual_transit_us
+    }
+
+    /// Returns whether the encoder is behind real time, or its latest frame shows that it has just
+    /// fallen behind by more than a batch explains.
+    pub fn has_lateness(&self) -> bool {
+        self.compute_lateness_us() > MAX_STREAM_SKEW_US
+            || self.frontier.offset_us() - self.punctual_transit_us > WINDOW_US
     }
 
     /// Records that the session clock has gained `adjustment_us` on real time.

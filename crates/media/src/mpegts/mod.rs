@@ -15,6 +15,7 @@ pub use muxer::{MAX_STREAM_COUNT, Muxer};
 
 /// PTS, DTS and the base of the PCR count 90 kHz ticks in 33 bits, and wrap after 26.5 hours.
 const TICK_MODULUS: i64 = 1 << 33;
+pub(crate) const TIME_MODULUS_US: i64 = TICK_MODULUS * 100 / 9;
 /// The bytes that precede those counted by `PES_packet_length`.
 const PES_PREFIX_BYTES: usize = 6;
 

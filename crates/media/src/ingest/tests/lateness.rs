@@ -1,11 +1,14 @@
 //! Input that gets a timestamp later than its capture must not pass the `clear` of its edit.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::codec::Codec;
-use crate::ingest::{IngestPipeline, IngestWarning};
+use crate::ingest::{IngestPipeline, IngestWarning, LatenessCandidates, StreamLateness};
 use crate::test_frames::*;
 
 const SESSION_START_US: u64 = 1_800_000_000_000_000;
@@ -240,6 +243,10 @@ fn a_step_of_the_session_clock_moves_no_late_picture_past_a_clear() {
     assert_eq!(pictures.last().unwrap().2, 7 * SECOND_US);
 }
 
+fn build_candidates(predecessor: Option<StreamLateness>) -> LatenessCandidates {
+    LatenessCandidates { predecessor, records: Vec::from_iter(predecessor) }
+}
+
 #[test]
 fn a_new_connection_keeps_the_lateness_only_of_an_encoder_whose_time_continues() {
     let send_frames = |pipeline: &mut IngestPipeline, start_s: u64, transit_s: u64, lateness| {
@@ -248,16 +255,14 @@ fn a_new_connection_keeps_the_lateness_only_of_an_encoder_whose_time_continues()
         let delays = times_us.map(|time_us| {
             let now = SessionTimestamp(SESSION_START_US + time_us + transit_s * SECOND_US);
             let frame = build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
-            if let Some(lateness) = lateness {
-                pipeline.inherit_lateness(now, &frame, lateness);
-            }
+            pipeline.inherit_lateness(now, &frame, || build_candidates(lateness));
             pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay.as_secs()
         });
         Vec::from_iter(delays)
     };
     let mut first = IngestPipeline::default();
     send_frames(&mut first, 0, 0, None);
-    assert_eq!(first.find_lateness(0), None);
+    assert!(first.find_lateness(0).unwrap().is_punctual);
     send_frames(&mut first, 5, 15, None);
     first.take_warning();
     send_frames(&mut first, 10, 15, None);
@@ -293,25 +298,103 @@ fn measure_inherited_delay_us(late_duration_us: u64, wrap_us: u64) -> u64 {
     }
     let delays_us = (end_us..end_us + 5 * SECOND_US).step_by(20_000).map(|time_us| {
         let (now, frame) = (compute_arrival(time_us), create_frame(time_us));
-        if let Some(lateness) = first.find_lateness(0) {
-            second.inherit_lateness(now, &frame, lateness);
-        }
+        second.inherit_lateness(now, &frame, || build_candidates(first.find_lateness(0)));
         second.handle_frame(now, frame).unwrap().unwrap().added_delay.as_micros() as u64
     });
     delays_us.min().unwrap()
 }
 
 #[test]
-#[should_panic(expected = "the restart forgets the lateness")]
-fn known_issue_a_restart_forgets_lateness_that_has_just_begun() {
+fn a_restart_keeps_lateness_that_has_just_begun() {
     assert!(measure_inherited_delay_us(5 * SECOND_US, 0) >= 7 * SECOND_US);
     let delay_us = measure_inherited_delay_us(SECOND_US / 2, 0);
     assert!(delay_us >= 7 * SECOND_US, "the restart forgets the lateness");
 }
 
 #[test]
-#[should_panic(expected = "the restart forgets the lateness")]
-fn known_issue_a_restart_forgets_lateness_after_the_time_has_wrapped() {
+fn a_restart_keeps_lateness_after_the_time_has_wrapped() {
     let delay_us = measure_inherited_delay_us(5 * SECOND_US, (1 << 33) * SECOND_US / 90_000);
     assert!(delay_us >= 7 * SECOND_US, "the restart forgets the lateness");
+}
+
+/// Connects to one track once for each item, which has the encoder's times and its transit in
+/// seconds. Returns the last added delay in seconds.
+fn measure_last_delay_s(has_same_source: bool, connections: &[(Range<i64>, i64)]) -> u64 {
+    let (mut records, mut added_delay) = (Vec::new(), Duration::ZERO);
+    for (times_s, transit_s) in connections {
+        let mut pipeline = IngestPipeline::default();
+        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+        for time_us in (times_s.start * 1_000_000..times_s.end * 1_000_000).step_by(20_000) {
+            let arrival_us = time_us + transit_s * 1_000_000;
+            let now = SessionTimestamp(SESSION_START_US + arrival_us.cast_unsigned());
+            let frame = build_frame(0, time_us, build_payload(Codec::Opus, 1));
+            pipeline.inherit_lateness(now, &frame, || LatenessCandidates {
+                predecessor: records.last().copied().filter(|_| has_same_source),
+                records: records.clone(),
+            });
+            added_delay = pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay;
+        }
+        records.extend(pipeline.find_lateness(0));
+    }
+    added_delay.as_secs_f64().round() as u64
+}
+
+#[test]
+fn a_new_connection_states_lateness_that_arose_after_the_previous_one() {
+    let measure_delay_s = |connections: &[_]| measure_last_delay_s(false, connections);
+    assert_eq!(measure_delay_s(&[(0..20, 0), (20..25, 7)]), 7);
+    assert_eq!(measure_delay_s(&[(0..200, 0), (200..205, 100)]), 100);
+    assert_eq!(measure_delay_s(&[(0..20, 0), (25..27, 0), (30..35, 15)]), 15);
+    assert_eq!(measure_delay_s(&[(0..20, 0), (20..3_000, 0), (3_000..3_005, 5)]), 5);
+    // The times of a new connection are negative from 13.3 hours on.
+    let modulus_s = 95_444;
+    let second = (47_725 - modulus_s..47_730 - modulus_s, modulus_s + 7);
+    assert_eq!(measure_delay_s(&[(47_700..47_720, 0), second]), 7);
+}
+
+#[test]
+fn encoders_that_alternate_on_a_track_keep_their_own_lateness() {
+    let connections = [(0..20, 0), (20..25, 4), (0..10, 30), (40..45, 4), (30..35, 30)];
+    for has_same_source in [false, true] {
+        let delays_s =
+            [2, 3, 4, 5].map(|count| measure_last_delay_s(has_same_source, &connections[..count]));
+        assert_eq!(delays_s, [4, 0, 4, 0]);
+    }
+}
+
+#[test]
+fn a_restarted_encoder_inherits_no_lateness_of_a_punctual_one_or_from_another_address() {
+    for (run_time_s, lateness_s) in [(1, 0), (3, 0), (20, 0), (100, 0), (20, 7)] {
+        // The host misses the new encoder's first seconds.
+        for (pause_s, missed_s) in [(0, 0), (0, 3), (1, 20), (0, 100), (30, 200), (86_400, 0)] {
+            let connections = [
+                (0..run_time_s, 0),
+                (run_time_s..run_time_s + 1, lateness_s),
+                (missed_s..missed_s + 5, run_time_s + 1 + lateness_s + pause_s),
+            ];
+            assert_eq!(measure_last_delay_s(lateness_s == 0, &connections), 0, "{connections:?}");
+        }
+    }
+    // The same encoder returns after 50 minutes, in which its clock has lost 1 s.
+    assert_eq!(measure_last_delay_s(true, &[(0..20, 0), (3_000..3_005, 1)]), 0);
+}
+
+#[test]
+#[should_panic(expected = "the new encoder inherits lateness")]
+fn known_issue_another_encoder_with_a_later_time_inherits_lateness() {
+    let measure_delay_s = |missed_s, transit_s| {
+        measure_last_delay_s(true, &[(0..20, 0), (20..25, 7), (missed_s..missed_s + 5, transit_s)])
+    };
+    assert_eq!(measure_delay_s(20, 35), 0);
+    // One restarts unobserved, and one is a spare that has started 3 s after the first.
+    let delays_s = [measure_delay_s(40, 35), measure_delay_s(30, 3)];
+    assert_eq!(delays_s, [0, 0], "the new encoder inherits lateness");
+}
+
+#[test]
+#[should_panic(expected = "the new connection forgets the lateness")]
+fn known_issue_a_stall_between_connections_that_exceeds_the_run_time_is_forgotten() {
+    assert_eq!(measure_last_delay_s(true, &[(0..20, 0), (20..25, 15)]), 15);
+    let delay_s = measure_last_delay_s(true, &[(0..20, 0), (20..25, 25)]);
+    assert_eq!(delay_s, 25, "the new connection forgets the lateness");
 }
