@@ -74,3 +74,15 @@ The test's drag takes 31 kbps for 25 instead of 45, and 22 after its first four 
 **Cost:** Up to two more encodings of a picture at each size, and the coarse picture comes sooner.
 
 **Test:** `a_moving_mask_over_a_slow_dark_source_keeps_to_the_bitrate`.
+
+## A slowly moving mask kept a strip in a reduced output
+
+**Found by:** An independent tester (a model). With a mask that moved by one source pixel in each picture, up to 6 columns of dark content stayed at its edge in a 320x180 rendition.
+
+**Cause:** The check counted a sample only if its input went from visible to black in one picture. Scaling fades the edge over several.
+
+**Fix:** A nearly black input sample keeps its earlier value in the check, so each sample counts once, when it reaches black.
+
+**Cost:** More keyframes for such a move, within the same budget.
+
+**Test:** `a_slowly_moving_mask_keeps_no_dark_content_in_a_reduced_output`: at most 11 visible samples instead of 44.

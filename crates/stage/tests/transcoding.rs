@@ -425,3 +425,27 @@ fn a_moving_mask_over_a_slow_dark_source_keeps_to_the_bitrate() {
     let actual_bps = (byte_count * 8 / 3) as u64;
     assert!(actual_bps < bitrate_bps * 5 / 4, "the moving mask exceeds the bitrate: {actual_bps}");
 }
+
+#[test]
+fn a_slowly_moving_mask_keeps_no_dark_content_in_a_reduced_output() {
+    let luma = r"if(lt(Y\,11)\,16+219*random(0)\,16+24*lt(mod(7*X*X+13*Y*Y+X*Y\,11)\,5))";
+    let options = &format!(
+        "-tune zerolatency -preset ultrafast -crf 18
+        -vf scale=80:46,geq={luma}:128:128,scale=1280:720:flags=neighbor"
+    );
+    let size = PictureSize { width: 320, height: 180 };
+    let output = StageOutput { bitrate_bps: 150_000, size_divisor: 4, ..OUTPUT };
+    let mut jobs = build_jobs(options, &[output]);
+    for (index, job) in jobs.iter_mut().enumerate() {
+        job.timestamp = SessionTimestamp(index as u64 * 33_333);
+        job.masks = vec![Region { x: index as f64 / 1280.0, y: 0.3, width: 0.2, height: 0.4 }];
+    }
+    let pictures = transcode_jobs(&jobs);
+    let indexes = (0..jobs.len()).filter(|index| !pictures[*index].payload.is_empty());
+    for (index, luma) in indexes.zip(decode_luma(pictures.iter().map(|it| &it.payload), size)) {
+        let rows = luma.chunks(320).take(124).skip(57);
+        let samples = rows.flat_map(|row| &row[index / 4 + 3..index / 4 + 62]);
+        let visible_count = samples.filter(|luma| **luma >= 26).count();
+        assert!(visible_count < 30, "visible_count={visible_count} index={index}");
+    }
+}
