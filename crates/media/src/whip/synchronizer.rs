@@ -223,6 +223,15 @@ impl StreamClock {
         let rtp_origin_us = report.wall_clock_us + since_report_us - stream_time_us;
         let pause_us = previous.map_or(0, |it| rtp_origin_us - it.rtp_origin_us);
         match self.resumption {
+            // A report from before the resumption shows only earlier pauses.
+            Some(it)
+                if self.reports_capture_time
+                    && self.unconfirmed_pause_us > 0
+                    && 2 * (pause_us - self.unconfirmed_pause_us)
+                        < it.age_us - it.previous_age_us =>
+            {
+                self.confirm_pause(pause_us.min(self.unconfirmed_pause_us));
+            }
             Some(_) => self.early_confirmation_us = pause_us,
             None => self.confirm_pause(pause_us),
         }

@@ -616,3 +616,53 @@ fn only_libwebrtc_gets_a_limit_for_each_stream_below_the_greatest_bitrate() {
     assert_eq!(list_limits(&offer, [150_000, 900_000]), [true, false]);
     assert_eq!(list_limits(&offer, [150_000, 150_000]), [false, false]);
 }
+
+/// Sends like Chromium, whose audio pauses three times for 2 s, every 2.5 s from 8 s on. Its reports
+/// extrapolate the RTP time through a pause. Returns the first time at which a stream has an error.
+fn find_error_after_repeated_pauses(
+    pauses_video: bool,
+    report_interval_ms: i64,
+    report_phase_ms: i64,
+) -> Option<(i64, usize, i64)> {
+    let (mut synchronizer, mut reports) = (Synchronizer::new(true), [None; 2]);
+    let ends_ms = [10_000, 12_500, 15_000];
+    for time_ms in (0..30_000).step_by(20) {
+        let paused_ms = 2_000 * ends_ms.iter().filter(|end_ms| **end_ms <= time_ms).count() as i64;
+        let is_near_end = |range: std::ops::Range<i64>| {
+            ends_ms.iter().any(|end_ms| range.contains(&(time_ms - end_ms)))
+        };
+        for (index, rtp_ms) in [time_ms - paused_ms, time_ms].into_iter().enumerate() {
+            let (is_audio, rtp_timestamp) = (index == 0, 48 * rtp_ms as u32);
+            if (time_ms + report_phase_ms) % [report_interval_ms, 1_000][index] == 0 {
+                let wall_clock_us = (1_000_000 + time_ms) * 1000;
+                reports[index] = Some(SenderReport { wall_clock_us, rtp_timestamp });
+            }
+            if is_near_end(-2_000..0) && (is_audio || pauses_video) {
+                continue;
+            }
+            let (arrival_us, report) = (time_ms * 1000, reports[index]);
+            let frame =
+                RtpFrameTime { is_audio, arrival_us, rtp_timestamp, clock_rate: 48_000, report };
+            let error_us = synchronizer.map_frame(index, frame) - arrival_us;
+            if error_us.abs() > 20_000 && !(is_audio && is_near_end(0..120)) {
+                return Some((time_ms, index, error_us));
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn repeated_pauses_of_the_audio_clock_keep_lip_sync() {
+    for pauses_video in [false, true] {
+        for interval_ms in [1_000, 2_600, 5_000, 7_400] {
+            for phase_ms in (0..interval_ms).step_by(20) {
+                assert_eq!(
+                    find_error_after_repeated_pauses(pauses_video, interval_ms, phase_ms),
+                    None,
+                    "pauses_video={pauses_video} interval_ms={interval_ms} phase_ms={phase_ms}"
+                );
+            }
+        }
+    }
+}
