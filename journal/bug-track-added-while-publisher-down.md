@@ -10,8 +10,12 @@ would have applied a version that a restore could reuse.
 
 **Cost:** Each peer of such a publisher gets a snapshot whenever that publisher's routes change.
 
-**Still open:** An envelope holds 63 KiB, and omits the snapshot first. Each connection notices additions itself, so one that opens later sends no snapshot.
-An independent tester (a model) showed that with a director restart: `known_issue_a_new_connection_omits_the_snapshot_for_an_added_track`.
+**Second fix:** Each connection noticed additions itself, so one that opened later sent no snapshot. An independent tester (a model) showed that with a
+director restart. A new connection now reads the additions from the history. The state lacks the time of a failure, so any track that was
+added since the join of a publisher that is already down counts.
 
-**Test:** `a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track`, and the stored schedules `track-added-while-down-7004061`
+**Still open:** An envelope holds 63 KiB, and omits the snapshot first. A new connection misses an addition that has left the history.
+
+**Test:** `a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track`, `a_new_connection_sends_the_snapshot_for_an_added_track`,
+`a_new_connection_sends_a_snapshot_only_if_the_publisher_may_lack_a_track`, and the stored schedules `track-added-while-down-7004061`
 and `track-added-in-cut-7008235`.
