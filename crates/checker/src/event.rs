@@ -196,6 +196,11 @@ pub enum Event {
         session: SessionIndex,
         subscriptions: Box<[Subscription]>,
     },
+    /// With `PlanObserved`: the publishers of the subscriptions that are served, staged or shed.
+    ActivePublishersObserved {
+        session: SessionIndex,
+        hosts: Box<[HostIndex]>,
+    },
 }
 
 /// In pixels.

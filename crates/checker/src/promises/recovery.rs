@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Analysis;
 use crate::criteria::Recovery;
-use crate::event::{EditVerdict, Event, FaultScope};
+use crate::event::{EditVerdict, Event, FaultScope, HostIndex};
 use crate::findings::Findings;
 use crate::interval::{INFINITY_US, Interval, MILLISECOND_US, SECOND_US, to_milliseconds};
 use crate::report::Rule;
@@ -118,12 +118,25 @@ fn check_failed_hosts(run: &Run, findings: &mut Findings) {
         {
             findings.require(
                 Rule::Recovery,
-                plan.unrouted_hosts.contains(&host),
+                plan.unrouted_hosts.contains(&host) && !is_active_publisher(run, host, deadline_us),
                 deadline_us,
                 || format!("host={:?} stayed in the plan after its failure", run.hosts[&host].name),
             );
         }
     }
+}
+
+/// Returns whether the plan at `time_us` treats `host` as a publisher that is `up`.
+fn is_active_publisher(run: &Run, host: HostIndex, time_us: i64) -> bool {
+    let mut observations = run.events().filter_map(|(observed_us, event)| match event {
+        Event::ActivePublishersObserved { session, hosts }
+            if *session == run.hosts[&host].session && observed_us <= time_us =>
+        {
+            Some(hosts)
+        }
+        _ => None,
+    });
+    observations.next_back().is_some_and(|hosts| hosts.contains(&host))
 }
 
 /// In `period`, each host reports as much uplink and as many peers as it ever did before,

@@ -78,6 +78,22 @@ fn recovery_rejects_a_failed_host_that_stays_in_the_plan() {
 }
 
 #[test]
+fn recovery_rejects_a_failed_host_that_stays_in_the_plan_as_a_publisher() {
+    let mut run = Fixture::new();
+    run.criteria.recovery =
+        Some(Recovery { time_ms: 2000, exclude_fault_period: true, allow_shedding: false });
+    let observe_publishers =
+        |hosts: &[HostIndex]| Event::ActivePublishersObserved { session: 0, hosts: hosts.into() };
+    run.add_plan(1000, PlanObservation { unrouted_hosts: vec![PUBLISHER], ..Default::default() });
+    run.add_event(1000, observe_publishers(&[PUBLISHER]));
+    run.add_fault(FaultScope::Host(PUBLISHER), 3000..6000);
+    run.add_event(5500, observe_publishers(&[]));
+    run.assert_violates(Rule::Recovery, "stayed in the plan");
+    run.add_event(4000, observe_publishers(&[]));
+    run.assert_passes();
+}
+
+#[test]
 fn recovery_expects_no_removal_after_one_fault_with_several_victims() {
     let mut run = Fixture::new();
     run.criteria.recovery =

@@ -22,8 +22,8 @@ pub(crate) use changes::create_sessions;
 pub(crate) use clock_filter::ClockSample;
 pub use host::spawn_host_clients;
 pub(crate) use observation::{
-    check_hosts_joined, describe_dormant_shortfalls, describe_plan, list_backups, observe_leader,
-    observe_plan,
+    check_hosts_joined, describe_active_publishers, describe_dormant_shortfalls, describe_plan,
+    list_backups, observe_leader, observe_plan,
 };
 
 use crate::recorder::Recorder;

@@ -74,6 +74,8 @@ pub(crate) async fn observe_plan(
             session,
             &plan,
         ));
+        let publishers = describe_active_publishers(&playback.workload, session, &plan);
+        playback.recorder.record_event(publishers);
         *playback.plans[session as usize].lock() = Some(plan);
     }
 }
@@ -136,6 +138,19 @@ pub(crate) fn describe_dormant_shortfalls(
             workload.sessions[session as usize].find_subscription(&entry.host, &entry.track)
         });
     Event::DormantShortfallsObserved { session, subscriptions: subscriptions.collect() }
+}
+
+pub(crate) fn describe_active_publishers(
+    workload: &Workload,
+    session: SessionIndex,
+    plan: &PlanView,
+) -> Event {
+    let served_routes = plan.routes.iter().filter(|route| route.nodes.len() > 1);
+    let unserved = plan.degradations.shed.iter().chain(&plan.degradations.staged);
+    let names = served_routes.map(|route| &route.track).chain(unserved.map(|entry| &entry.track));
+    let tracks = names.filter_map(|name| workload.sessions[session as usize].tracks.get(name));
+    let hosts = BTreeSet::from_iter(tracks.map(|&track| workload.tracks[track as usize].publisher));
+    Event::ActivePublishersObserved { session, hosts: hosts.into_iter().collect() }
 }
 
 fn describe_route(session: &Session, route: &RouteView) -> Option<ObservedRoute> {

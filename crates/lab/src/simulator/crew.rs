@@ -19,7 +19,9 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::group::{DirectorGroup, Proposal, Proposer, read_unix_time};
 use super::world::World;
 use crate::fault::ClusterView;
-use crate::playback::{describe_dormant_shortfalls, describe_plan, list_backups};
+use crate::playback::{
+    describe_active_publishers, describe_dormant_shortfalls, describe_plan, list_backups,
+};
 use crate::workload::{EditTracker, ManifestChange, ScheduledEdit, convert_verdict};
 
 const INVITATION_VALIDITY_US: i64 = 365 * 86_400_000_000;
@@ -236,6 +238,7 @@ impl<'a> Crew<'a> {
             };
             world.record_event(Event::PlanObserved(Box::new(observation)));
             world.record_event(describe_dormant_shortfalls(world.workload, index, &plan));
+            world.record_event(describe_active_publishers(world.workload, index, &plan));
             world.record_director_trace("plan", &plan)?;
             client.plan = Some(plan);
         }
