@@ -50,3 +50,16 @@ turns each short stall black.
 Another tester (a model) found two faults of that fix. Eight scheduled edits displaced a current one, so those that apply now come first
 (`scheduled_edits_do_not_displace_the_current_one_of_a_held_picture`); only a track's newest 1,024 are searched. And a cleared blank stayed listed while no
 director answered, so a frame at or after an edit's target now ends it too.
+
+## Many or short edits
+
+**Found by:** An independent tester (a model). After a link had failed, 4 of 12 masks and 4 of 5 blanks of 100 ms never reached `/v1/edits`.
+
+**Cause:** Each answer had the same 8 edits. And the host listed only those that applied when it had the answer, which comes every 250 ms.
+
+**Fix:** The limit of 8 now covers only scheduled edits. An answer has all others that apply or have ended within 3 s, and the host lists each
+for at least 100 ms after its first report.
+
+**Cost and limits:** Answers grow with the edits after the picture, up to the earlier bound of 2,048, of which each held picture gets an equal share.
+
+**Test:** `a_held_picture_gets_every_edit_whose_target_has_passed`, `an_edit_that_ends_between_two_queries_is_listed_once`.

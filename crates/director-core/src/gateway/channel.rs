@@ -18,6 +18,9 @@ use super::visibility::{build_snapshot, select_update};
 use super::{CheckpointSigner, ForwardedReport, MAX_ADDRESSES_PER_HOST, Notice};
 use crate::{MemberStatus, Session, SessionId};
 
+/// The edits in one answer to `HostMessage::HeldPictures`, of which each picture gets an equal share.
+const MAX_HELD_PICTURE_EDITS: usize = 8 * MAX_HELD_PICTURES;
+
 #[derive(Debug)]
 pub(super) struct HostChannel {
     session: SessionId,
@@ -264,8 +267,10 @@ impl HostChannel {
             return Some(DirectorMessage::EarlierTimestamp(timestamp));
         }
         if let Some((pictures, now)) = self.held_pictures.take() {
+            let max_count = MAX_HELD_PICTURE_EDITS / pictures.len().max(1);
             let edits = pictures.into_iter().flat_map(|(track, timestamp)| {
-                session.list_held_picture_edits(self.host, track, timestamp, now)
+                let edits = session.list_held_picture_edits(self.host, track, timestamp, now);
+                edits.into_iter().take(max_count)
             });
             return Some(DirectorMessage::HeldPictureEdits(edits.collect()));
         }

@@ -331,3 +331,31 @@ fn scheduled_edits_do_not_displace_the_current_one_of_a_held_picture() {
             .any(|it| matches!(it, HeldPictureEdits(held) if held[0].edit.id == edits[0].id))
     );
 }
+
+#[test]
+fn a_held_picture_gets_every_edit_whose_target_has_passed() {
+    let mut replica = Replica::new(2);
+    let mut connections = [0, 1].map(|index| replica.connect_host(&create_join(index, 1)).unwrap());
+    let picture_timestamp = replica.timestamp;
+    let accept_edit = |replica: &mut Replica, operation, offset_us| {
+        let target = EditTarget::Offset(offset_us);
+        let edit = replica.submit_edit_at(None, "h0/video", operation, target).unwrap();
+        let verdict = Verdict::Accepted { target: edit.target.unwrap() };
+        let action =
+            Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict, witnesses: vec![] };
+        replica.apply_action(action).unwrap();
+        edit
+    };
+    let edits = [1; 12].map(|offset_us| accept_edit(&mut replica, EditOperation::Blank, offset_us));
+    accept_edit(&mut replica, EditOperation::Clear { edit_id: edits[0].id }, 100_000);
+    for _ in 0..12 {
+        accept_edit(&mut replica, EditOperation::Blank, 60 * SECOND_US as i64);
+    }
+    replica.timestamp.0 += SECOND_US;
+    let message = HostMessage::HeldPictures(vec![(edits[0].track, picture_timestamp)]);
+    connections[1].handle_message(Some(replica.get_session()), message, replica.timestamp);
+    let messages = replica.drain_messages(&mut connections[1]);
+    let Some(HeldPictureEdits(held)) = messages.last() else { panic!("messages={messages:?}") };
+    assert!(edits.iter().all(|edit| held.iter().any(|held| held.edit.id == edit.id)));
+    assert_eq!(held.len(), 12 + 8);
+}

@@ -25,7 +25,10 @@ const MAX_EDITS_PER_SESSION: usize = 262_144;
 const MAX_OVERFLOW_LEAD_US: u64 = 10_000_000;
 /// A held picture is seconds old, so the edits that follow it are among this many of the newest.
 const MAX_SEARCHED_EDITS: usize = 1024;
-const MAX_EDITS_PER_HELD_PICTURE: usize = 8;
+/// A host repeats its query, so it gets the others once their targets have passed.
+const MAX_SCHEDULED_EDITS_PER_HELD_PICTURE: usize = 8;
+/// No reader holds a picture for longer after its host has last had an answer.
+const ENDED_EDIT_REPORT_US: u64 = 3_000_000;
 
 pub(super) fn resolve_target(
     target: EditTarget,
@@ -151,7 +154,8 @@ impl Session {
     }
 
     /// Lists the edits that hide part of the picture of `track` at `timestamp` from their targets on,
-    /// if `host` subscribes to it. Those that apply at `now` come first, and among them blanks.
+    /// if `host` subscribes to it. Those that apply at `now` come first, then those that have just
+    /// ended, and among them blanks.
     pub(crate) fn list_held_picture_edits(
         &self,
         host: HostId,
@@ -177,11 +181,18 @@ impl Session {
                 )
                 .then_some(HeldPictureEdit { track, edit, ends_at })
             }));
+        edits.retain(|held| {
+            held.ends_at.is_none_or(|end| {
+                end > held.edit.target_timestamp_us
+                    && now.0.saturating_sub(end.0) < ENDED_EDIT_REPORT_US
+            })
+        });
         edits.sort_by_key(|HeldPictureEdit { edit, ends_at, .. }| {
             let has_ended = ends_at.is_some_and(|end| end <= now);
-            (has_ended, edit.target_timestamp_us.max(now), !edit.operation.removes_payload())
+            (edit.target_timestamp_us.max(now), has_ended, !edit.operation.removes_payload())
         });
-        edits.truncate(MAX_EDITS_PER_HELD_PICTURE);
+        let due_count = edits.partition_point(|held| held.edit.target_timestamp_us <= now);
+        edits.truncate(due_count + MAX_SCHEDULED_EDITS_PER_HELD_PICTURE);
         edits
     }
 

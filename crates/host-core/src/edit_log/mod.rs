@@ -173,11 +173,15 @@ impl EditLogs {
     }
 
     /// Replaces the edits that a director has reported. Each counts until a log has it.
-    pub fn set_held_picture_edits(&mut self, edits: Vec<HeldPictureEdit>) {
+    pub fn set_held_picture_edits(
+        &mut self,
+        edits: Vec<HeldPictureEdit>,
+        timestamp: SessionTimestamp,
+    ) {
         for held in &edits {
             self.tracks.get_or_insert_with(held.track, Box::default);
         }
-        self.held_pictures.edits = edits;
+        self.held_pictures.replace_edits(edits, timestamp);
     }
 
     /// Emits an event for each published or subscribed track whose edits at `timestamp` differ from

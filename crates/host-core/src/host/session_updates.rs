@@ -66,7 +66,10 @@ impl Member {
             DirectorMessage::ReportRequested => self.reporter.request_report(now),
             DirectorMessage::EditQueries(queries) => self.answer_queries(outputs, now, &queries),
             DirectorMessage::HeldPictureEdits(edits) => {
-                self.relay.delivery.edit_logs.set_held_picture_edits(edits)
+                let delivery = &mut self.relay.delivery;
+                delivery.edit_logs.set_held_picture_edits(edits, self.clock.get_timestamp(now));
+                // Frames may have returned since the query.
+                delivery.prune_held_picture_edits();
             }
             DirectorMessage::Proxied(envelope) => self.route_chunk(outputs, now, 0, envelope),
             DirectorMessage::EarlierTimestamp(timestamp) => {

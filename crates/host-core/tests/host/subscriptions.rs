@@ -488,6 +488,28 @@ fn a_subscriber_that_holds_a_picture_gets_its_edits_from_a_director() {
     assert_eq!(count_current_edits(&network), 0, "the frames show that the blank has ended");
 }
 
+#[test]
+fn an_edit_that_ends_between_two_queries_is_listed_once() {
+    let mut network = Network::new(2);
+    change_manifest(&mut network, &[0, 1], [build_subscription(1)]);
+    set_current_route(&mut network, &[(1, 0, None)]);
+    network.publish_frames(5);
+    network.isolate_hosts(&[1]);
+    network.advance_time(600);
+    let (track, target_timestamp_us) = (network.get_track_id(), network.get_timestamp());
+    let edit = AppliedEdit { id: EditId(1), target_timestamp_us, operation: EditOperation::Blank };
+    network.advance_time(100);
+    let blank = HeldPictureEdit { track, edit, ends_at: Some(network.get_timestamp()) };
+    for expected_count in [1, 0] {
+        network.advance_time(200);
+        network.hosts[1].core.query_held_pictures(network.now, |_| false);
+        let message = DirectorMessage::HeldPictureEdits(vec![blank]);
+        network.hosts[1].core.handle_director_message(network.now, message);
+        network.advance_time(50);
+        assert_eq!(count_current_edits(&network), expected_count);
+    }
+}
+
 fn count_current_edits(network: &Network) -> usize {
     let mut counts = network.hosts[1].events.iter().filter_map(|event| match event {
         HostEvent::EditsChanged(current) => Some(current.edits.len()),
