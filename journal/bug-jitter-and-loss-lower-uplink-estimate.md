@@ -93,6 +93,9 @@ A slow uplink with jitter has [its own page](bug-slow-uplink-with-jitter-reads-a
 - `burst-loss` drops 20 consecutive packets of a path on average, which on a link with one audio track is an outage of 400 ms. Its longest freeze was on
   a track with one subscriber, so no other path existed. No fix was found for the video that the repairs miss.
   The longer timeouts change nothing beyond the noise: seeds 1 to 5 missed 126 to 930 frames before, and 48 to 894 after.
+  Leases raise the wire bytes to 1.4 times the payload, and the slowest frames wait about 200 ms in uplink queues. Two attempts to reduce them were not kept,
+  because three or four of seeds 1 to 4 still failed. Those seeds miss 894, 256, 309 and 151 frames. Without the doubling of the switch-back delay they
+  missed 820, 150, 202 and 70. When relays with a long queue also refused leases for lag, they missed 442, 340, 178 and 113, and one froze for 2.4 s.
 - In `aligned-keyframes`, single uplinks queue for 250 to 350 ms while they send all keyframes at once. The planner knows no keyframe sizes. No fix was tried.
 - `video-6mbps` and `uplink-limit-too-high` fail by subscriptions that the planner sheds at a scene change. The estimates of the latter are right, at 95% of the capacity.
 - Beside paced cross traffic, the median router queue exceeds 20 ms on 12 of 80 seeds: `known_issue_paced_cross_traffic_meets_a_standing_queue_on_some_seeds`.

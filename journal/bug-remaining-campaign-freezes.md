@@ -13,6 +13,8 @@ by full suppliers. These causes remain:
 | `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping (51000747), or because the proxy that it has just chosen becomes slow, and is replaced after 1 s (2006007). |
 | `long-edit-list-*` | A track with 2,000 edits starts a new incarnation, or passes a restarted relay node, on a slow uplink. Its frames wait until each subscriber has the new log of about 50 kB, which uses only idle uplink (also seeds 7004849, 52000931 and 52001322). Reusing the previous incarnation's log was not tried. |
 | `proxy-of-all-peers-*` | See `bug-proxy-displaces-media.md`. |
-| `repair-on-full-uplinks-*`, `untraced-freeze-*` | Repairs that take 0.5 to 0.9 s; not traced further. |
+| `backlog-after-short-outage-*` | A relaying host drops its media for 340 ms, which is less than the deadline. It then sends its backlog oldest first, so its frames leave about 300 ms old, until it defers that standing queue and five more frames are lost. No fix was tried. |
+
+Seeds 3400250 and 7000095 are fixed: `bug-publisher-refuses-orphan.md`.
 
 **Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither seed 2002758 nor 2006007.

@@ -85,10 +85,11 @@ impl Stream {
             let missing = missing.take();
             // Such a position requests nothing, as if the stream were idle. A supplier that lacks
             // the unsubscription would serve a revoked host.
-            let is_idle = position.is_unused(links) || position.is_revoked(links);
+            let is_idle =
+                position.is_unused(links) || position.is_revoked(links) || position.is_paused;
             let newest_capture_time =
                 if is_idle { MonotonicTime::MIN } else { newest_capture_time };
-            let is_orphan = position.is_orphan(links);
+            let is_orphan = position.is_orphan(links) && !position.is_paused;
             let Some(upstream) = &mut position.upstream else { continue };
             let may_form_cycle = |supplier| {
                 position.route.find_index(supplier) > Some(position.index)
@@ -209,7 +210,7 @@ impl Stream {
         };
         // Only members of the route may receive its frames.
         let is_revoked = position.list_revoked_hosts(now).contains(&peer);
-        let may_supply = !is_revoked && !position.needs_handover(links);
+        let may_supply = !is_revoked && !position.needs_handover(links) && !position.is_paused;
         let Some(&node) = position.find_node(peer).filter(|_| may_supply) else {
             return RequestOutcome::Refused;
         };
@@ -233,11 +234,14 @@ impl Stream {
             return RequestOutcome::Done;
         }
         // A publisher's queue delays its whole tree, so a further copy would increase the lag.
+        // That queue is not the cause if the peer's parent has failed.
+        let parent = position.find_parent(peer).filter(|parent| *parent != links.local_host);
         if request.cause == RepairCause::Lag
             && !request.is_starved
             && position.upstream.is_none()
             && position.route.kind == TrackKind::Video
             && had_long_queue
+            && parent.is_none_or(|parent| links.is_reachable(parent))
         {
             return RequestOutcome::Refused;
         }
