@@ -325,7 +325,9 @@ impl PendingEdit {
     ) -> Option<Verdict> {
         let Verdict::Accepted { target } = decision else { return Some(decision) };
         let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
-        if exposures.iter().all(|exposure| exposure.has_stopped) {
+        // A process that stopped while the edit was pending may have shown its target to local readers.
+        let has_stopped_in_time = |time| time < target || time <= record.submitted_at;
+        if exposures.iter().all(|exposure| exposure.stopped_at.is_some_and(has_stopped_in_time)) {
             return Some(decision);
         }
         let mut awaited =

@@ -143,8 +143,8 @@ pub(crate) struct Exposure {
     pub name: Arc<str>,
     /// Whether it is a process of the publisher, whose own readers get the frame.
     pub is_publisher: bool,
-    /// Whether that process of the publisher is known to send no more frames.
-    pub has_stopped: bool,
+    /// See `Session::find_stop_time`. `None` for a process of another host.
+    pub stopped_at: Option<SessionTimestamp>,
     /// The joined host whose confirmation may still rule it out.
     pub awaited_host: Option<HostId>,
     /// The ID of the process, if its answer to a query covers the frames of this fence.
@@ -185,6 +185,17 @@ impl Session {
         SessionTimestamp(self.updated_at.0.saturating_add(MAX_FRAME_LEAD_US))
     }
 
+    /// Returns the time from which an edit can be `accepted` although `fence.sent_through` reaches
+    /// its target. Returns `None` if the process may still run, or has reported that timestamp.
+    fn find_stop_time(&self, fence: &Fence) -> Option<SessionTimestamp> {
+        if fence.is_exact {
+            // After a renewal, the same process decides, and knows what it sent on each track.
+            return self.find_joined_host(&fence.process).map(|_| SessionTimestamp::default());
+        }
+        (fence.sent_through < UNBOUNDED)
+            .then(|| SessionTimestamp(fence.sent_through.0.saturating_sub(MAX_FRAME_LEAD_US)))
+    }
+
     /// Lists the processes that may deliver a frame at or after `target` from an incarnation of
     /// `publisher` that has ended and precedes `first_excluded`. A name can be listed many times.
     pub(crate) fn list_exposures(
@@ -211,7 +222,7 @@ impl Session {
                 name: fence.process.name.clone(),
                 is_publisher: true,
                 awaited_host: may_report.then_some(fence.successor),
-                has_stopped: fence.sent_through < UNBOUNDED,
+                stopped_at: self.find_stop_time(fence),
                 witness: None,
             });
             let receivers = fence.receivers.iter().filter(|(process, _)| !process.is_relay);
@@ -220,7 +231,7 @@ impl Session {
                 exposures.push(Exposure {
                     name: process.name.clone(),
                     is_publisher: false,
-                    has_stopped: false,
+                    stopped_at: None,
                     awaited_host: host.filter(|_| *bound == UNBOUNDED),
                     witness: process.id.filter(|_| fence.publisher == publisher),
                 });
@@ -240,7 +251,7 @@ impl Session {
         let describe_exposure = |process: &Process| Exposure {
             name: process.name.clone(),
             is_publisher: fold_name(&process.name) == folded_name,
-            has_stopped: false,
+            stopped_at: None,
             awaited_host: None,
             witness: None,
         };

@@ -554,3 +554,53 @@ fn the_final_timestamps_of_rejoins_decide_the_verdict_after_two_replacements() {
         );
     }
 }
+
+#[test]
+fn an_edit_is_not_accepted_if_a_replaced_process_has_run_past_its_target() {
+    // The target leads by 1 s.
+    for (delay_ms, expected) in [(500, vec![]), (1500, vec!["h0"])] {
+        for has_exit_report in [false, true] {
+            let mut cluster = Cluster::new(3);
+            let incarnation = cluster.get_host(0).connection.incarnation;
+            cluster.start_instance(0, InstanceId(1));
+            (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+            let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+            cluster.advance_ms(delay_ms);
+            let action = if has_exit_report {
+                let sent_through = Some(cluster.replica.timestamp);
+                let change =
+                    MemberChange::Left(FinalTimestamps { sent_through, received_through: None });
+                let updates = vec![MemberUpdate { host: HostId(0), incarnation, change }];
+                Action::UpdateMembers { session: SESSION_ID, updates }
+            } else {
+                Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() }
+            };
+            cluster.replica.apply_action(action).unwrap();
+            let accepted = Verdict::Accepted { target: edit.target.unwrap() };
+            cluster.send_report(0, HostReport::EditsDecided(vec![(edit.id, accepted)]));
+            cluster.advance_ms(STEP_MS);
+            let record = cluster.replica.get_session().edits.get(edit.id).unwrap();
+            assert_eq!(record.exposed_hosts, expected, "has_exit_report={has_exit_report}");
+            assert_eq!(record.edit.verdict == accepted, expected.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_renewed_publisher_accepts_a_target_that_only_another_of_its_tracks_has_passed() {
+    let mut cluster = Cluster::new(3);
+    let incarnation = cluster.get_host(0).connection.incarnation;
+    let change = MemberChange::RenewPublisher { ended: incarnation };
+    let updates = vec![MemberUpdate { host: HostId(0), incarnation, change }];
+    cluster.replica.apply_action(Action::UpdateMembers { session: SESSION_ID, updates }).unwrap();
+    let timestamp = SessionTimestamp(cluster.replica.timestamp.0 + 3 * SECOND_US);
+    let confirmation = FenceConfirmation {
+        revision: cluster.replica.get_session().revision,
+        sent_through: Some((incarnation, Some(timestamp))),
+        ..Default::default()
+    };
+    (1..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+    cluster.send_report(0, HostReport::FencesApplied(confirmation));
+    cluster.advance_ms(STEP_MS);
+    assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
+}

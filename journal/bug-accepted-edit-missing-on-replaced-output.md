@@ -1,0 +1,15 @@
+# An edit was accepted although a replaced process had shown later frames to its own readers
+
+**Found by** an independent tester (a model). A host was cut off and replaced. While a `blank` was pending, the old process reported its exit, or the crew
+confirmed that it had stopped. The verdict was `accepted`, although that process had given its compositor 37 frames after the target without the edit.
+
+**Cause.** The leader asked only whether each earlier process had stopped by the time of the verdict, not when.
+
+**Fix.** The edit is `indeterminate` and names the publisher if the process has reported a timestamp at or after the target. Without such a report, it is so if
+the stop became known after both the edit's submission and its target. A process that was only renewed decides the edit itself, so its own report does not count:
+that covers all of its tracks, and another one may lead. The state machine is unchanged.
+
+**Limits.** A process whose stop was known before the edit was submitted, but that reported no timestamps, is taken to have shown its own readers no frame at the target.
+Assuming its greatest lead would make each edit `indeterminate` for 12 s after every crash.
+
+**Tests.** `an_edit_is_not_accepted_if_a_replaced_process_has_run_past_its_target`, `a_renewed_publisher_accepts_a_target_that_only_another_of_its_tracks_has_passed`.
