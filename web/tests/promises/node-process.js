@@ -1,14 +1,18 @@
+import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync } from "node:fs";
+import { closeSync, openSync, readFileSync } from "node:fs";
 import { readdir, readFile, readlink } from "node:fs/promises";
 
 import { pollUntil, sendRequest } from "./http.js";
+
+const LOG_TAIL_LINE_COUNT = 20;
 
 /** One director or host of cluster.json. */
 export class NodeProcess {
   #child;
   #exit;
+  #isExitExpected = false;
 
   constructor(description) {
     Object.assign(this, description);
@@ -26,16 +30,33 @@ export class NodeProcess {
     const log = openSync(this.log_file, "a");
     this.#child = spawn(this.argv[0], this.argv.slice(1), { stdio: ["ignore", log, log] });
     this.#exit = once(this.#child, "exit");
+    this.#isExitExpected = false;
     closeSync(log);
   }
 
+  /** Fails if the process has ended by itself, which the record would show only as freezes. */
+  assertNoUnexpectedExit() {
+    const status = this.#child?.exitCode ?? this.#child?.signalCode ?? null;
+    if (status === null || this.#isExitExpected) return;
+    const lines = readFileSync(this.log_file, "utf8").split("\n").slice(-LOG_TAIL_LINE_COUNT);
+    assert.fail(`${this.name} exited unexpectedly: status=${status}\n${lines.join("\n")}`);
+  }
+
+  /** Returns the panic messages in the log. In the dev profile, a panic ends only its task. */
+  async listPanics() {
+    const log = await readFile(this.log_file, "utf8");
+    return (log.match(/panicked at .*\n.*/g) ?? []).map((message) => `${this.name} ${message}`);
+  }
+
   sendSignal(signal) {
+    this.assertNoUnexpectedExit();
     if (this.#child) this.#child.kill(signal);
     else process.kill(this.pid, signal);
   }
 
   /** Returns the exit status, or `undefined` for a process that `trackmesh up` started. */
   async waitForExit() {
+    this.#isExitExpected = true;
     await pollUntil(`${this.name} exits`, async () => {
       if (this.#child) return this.#child.exitCode !== null || this.#child.signalCode !== null;
       const status = await readFile(`/proc/${this.pid}/status`, "utf8").catch(() => "");

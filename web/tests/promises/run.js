@@ -181,6 +181,7 @@ class Run {
       await sleep(STEP_INTERVAL_MS - DEADLINE_MS);
       this.setConditions({});
       const [counters] = await Promise.all([this.readCounters(), sleep(DEADLINE_MS)]);
+      for (const node of [...this.directors, ...this.hosts]) node.assertNoUnexpectedExit();
       const step = { name: runStep.name, plan, conditions, counters };
       this.record.steps.push({ ...step, startMs, endMs: getTimeMs() });
     }
@@ -225,6 +226,9 @@ export async function recordRun({
     await run.stopClients();
     await run.crew.readFinalState().catch(recordError);
     clearInterval(stallTimer);
+    for (const node of [...run.directors, ...run.hosts]) {
+      run.record.errors.push(...(await node.listPanics()));
+    }
     if (outputDirectory) await run.writeOutput(outputDirectory);
     return run.record;
   } finally {
