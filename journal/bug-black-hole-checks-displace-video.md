@@ -14,3 +14,7 @@
 A rate limit that passes a few large packets a second is no black hole, because each one resets the detection, and so opens no tunnel:
 `known_issue_a_rate_limit_that_passes_few_full_packets_is_no_black_hole`. No fix was tried. Such a path also passes every probe and check, so
 it would need a loaded trial before a tunnel ends.
+
+At 800 kbps with 10 peers, the first freeze took 4.4 to 7.2 s in 22 runs on a loaded machine, against 2.3 to 2.4 s at 25 Mbps. Release 0.2.0 took 3.6 and 4.2 s, and 2.4 s.
+In the transport's simulation, the last of 10 links is found blocked after 1.1 s at that limit instead of 0.55 s. The rest was not traced, and no fix was tried:
+`known_issue_a_black_hole_at_a_low_uplink_limit_freezes_video_for_seconds`.

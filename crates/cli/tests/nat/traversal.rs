@@ -264,3 +264,33 @@ fn a_private_host_exchanges_packets_only_with_relay_nodes_and_directors() {
         }
     });
 }
+
+#[test]
+fn known_issue_a_black_hole_at_a_low_uplink_limit_freezes_video_for_seconds() {
+    const MAX_EXPECTED_GAP: Duration = Duration::from_secs(3);
+    run_isolated(async || {
+        let guests = ["g0", "g1", "g2", "g3", "g4", "g5", "g6", "g7"];
+        let camera = r#"tracks.camera = { kind = "video", bitrate = "450 kbps" }"#;
+        let mut machines = vec![
+            ("alice", Nat::PortPreserving, camera),
+            ("bob", Nat::PortPreserving, "subscriptions = ['alice/camera']"),
+        ];
+        machines.extend(guests.map(|name| (name, Nat::PortPreserving, "")));
+        machines.push(RELAY);
+        let mut show = Show::create(&machines);
+        let peers = Vec::from_iter(machines[1..].iter().map(|(name, ..)| *name));
+        show.start_host("alice", "--uplink-limit 800kbps");
+        peers.iter().for_each(|name| show.start_host(name, "--uplink-limit 25Mbps"));
+        start_camera(&show, "alice", 1050).await;
+        let subscriber = Subscriber::start(&show, "bob").await;
+        show.wait_for_links("alice", &peers).await;
+        subscriber.wait_for_frames("alice/camera").await;
+        let start = Instant::now();
+        show.homes["alice"].drop_packets("meta l4proto udp meta length > 1000");
+        subscriber.wait_for_frames("alice/camera").await;
+        let gap = subscriber.measure_max_gap("alice/camera", start);
+        println!("gap={gap:?}");
+        // `should_panic` would also accept any other failure of the isolated process.
+        assert!(gap > MAX_EXPECTED_GAP, "gap={gap:?}: the known issue is fixed; invert this test");
+    });
+}
