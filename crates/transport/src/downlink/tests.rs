@@ -223,3 +223,20 @@ fn bottleneck_behind_the_only_link_is_measured() {
         assert!((90..=100).contains(&percent), "queue_us={queue_us} percent={percent}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the tracks return late")]
+fn known_issue_repeated_dips_of_a_downlink_delay_the_return_of_its_tracks() {
+    let mut downlink = Downlink::new(100_000_000, 100_000);
+    for dip_index in 0..6 {
+        downlink.capacity_bps = 6_000_000;
+        downlink.advance_ms(3000);
+        assert!(downlink.count_served_tracks() < TRACK_COUNT, "dip_index={dip_index}");
+        downlink.capacity_bps = 100_000_000;
+        let start_ms = downlink.now_ms;
+        while downlink.advance_ms(100) < 100 {
+            let elapsed_ms = downlink.now_ms - start_ms;
+            assert!(elapsed_ms <= 4000, "the tracks return late: dip_index={dip_index}");
+        }
+    }
+}
