@@ -12,6 +12,7 @@ mod jitter;
 mod loss_monitor;
 mod probe;
 mod prober;
+mod shaper;
 mod shared_delay;
 
 use std::collections::BTreeSet;
@@ -188,7 +189,7 @@ impl UplinkEstimator {
     /// Repeats a probe that was interrupted by the local stall that ended at `now`.
     pub fn handle_stall(&mut self, now: MonotonicTime, uplink_bytes: u64) {
         if self.prober.try_restart_probe(now, uplink_bytes) {
-            self.restart_episode(self.prober.timeout);
+            self.restart_episode(self.prober.get_episode_start(now));
         }
     }
 
@@ -289,7 +290,7 @@ impl UplinkEstimator {
             self.drain_meter = None;
             let jitter_delay = self.jitter_delay.min(self.decrease_jitter_delay);
             self.prober.start_probe(now, uplink_bytes, &self.estimate, jitter_delay);
-            self.restart_episode(self.prober.timeout);
+            self.restart_episode(self.prober.get_episode_start(now));
         }
         Evaluation::Unchanged
     }
@@ -375,6 +376,9 @@ impl UplinkEstimator {
         let peer_count = if self.has_lan_peer { peer_count.max(2) } else { peer_count };
         match self.loss_monitor.evaluate_window(now, self.estimate.current_bps, peer_count) {
             Some(LossVerdict::Bottleneck { capacity_bps }) => {
+                if self.try_end_long_probe(now, capacity_bps, Duration::ZERO) {
+                    return Evaluation::Unchanged;
+                }
                 (self.prober, self.drain_meter) = (Prober::after_loss(now), None);
                 return self.decrease_estimate(now, capacity_bps, Duration::ZERO);
             }
@@ -393,6 +397,10 @@ impl UplinkEstimator {
         now: MonotonicTime,
         measurement: &EpisodeMeasurement,
     ) -> Evaluation {
+        let capacity_bps = measurement.send_rate_bps * measurement.delivery_ratio.max(0.25);
+        if self.try_end_long_probe(now, capacity_bps, measurement.queue_delay) {
+            return Evaluation::Unchanged;
+        }
         self.loss_monitor.ignore_packets_until(now);
         let jitter_delay = self.episode.iter().map(|report| report.jitter_delay).max();
         let decrease = self.recent_decrease.get_or_insert(RecentDecrease {
@@ -407,11 +415,24 @@ impl UplinkEstimator {
         let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
         self.prober =
             if is_long_queue { Prober::after_delay(now) } else { Prober::after_loss(now) };
-        self.decrease_estimate(
-            now,
-            measurement.send_rate_bps * measurement.delivery_ratio.max(0.25),
-            measurement.queue_delay,
-        )
+        self.decrease_estimate(now, capacity_bps, measurement.queue_delay)
+    }
+
+    /// Returns whether a long probe caused the overload, which then has measured the sustained rate.
+    fn try_end_long_probe(
+        &mut self,
+        now: MonotonicTime,
+        capacity_bps: f64,
+        queue_delay: Duration,
+    ) -> bool {
+        if !self.prober.try_cancel_long_probe(now) {
+            return false;
+        }
+        self.estimate.increase_to(now, capacity_bps, PathState::Queue);
+        self.drain_until = now + DRAIN_TIMEOUT.max(queue_delay * DRAIN_DIVISOR);
+        self.loss_monitor.ignore_packets_until(now);
+        self.restart_episode(now);
+        true
     }
 
     fn decrease_estimate(

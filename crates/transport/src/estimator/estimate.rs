@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::shaper::ShaperDetector;
+
 /// The estimate as a share of the capacity that a decrease measured.
 const DECREASE_UTILIZATION: f64 = 0.9;
 /// The same for the capacity that a probe measured, which starts from an empty queue.
@@ -45,6 +47,7 @@ pub enum PathState {
 pub struct Estimate {
     pub limit_bps: u64,
     pub current_bps: u64,
+    pub shaper: ShaperDetector,
     /// The estimate before the decreases that are unconfirmed until `confirm_at`.
     previous_bps: u64,
     confirm_at: MonotonicTime,
@@ -61,6 +64,7 @@ impl Estimate {
         Self {
             limit_bps,
             current_bps: limit_bps,
+            shaper: ShaperDetector::default(),
             previous_bps: limit_bps,
             confirm_at: MonotonicTime::MIN,
             has_overshot: false,
@@ -74,6 +78,7 @@ impl Estimate {
     }
 
     pub fn decrease_to(&mut self, now: MonotonicTime, capacity_bps: f64) {
+        self.shaper.record_decrease(now, capacity_bps, self.current_bps);
         if now >= self.confirm_at {
             self.has_overshot = self.current_bps < self.limit_bps;
             self.previous_bps = self.current_bps;
@@ -124,6 +129,9 @@ impl Estimate {
             estimate_bps >= old_bps + old_bps / if path == PathState::Jitter { 12 } else { 4 };
         if is_large && now < self.confirm_at {
             self.confirm_at = now + CONFIRMATION_DELAY;
+        }
+        if is_large {
+            self.shaper.record_increase(now);
         }
         self.revert_decrease(estimate_bps);
         self.was_increased = estimate_bps < self.limit_bps;

@@ -25,6 +25,8 @@ const MAX_PACING_DEFICIT_SHARE: f64 = 0.125;
 pub struct CapacityProbe {
     pub rate_bps: u64,
     pub sending: bool,
+    /// Whether the probe lasts until it has emptied a token bucket, and so ends at an overload.
+    pub is_long: bool,
     /// The highest rate that a report has shown, lost bytes included.
     passed_bps: Option<f64>,
     /// The smallest queueing delay that a report has attributed to the probe.
@@ -52,6 +54,7 @@ impl CapacityProbe {
         Self {
             rate_bps,
             sending: true,
+            is_long: false,
             passed_bps: None,
             min_added_delay: Duration::MAX,
             min_queue_delay: Duration::MAX,
@@ -63,6 +66,10 @@ impl CapacityProbe {
             restart_count: 0,
             has_jitter: jitter_delay >= QUEUE_THRESHOLD,
         }
+    }
+
+    pub fn extend_to(&mut self, duration: Duration) {
+        (self.duration, self.is_long) = (duration, true);
     }
 
     pub fn get_end_time(&self) -> MonotonicTime {

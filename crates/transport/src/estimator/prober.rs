@@ -97,6 +97,8 @@ impl Prober {
         jitter_delay: Duration,
     ) {
         let Estimate { limit_bps, current_bps, .. } = *estimate;
+        let long_duration = estimate.shaper.get_long_probe_duration();
+        self.is_increasing &= long_duration.is_none();
         let rate_bps = limit_bps.min(match std::mem::take(&mut self.is_increasing) {
             false => current_bps + current_bps / 2,
             // The loss has probably ended, and its cause has no queue that a probe could fill.
@@ -104,8 +106,25 @@ impl Prober {
             true => 2 * current_bps,
         });
         self.draining_since = None;
-        let probe = CapacityProbe::new(now, uplink_bytes, rate_bps, current_bps, jitter_delay);
+        let mut probe = CapacityProbe::new(now, uplink_bytes, rate_bps, current_bps, jitter_delay);
+        if let Some(duration) = long_duration {
+            probe.extend_to(duration);
+        }
         self.timeout = self.probe.insert(probe).get_end_time();
+    }
+
+    /// Returns from when delay counts as an overload, given that a probe has started at `now`.
+    pub fn get_episode_start(&self, now: MonotonicTime) -> MonotonicTime {
+        if self.probe.as_ref().is_some_and(|probe| probe.is_long) { now } else { self.timeout }
+    }
+
+    /// Returns whether there was a long probe.
+    pub fn try_cancel_long_probe(&mut self, now: MonotonicTime) -> bool {
+        let is_canceled = self.probe.take_if(|probe| probe.is_long).is_some();
+        if is_canceled {
+            self.timeout = now + MAX_INTERVAL;
+        }
+        is_canceled
     }
 
     /// Returns whether a probe was sending and has started again.

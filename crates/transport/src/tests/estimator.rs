@@ -514,3 +514,63 @@ fn estimate_with_jitter_recovers_on_a_longer_path() {
         "reduced_ms={reduced_ms:?}"
     );
 }
+
+#[test]
+fn estimate_behind_a_token_bucket_settles_at_the_sustained_rate() {
+    const CAPACITY_BPS: u64 = 5_000_000;
+    let shapers = [(80_000, 100_000), (240_000, 100_000), (240_000, 3000), (1_600_000, 100_000)];
+    for (seed, (bucket_us, router_queue_us)) in (0..).zip(shapers.repeat(3)) {
+        let mut network = create_loaded_network([3, 4, 8][seed as usize / shapers.len()], seed);
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.bucket_us) = (CAPACITY_BPS, bucket_us);
+        node.router_queue_us = router_queue_us;
+        run_load(&mut network, 30_000, |_| {});
+        let estimates = sample_estimates(&mut network, 20_000);
+        let (min_bps, max_bps) = (estimates[0], estimates[estimates.len() - 1]);
+        network.nodes[0].capacity_bps = LIMIT_BPS;
+        let recovery_ms = network.wait_until(15_000, |network| get_estimate(network) == LIMIT_BPS);
+        assert!(
+            min_bps >= 4_000_000 && max_bps <= 5_250_000,
+            "seed={seed} min_bps={min_bps} max_bps={max_bps}"
+        );
+        assert!(
+            bucket_us > 240_000 || recovery_ms <= 4000,
+            "seed={seed} recovery_ms={recovery_ms}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the estimate recovers late")]
+fn known_issue_heavy_jitter_with_three_peers_delays_the_recovery_of_the_estimate() {
+    let recoveries_ms = Vec::from_iter((0..3).map(|seed| {
+        let mut network = create_loaded_network(4, seed);
+        (network.jitter_us, network.keeps_order) = (25_000.0, true);
+        network.has_uniform_jitter = true;
+        run_load(&mut network, 5000, |_| {});
+        network.nodes[0].capacity_bps = 2_000_000;
+        run_load(&mut network, 6000, |_| {});
+        network.nodes[0].capacity_bps = 4 * LIMIT_BPS;
+        sample_estimates(&mut network, 15_000).partition_point(|bps| *bps < 10_000_000)
+    }));
+    assert!(
+        recoveries_ms.iter().all(|recovery_ms| *recovery_ms <= 4000),
+        "the estimate recovers late: recoveries_ms={recoveries_ms:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the router's queue is long")]
+fn known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue() {
+    for seed in 0..3 {
+        let mut network = create_loaded_network(3, seed);
+        (network.jitter_us, network.keeps_order) = (20_000.0, true);
+        network.has_uniform_jitter = true;
+        run_load(&mut network, 4000, |_| {});
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.bucket_us, node.router_queue_us) = (5_000_000, 240_000, 600_000);
+        run_load(&mut network, 15_000, |_| {});
+        let (_, max_ms) = measure_router_queue(&mut network, 30_000, 0);
+        assert!(max_ms <= 300, "the router's queue is long: seed={seed} max_ms={max_ms}");
+    }
+}

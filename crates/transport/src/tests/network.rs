@@ -38,6 +38,8 @@ pub struct Node {
     pub paused: bool,
     pub capacity_bps: u64,
     pub router_queue_us: i64,
+    /// The size of the router's token bucket, as sending time at `capacity_bps`.
+    pub bucket_us: i64,
     /// Added to the delay of the datagrams that this node sends.
     pub extra_delay_us: i64,
     /// Added to the delay of the datagrams that this node receives.
@@ -68,6 +70,7 @@ impl Node {
             paused: false,
             capacity_bps: LIMIT_BPS,
             router_queue_us: 100_000,
+            bucket_us: 0,
             extra_delay_us: 0,
             downlink_delay_us: 0,
             messages: Vec::new(),
@@ -85,8 +88,9 @@ impl Node {
     pub fn enqueue_on_uplink(&mut self, now_us: i64, ip_bytes: usize) -> Option<i64> {
         (self.uplink_idle_at_us - now_us < self.router_queue_us).then(|| {
             let duration_us = ip_bytes as i64 * 8_000_000 / self.capacity_bps as i64;
-            self.uplink_idle_at_us = self.uplink_idle_at_us.max(now_us) + duration_us;
-            self.uplink_idle_at_us
+            self.uplink_idle_at_us =
+                self.uplink_idle_at_us.max(now_us - self.bucket_us) + duration_us;
+            self.uplink_idle_at_us.max(now_us)
         })
     }
 }

@@ -1,0 +1,15 @@
+# An uplink behind a token bucket was estimated at up to twice its rate
+
+- **Found by** an independent tester (a model), with the kernel's `tbf` at 5 Mbps and a limit of 24 Mbps. The estimate swung between 4.7 and 11.3 Mbps
+  without end, little was shed, and running subscriptions delivered 35 to 88% of their frames. A bucket of 50 kB sufficed.
+- **Cause.** A probe lasts 80 to 200 ms, and the drain before it refills the bucket. So it passed, and nothing remembered that the last increase had failed.
+- **Fix.** After two large increases that each ended within 10 s at the previous capacity, the next probe lasts 1 s, and twice as long after each further failure,
+  up to 8 s. The ordinary detection of an overload ends it early, and its measurement can then raise the estimate but not lower it.
+  In the tester's script, every running subscription then delivered over 90% of its frames from 10 s on, with buckets of 50 kB, 150 kB and 1 MB (one run each).
+- **Rejected without a trial:** a pause of the probes, which would delay the return of video after a real increase.
+- **Cost.** Frames are still missed during the first two overloads, or more with a large bucket. Each long probe fills the router's queue to about 80 ms, every 2 to 3 s.
+  The estimate returns later by the probe's duration, also after three equal dips of the capacity within seconds of each other.
+  In eight simulated bottlenecks without a bucket, with and without jitter or cross traffic, 23 of 24 runs had the same queues and estimates as before. In the other, the queue's 95th percentile rose from 16 to 31 ms.
+- **Not improved:** a bucket at a host with two peers and 40 ms of jitter. Its queue still reached 600 ms in the transport's simulation:
+  `known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue`.
+- **Test:** `estimate_behind_a_token_bucket_settles_at_the_sustained_rate`.
