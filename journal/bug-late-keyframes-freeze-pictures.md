@@ -6,6 +6,8 @@
   In deep trees, the path and the keyframe's queues leave no time for one retransmission.
 - **Failed attempt.** Keyframes that pass other video of up to 100 ms earlier. More of them arrive, but the frames that they displace
   break the same groups of pictures. A fix needs plans that budget keyframe bursts and retransmissions.
+- **Failed attempts.** Fewer duplicate copies during the burst. Seeds 1 and 2 of `aligned-keyframes` missed 189 and 243 frames; 228 and 271 when relays with a
+  long queue refused leases for lag; and 268 and 258 without the doubling of the switch-back delay. Pictures stayed undecodable for 8 to 9 s.
 
 | Seeds 1 and 2: missed frames; longest decodable freeze | As is | Keyframes first |
 |---|---|---|
