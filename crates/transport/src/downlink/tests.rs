@@ -15,12 +15,17 @@ struct Downlink {
     rng: ChaCha8Rng,
     capacity_bps: u64,
     queue_us: i64,
+    /// The size of the token bucket, as sending time at `capacity_bps`.
+    bucket_us: i64,
     path_delay_us: i64,
+    /// The maximum of a uniform delay behind the bottleneck, which keeps the packet order.
+    max_jitter_us: i64,
     loss_probability: f64,
     sends_padding: bool,
     peer_count: usize,
     now_ms: i64,
     idle_at_us: i64,
+    last_arrival_us: i64,
     lost_counts: [i64; TRACK_COUNT],
     /// The send times of the requested padding packets, latest first.
     padding_times_ms: Vec<i64>,
@@ -35,12 +40,15 @@ impl Downlink {
             rng: ChaCha8Rng::seed_from_u64(1),
             capacity_bps,
             queue_us,
+            bucket_us: 0,
             path_delay_us: 0,
+            max_jitter_us: 0,
             loss_probability: 0.0,
             sends_padding: true,
             peer_count: TRACK_COUNT,
             now_ms: 0,
             idle_at_us: 0,
+            last_arrival_us: 0,
             lost_counts: [0; TRACK_COUNT],
             padding_times_ms: Vec::new(),
         }
@@ -97,8 +105,13 @@ impl Downlink {
             return;
         }
         let packet_us = (PACKET_BYTES as u64 * 8_000_000 / self.capacity_bps) as i64;
-        self.idle_at_us = self.idle_at_us.max(now_us) + packet_us;
-        let arrived_at = MonotonicTime(self.idle_at_us + self.path_delay_us);
+        self.idle_at_us = self.idle_at_us.max(now_us - self.bucket_us) + packet_us;
+        let mut arrival_us = self.idle_at_us.max(now_us) + self.path_delay_us;
+        if self.max_jitter_us > 0 {
+            arrival_us += self.rng.random_range(0..self.max_jitter_us);
+        }
+        self.last_arrival_us = self.last_arrival_us.max(arrival_us);
+        let arrived_at = MonotonicTime(self.last_arrival_us);
         let packet = InboundPacket {
             peer,
             is_from_sole_link: self.estimator.sole_link.is_sole_sender(arrived_at, peer),
@@ -238,5 +251,54 @@ fn known_issue_repeated_dips_of_a_downlink_delay_the_return_of_its_tracks() {
             let elapsed_ms = downlink.now_ms - start_ms;
             assert!(elapsed_ms <= 4000, "the tracks return late: dip_index={dip_index}");
         }
+    }
+}
+
+/// Returns for how long the served tracks exceed a policer of 8 Mbps, from 10 to 30 s after its start.
+fn measure_policed_overload_ms(seed: u64, bucket_us: i64) -> usize {
+    let rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut downlink = Downlink { rng, bucket_us, ..Downlink::new(8_000_000, 2000) };
+    downlink.advance_ms(10_000);
+    let overloads = (0..20_000).filter(|_| {
+        downlink.advance_ms(1);
+        downlink.count_served_tracks() as u64 * TRACK_BPS > downlink.capacity_bps
+    });
+    overloads.count()
+}
+
+#[test]
+#[should_panic(expected = "the tracks exceed the policer: bucket_us=300000")]
+fn known_issue_a_token_bucket_passes_the_probes_of_a_policed_downlink() {
+    for bucket_us in [20_000, 300_000] {
+        let overloads_ms =
+            Vec::from_iter((0..8).map(|seed| measure_policed_overload_ms(seed, bucket_us)));
+        assert!(
+            overloads_ms.iter().all(|&duration_ms| duration_ms == 0),
+            "the tracks exceed the policer: bucket_us={bucket_us} overloads_ms={overloads_ms:?}"
+        );
+    }
+}
+
+/// Returns the time until all tracks are served after a downlink had 8 Mbps for 6 s.
+fn measure_return_ms(seed: u64, max_jitter_us: i64) -> i64 {
+    let rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut downlink = Downlink { rng, max_jitter_us, ..Downlink::new(100_000_000, 100_000) };
+    downlink.advance_ms(7000);
+    downlink.capacity_bps = 8_000_000;
+    downlink.advance_ms(6000);
+    assert!(downlink.count_served_tracks() < TRACK_COUNT, "seed={seed}");
+    downlink.capacity_bps = 100_000_000;
+    60_000 - downlink.advance_ms(60_000)
+}
+
+#[test]
+#[should_panic(expected = "the tracks return late: max_jitter_us=50000")]
+fn known_issue_jitter_on_a_downlink_delays_the_return_of_its_tracks() {
+    for max_jitter_us in [0, 50_000] {
+        let returns_ms = Vec::from_iter((0..12).map(|seed| measure_return_ms(seed, max_jitter_us)));
+        assert!(
+            returns_ms.iter().all(|&duration_ms| duration_ms <= 4000),
+            "the tracks return late: max_jitter_us={max_jitter_us} returns_ms={returns_ms:?}"
+        );
     }
 }

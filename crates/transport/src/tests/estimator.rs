@@ -483,6 +483,25 @@ fn slow_uplink_with_jitter_is_no_slow_downlink_and_its_estimate_recovers() {
 }
 
 #[test]
+#[should_panic(expected = "extra_delay_us=120000")]
+fn known_issue_slow_uplink_with_jitter_on_a_longer_path_reads_as_slow_downlinks() {
+    for extra_delay_us in [0, 120_000] {
+        let failed_seeds = Vec::from_iter((0..8).filter(|&seed| {
+            let mut network = create_sole_links_with_jitter(seed);
+            let node = &mut network.nodes[0];
+            (node.capacity_bps, node.router_queue_us) = (4_500_000, 300_000);
+            node.extra_delay_us = extra_delay_us;
+            run_load(&mut network, 10_000, |_| {});
+            [1, 2].iter().any(|&index| network.get_counters(index).downlink_estimate_decreases > 0)
+        }));
+        assert!(
+            failed_seeds.is_empty(),
+            "extra_delay_us={extra_delay_us} failed_seeds={failed_seeds:?}"
+        );
+    }
+}
+
+#[test]
 fn estimate_returns_to_the_limit_and_stays_there_after_a_slow_uplink_with_jitter() {
     let results = Vec::from_iter((0..12).map(|seed| {
         let mut network = create_sole_links_with_jitter(seed);
