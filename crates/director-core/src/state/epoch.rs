@@ -48,6 +48,12 @@ pub(super) struct RecoveryState {
     /// epoch of `RulesVersion::V4`.
     #[serde(default)]
     pub fenced_names: Option<OrdSet<String>>,
+    /// The next edit ID at the latest start of the group, from `RulesVersion::V5` on.
+    #[serde(default)]
+    next_edit_id_at_start: EditId,
+    /// The retained edits that were pending at any such start.
+    #[serde(default)]
+    edits_pending_at_start: OrdSet<EditId>,
 }
 
 impl DirectorState {
@@ -73,6 +79,9 @@ impl DirectorState {
             let start_ids = &mut session.recovery.start_ids;
             start_ids.insert(session.revision + 1, start_id);
             *start_ids = start_ids.skip(start_ids.len().saturating_sub(MAX_START_IDS));
+            if rules_version >= RulesVersion::V5 {
+                session.record_edits_at_start();
+            }
             if is_restored {
                 session.edits.discard_pending_edits(now);
                 session.start_epoch(now);
@@ -85,6 +94,20 @@ impl DirectorState {
 }
 
 impl Session {
+    fn record_edits_at_start(&mut self) {
+        let pending_ids = self.edits.list_pending().map(|record| record.edit.id);
+        let ids = self.recovery.edits_pending_at_start.iter().copied().chain(pending_ids);
+        self.recovery.edits_pending_at_start =
+            ids.filter(|id| self.edits.get(*id).is_some()).collect();
+        self.recovery.next_edit_id_at_start = self.edits.get_next_id();
+    }
+
+    /// Returns false if the edit `id` had its verdict before any commands were lost.
+    pub(super) fn may_have_lost_verdict(&self, id: EditId) -> bool {
+        id >= self.recovery.next_edit_id_at_start
+            || self.recovery.edits_pending_at_start.contains(&id)
+    }
+
     /// Returns whether a host at `checkpoint` belongs to an earlier epoch.
     pub(crate) fn is_of_earlier_epoch(&self, checkpoint: &Checkpoint) -> bool {
         checkpoint.revision < self.epoch_revision

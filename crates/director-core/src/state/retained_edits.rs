@@ -68,13 +68,14 @@ impl Session {
     }
 
     /// Repeats each edit that `publisher` still applies although an `indeterminate` clear from before
-    /// its checkpoint has ended it. The lost commands may have refused that clear, so it is discarded.
+    /// its checkpoint has ended it. If the lost commands may have refused that clear, it is discarded.
     pub(super) fn reinstate_cleared_edits(&mut self, publisher: HostId, retained: &RetainedState) {
         let clears = BTreeMap::from_iter(self.edits.list_records().filter_map(|record| {
             let EditOperation::Clear { edit_id } = record.edit.operation else { return None };
             let Verdict::Indeterminate { target } = record.edit.verdict else { return None };
             (self.find_publisher(record.edit.track) == Some(publisher)
                 && record.submitted_at <= retained.checkpoint.timestamp
+                && self.may_have_lost_verdict(record.edit.id)
                 && target <= self.updated_at)
                 .then_some((edit_id, record.edit))
         }));

@@ -637,6 +637,43 @@ fn a_clear_that_was_pending_at_a_rollback_does_not_end_a_blank_that_its_publishe
 }
 
 #[test]
+fn a_clear_that_was_settled_before_the_lost_commands_survives_a_late_rejoin() {
+    for (is_settled_first, is_restore) in [(true, true), (true, false), (false, true)] {
+        let (mut replica, ..) = create_replica_with_backup();
+        let blank = accept_blank(&mut replica);
+        let operation = EditOperation::Clear { edit_id: blank.id };
+        let clear = replica.submit_edit(None, "h0/video", operation).unwrap();
+        let verdict = Verdict::Indeterminate { target: clear.target.unwrap() };
+        let settlement =
+            Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict, witnesses: vec![] };
+        if is_settled_first {
+            replica.apply_action(settlement.clone()).unwrap();
+        }
+        let backup = replica.state.clone();
+        advance_counters(&mut replica);
+        let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
+        replica.state = backup;
+        if !is_settled_first {
+            // The backup is of a group that was rolled back, and that no host has reached since.
+            start_group(&mut replica, 1);
+            replica.apply_action(settlement).unwrap();
+        }
+        if is_restore {
+            replica.state.mark_restored();
+        }
+        start_group(&mut replica, 2);
+        replica.timestamp.0 += 5 * SECOND_US;
+        replica.connect_host(&rejoin).unwrap();
+        let expected = [blank, Edit { verdict, ..clear }];
+        assert_eq!(
+            list_video_edits(&replica),
+            expected[..if is_settled_first { 2 } else { 1 }],
+            "is_restore={is_restore}"
+        );
+    }
+}
+
+#[test]
 fn a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history() {
     let mut replica = Replica::new(2);
     let backup = replica.state.clone();
