@@ -25,7 +25,7 @@ use crate::route::Route;
 use crate::time::{MonotonicTime, SessionTimestamp};
 
 /// The path contains the version of this protocol.
-pub const CONTROL_PATH: &str = "/v4/control";
+pub const CONTROL_PATH: &str = "/v5/control";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HostMessage {
@@ -107,7 +107,7 @@ pub struct RetainedState {
     /// That of the snapshot that followed the host's last join.
     #[serde(default)]
     pub has_running_predecessor: bool,
-    /// Those of the ended incarnation, for a join that is superseded. The state machine ignores them.
+    /// Those of the incarnation of `checkpoint`, which has ended.
     #[serde(default)]
     pub final_timestamps: FinalTimestamps,
 }
@@ -342,6 +342,9 @@ pub struct HostSnapshot {
     pub edits: Vec<Edit>,
     /// Whether another process of this host may still run.
     pub has_running_predecessor: bool,
+    /// For each of this host's tracks, a time after which no edit that `edits` omits has ended.
+    /// It lacks the tracks for which that is unknown.
+    pub unlisted_edit_bounds: BTreeMap<TrackId, SessionTimestamp>,
 }
 
 /// How to reach and authenticate a joined host.

@@ -355,3 +355,40 @@ fn updates_expire_while_the_history_is_retained() {
     assert_eq!(session.history.list_after(0).count() as u64, session.manifest.version);
     assert!(session.revision > 1);
 }
+
+#[test]
+fn the_bound_of_unlisted_edits_is_the_last_pruned_clear_or_unknown() {
+    let find_bounds = |replica: &Replica| {
+        let (session, manifest) = (replica.get_session(), &replica.get_session().manifest);
+        let bounds = session.compute_unlisted_edit_bounds(manifest.find_host("h0").unwrap())?;
+        Some(["h0/video", "h0/audio"].map(|name| manifest.find_track(name).map(|id| bounds[&id])))
+    };
+    let start_group = |replica: &mut Replica| {
+        let signer = crate::CheckpointSigner::default();
+        replica.apply_action(Action::StartGroup { start_id: 1, signer }).unwrap();
+    };
+    let end_blank = |replica: &mut Replica| {
+        let edit_id = accept_edit(replica, None, EditOperation::Blank).id;
+        replica.timestamp.0 += SECOND_US;
+        let target = accept_edit(replica, None, EditOperation::Clear { edit_id }).target;
+        replica.timestamp.0 += 20 * SECOND_US;
+        target
+    };
+    let mut replica = create_replica_with_publisher();
+    let created_at = Some(replica.get_session().created_at);
+    let first_target = end_blank(&mut replica);
+    assert_eq!(find_bounds(&replica), Some([created_at; 2]));
+    end_blank(&mut replica);
+    assert_eq!(find_bounds(&replica), Some([first_target, created_at]));
+
+    let [mut restarted, mut restored, mut removed] = [(); 3].map(|()| replica.clone());
+    start_group(&mut restarted);
+    assert_eq!(find_bounds(&restarted), Some([Some(replica.timestamp); 2]));
+    restored.state.mark_restored();
+    start_group(&mut restored);
+    assert_eq!(find_bounds(&restored), None);
+    removed.change_manifest(json!([{"op": "remove_track", "track": "h0/video"}]));
+    assert_eq!(find_bounds(&removed), None);
+    (0..600).for_each(|_| _ = end_blank(&mut replica));
+    assert_eq!(find_bounds(&replica), None);
+}
