@@ -159,7 +159,12 @@ async fn receive_frames(
 /// Consecutive frames that fail for one cause get one reply.
 fn has_same_cause(previous: &Problem, problem: &Problem) -> bool {
     let has_varying_detail = [INVALID_TIMESTAMP_CODE, "frame_too_large"].contains(&&*problem.code);
-    previous == problem || previous.code == problem.code && has_varying_detail
+    // A malformed message has several causes, and the detail of each quotes sizes or offsets.
+    let strip_digits =
+        |problem: &Problem| problem.detail.replace(|it: char| it.is_ascii_digit(), "");
+    let is_same_defect =
+        problem.code == "invalid_frame" && strip_digits(previous) == strip_digits(problem);
+    previous == problem || previous.code == problem.code && (has_varying_detail || is_same_defect)
 }
 
 async fn publish_message(publisher: &mut Publisher, message: &Bytes) -> Result<(), Problem> {

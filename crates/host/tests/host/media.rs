@@ -180,6 +180,18 @@ async fn a_new_publisher_replaces_the_old_one() {
 }
 
 #[tokio::test]
+async fn malformed_frames_of_varying_size_get_one_error() {
+    let session = TestSession::start(|_| {}).await;
+    let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;
+    for length in [10, 200, 3_000] {
+        encoder.send(Message::binary(vec![0xff; length])).await.unwrap();
+    }
+    encoder.send(build_frame(true, &vec![0; MAX_FRAME_BYTES + 1])).await.unwrap();
+    assert_eq!(read_error_code(&mut encoder).await, "invalid_frame");
+    assert_eq!(read_error_code(&mut encoder).await, "frame_too_large");
+}
+
+#[tokio::test]
 async fn a_repeated_invalid_frame_gets_one_error_and_keeps_the_connection() {
     let session = TestSession::start(|_| {}).await;
     let mut unknown = session.alice.open_socket("/v1/publish/screen").await;
