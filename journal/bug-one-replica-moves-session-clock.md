@@ -39,3 +39,11 @@ replica's hosts are connected throughout, so it cannot stop telling the time at 
 
 **Tests.** `a_slew_of_one_monotonic_clock_does_not_move_the_session_clock`, `a_jump_of_one_monotonic_clock_does_not_move_the_session_clock`,
 `a_replica_has_the_session_time_after_a_pause`. Open: `known_issue_a_short_jump_of_one_monotonic_clock_moves_the_session_clock`.
+
+## Failed attempt at short jumps
+
+Verifying each gap of over 1 s instead of 6 s kept the known issue's jump of 3 s out of the session clock. But a replica that is paused for 3 s, and whose reports
+then arrive 3 s late, as behind a full queue, reads the same clocks and reports as one whose clock has jumped. It took the pause for a jump, and
+used a clock that was 3 s behind, which also makes a `clear` with an offset early (`a_short_pause_counts_although_the_later_reports_are_delayed`).
+Short pauses are common and jumps of the raw clock are not, and a jump of under 1 s would have remained, so it was undone.
+A request for the time whose round trip is measured would tell the two apart, down to that round trip. That needs a new replica message, and was not built.

@@ -255,6 +255,33 @@ mod tests {
         assert!(error_us < 1000, "error_us={error_us}");
     }
 
+    /// Replica 0 reads the same clocks and reports as after a jump of `PAUSE_US` without any delay.
+    #[test]
+    fn a_short_pause_counts_although_the_later_reports_are_delayed() {
+        const PAUSE_US: i64 = 3_000_000;
+        let create_sample = |time_us| ClockSample {
+            monotonic: MonotonicTime(time_us),
+            raw_us: time_us,
+            boot_us: time_us,
+        };
+        let (mut clock, voters) = (ReplicaClock::new(create_sample(0)), [0, 1, 2].map(ReplicaId));
+        for sent_us in (0..40).map(|index| index * 5 * STEP_US) {
+            let time_us = sent_us + if sent_us > 10_000_000 { PAUSE_US } else { 0 };
+            let now = clock.advance_time(create_sample(time_us));
+            for (sender, report_us) in voters.into_iter().zip([time_us, sent_us, sent_us]) {
+                let unix_time = SessionTimestamp((ORIGIN_US + report_us).cast_unsigned());
+                let session_time = (sender != voters[0]).then_some(unix_time);
+                clock.handle_report(
+                    &voters.into(),
+                    sender,
+                    ClockReport { unix_time, session_time },
+                );
+            }
+            let lag_us = ORIGIN_US + time_us - clock.group.get_timestamp(now).0.cast_signed();
+            assert!(!clock.is_verified() || lag_us == 0, "time_us={time_us} lag_us={lag_us}");
+        }
+    }
+
     #[test]
     fn a_pause_of_a_sole_voter_counts_although_its_session_clock_leads() {
         const LEAD_US: u64 = 3_600_000_000;
