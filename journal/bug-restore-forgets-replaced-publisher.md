@@ -43,9 +43,33 @@ Another tester (a model) deleted the restored session and created it again, whic
 
 **What remains:** without a later state, a session that the backup lacks has exactly the inputs of a new one, and a returning predecessor
 exactly those of a history without its spare. A rule that is right for both accepts no edit of any host of any session after a restore until
-the crew has confirmed that host, with no end, because a cut-off process can run for any time. That was not built. After a rollback of all disks
+the crew has confirmed that host, with no end, because a cut-off process can run for any time. After a rollback of all disks
 even that fails: if no host of a surviving session reports it, the directors cannot tell it from a restart.
 
 **Test:** `a_host_that_the_backup_lacks_may_have_joined_in_the_lost_history`,
 `a_later_state_gives_a_restore_the_processes_of_a_session_that_the_backup_lacks`,
 `a_later_state_gives_a_restore_the_spare_of_a_process_that_returns_first`, `known_issue_a_session_that_no_surviving_state_has_starts_without_fences`.
+
+## A second restore
+
+**Found by:** An independent tester (a model). In two sequences with two restores, a spare's `blank` was `accepted` while a cut-off process of its publisher ran.
+
+**Cause:** A restore took the processes of a later state, but not the fact that one of its sessions had lost commands itself. And the names that had been
+confirmed in a deleted session stayed exempt after another restore, whose lost commands had created that session again.
+
+**Fix:** A restore takes that fact for each session name that its backup lacks, and forgets the confirmed names of all deleted sessions. The log's rules are unchanged.
+
+**Test:** `a_later_state_tells_a_second_restore_that_a_session_has_lost_commands`,
+`a_confirmation_in_a_deleted_session_does_not_cover_the_commands_that_a_later_restore_loses`.
+
+## Failed attempt at what remains
+
+The rule under "What remains" was built: each session of a restored group assumed an unknown process for each new performer, and no rejoin ended the unknown
+process of an epoch. The known issue's test then showed the exposure. So did an ordinary session that was created a year after the restore: none of its hosts
+could get `accepted` without `edit confirm-stopped`. Six existing tests failed too, all of which expect a case without exposure after a restore, such as a publisher that kept running. It was undone.
+
+No rule can do better. Take two histories after one backup. In the first, nothing happens. In the second, a session is created, and a publisher and its subscriber
+join it and are cut off. All disks are lost, the backup is restored, and the crew creates that session on other machines. Every input of the restored group is the
+same in both, for as long as the partition lasts, so it gives the same verdict: `accepted` is wrong in the second, and anything else ends `accepted` for every new
+session in the first. A time limit would be sound only if a publisher stopped without directors, which P5 forbids. The same holds for a lost spare that is cut off with each
+host that saw its join. Only a person can tell the histories apart, so docs/api.md says what `accepted` does not cover.

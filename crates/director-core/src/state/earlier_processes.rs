@@ -80,6 +80,21 @@ impl DirectorState {
                 self.insert_detached_processes(id, name, processes);
             }
         }
+        // `later` does not know the processes that its own epochs have lost.
+        let sessions = later.sessions.values().filter(|it| it.recovery.fenced_names.is_some());
+        let names = sessions.map(|session| fold_name(&session.name));
+        for name in names.chain(later.detached_fenced_names.keys().cloned()) {
+            if !session_ids.contains_key(&name) {
+                self.detached_fenced_names.insert(name, OrdSet::new());
+            }
+        }
+    }
+
+    /// Call it in each restore, whose lost commands may have created a deleted session again.
+    pub(super) fn reset_detached_fenced_names(&mut self) {
+        let names = self.detached_fenced_names.keys();
+        self.detached_fenced_names =
+            names.map(|name| (name.clone(), OrdSet::<String>::new())).collect();
     }
 
     fn insert_detached_processes(

@@ -61,6 +61,7 @@ impl DirectorState {
     /// Prepares the state of a backup for a new group, whose start begins an epoch of each session.
     pub fn mark_restored(&mut self) {
         self.is_restored = true;
+        self.reset_detached_fenced_names();
         self.lineage.record_restore(self.clock_floor);
         self.rules_version = RulesVersion::CURRENT;
     }

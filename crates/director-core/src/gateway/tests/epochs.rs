@@ -895,3 +895,41 @@ fn a_restored_session_that_is_created_again_still_assumes_the_processes_of_the_l
     add_joined_hosts(&mut replica, 1);
     assert!(is_subscriber_exposed(&replica));
 }
+
+#[test]
+fn a_later_state_tells_a_second_restore_that_a_session_has_lost_commands() {
+    for is_deleted in [false, true] {
+        let mut replica = Replica::new(0);
+        let backup = replica.state.clone();
+        add_joined_hosts(&mut replica, 0);
+        restore_backup(&mut replica, &backup, 1);
+        if is_deleted {
+            replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+        }
+        let mut backup = DirectorState::default();
+        backup.replace_credentials(&replica.state).unwrap();
+        restore_backup(&mut replica, &backup, 2);
+        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+        add_joined_hosts(&mut replica, 1);
+        assert!(is_subscriber_exposed(&replica), "is_deleted={is_deleted}");
+    }
+}
+
+#[test]
+fn a_confirmation_in_a_deleted_session_does_not_cover_the_commands_that_a_later_restore_loses() {
+    let mut replica = Replica::new(2);
+    let backup = replica.state.clone();
+    restore_backup(&mut replica, &backup, 1);
+    for host in ["h0", "h1"] {
+        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into() };
+        replica.apply_action(action).unwrap();
+    }
+    replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+    let backup = replica.state.clone();
+    for instance in 0..2 {
+        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+        add_joined_hosts(&mut replica, instance);
+        assert_eq!(is_subscriber_exposed(&replica), instance == 1);
+        restore_backup(&mut replica, &backup, 2);
+    }
+}
