@@ -12,9 +12,12 @@
 | The track was renamed | The track's name was the only key | Late records of other tracks count too |
 
 **The rule:** a record has the time for which its encoder has run. An encoder that restarted after the record is behind the recorded one by at least that much.
-So a stream continues a record if its lateness has grown by less, and by at most 10 minutes. Of several such records, the one that needs the least change wins.
+So a stream continues a record if its lateness has grown by less, and by at most 10 minutes. Of several such records, the one with the earliest capture time wins. One of another track counts only if it needs less change than each of the track's own.
 This answers the earlier objection to storing punctual streams, and replaces the address as the test for a restart. The looser rule of release 0.2.1 remains for a
 track's latest late record with the same source, because it hides more.
+
+**Failed attempt:** the record that needs the least change won. An independent tester (a model) then aired 48 of 48 blanked pictures: an encoder that lost 3 s during a restart
+fitted the record of another that had started 3 s after it (`a_record_that_fits_better_reduces_no_lateness`).
 
 **Rejected:** dropping that looser rule. No restarted encoder would then inherit lateness, also with its predecessor's UDP port, but a young, late encoder that
 stalls across a restart would air hidden media, which 0.2.1 did not allow.

@@ -39,14 +39,14 @@ impl LatenessStore {
     /// Lists the records of `stream`, and the late ones of other streams, which it may succeed.
     pub fn list_candidates(&self, stream: &str, source: &str) -> LatenessCandidates {
         let records = self.records.borrow();
-        let newest = (records.iter().filter(|(key, _)| is_key_of_stream(key, stream)))
-            .map(|(_, record)| record)
-            .max_by_key(|(_, lateness)| lateness.arrived_at);
-        let candidates = (records.iter())
-            .filter(|(key, (_, lateness))| !lateness.is_punctual || is_key_of_stream(key, stream));
+        let (own, others): (Vec<_>, Vec<_>) =
+            records.iter().partition(|(key, _)| is_key_of_stream(key, stream));
+        let newest = own.iter().map(|(_, record)| record).max_by_key(|(_, it)| it.arrived_at);
+        let others = others.iter().map(|(_, (_, lateness))| *lateness);
         LatenessCandidates {
             predecessor: newest.filter(|it| it.0 == source).map(|it| it.1),
-            records: candidates.map(|(_, (_, lateness))| *lateness).collect(),
+            records: own.iter().map(|(_, (_, lateness))| *lateness).collect(),
+            other_records: others.filter(|lateness| !lateness.is_punctual).collect(),
         }
     }
 
@@ -148,7 +148,7 @@ mod tests {
         }
         let records = store.list_candidates("camera", "udp 127.0.0.1:2").records;
         assert!(records.contains(&late) && records.len() == MAX_RECORDS_PER_STREAM);
-        assert_eq!(store.list_candidates("renamed", "udp 127.0.0.1:1").records, [late]);
+        assert_eq!(store.list_candidates("renamed", "udp 127.0.0.1:1").other_records, [late]);
         store.record_frame("screen", 0, "tcp", build_lateness(7_200_000_000, true));
         assert_eq!(store.list_candidates("camera", "tcp").records, [late]);
     }

@@ -36,7 +36,10 @@ pub struct StreamLateness {
 pub struct LatenessCandidates {
     /// The latest one on the new stream's track, if it had the same source.
     pub predecessor: Option<StreamLateness>,
+    /// All on that track.
     pub records: Vec<StreamLateness>,
+    /// The late ones on other tracks.
+    pub other_records: Vec<StreamLateness>,
 }
 
 impl StreamLateness {
@@ -65,14 +68,15 @@ impl StreamLateness {
 }
 
 impl LatenessCandidates {
-    /// Returns the record that a frame with `decode_time_us` continues best, in that frame's times.
+    /// Of the records that a frame with `decode_time_us` may continue, returns the one that gives it
+    /// the earliest capture time, in that frame's times.
     pub(super) fn select_record(
         &self,
         now: SessionTimestamp,
         decode_time_us: i64,
     ) -> Option<StreamLateness> {
-        let continued = (self.records.iter())
-            .filter_map(|record| Some((*record, record.find_advance_us(now, decode_time_us)?)));
+        let match_record =
+            |record: &StreamLateness| Some((*record, record.find_advance_us(now, decode_time_us)?));
         // A late predecessor also counts if the frame may be from a restarted encoder, unless it is
         // far from the time that the predecessor would have reached.
         let predecessor =
@@ -81,16 +85,23 @@ impl LatenessCandidates {
                 (advance_us >= (record.compute_elapsed_us(now) / 2 - MAX_BURST_US).max(0))
                     .then_some((record, advance_us))
             });
-        let (mut record, advance_us) =
-            continued.chain(predecessor).min_by_key(|(record, advance_us)| {
-                let elapsed_us = record.compute_elapsed_us(now);
-                (elapsed_us - advance_us).abs() + elapsed_us / SLEW_DIVISOR
-            })?;
-        record.decode_time_us = decode_time_us - advance_us;
-        if record.is_punctual {
-            // A connection would have taken this much for drift too.
-            record.captured_at.0 += (advance_us / SLEW_DIVISOR).cast_unsigned();
-        }
-        Some(record)
+        let own = self.records.iter().filter_map(match_record).chain(predecessor);
+        let compute_change_us = |(record, advance_us): (StreamLateness, i64)| {
+            (record.compute_elapsed_us(now) - advance_us).abs()
+        };
+        // Another track usually has another encoder, so its record must fit better than any own one.
+        let own_change_us = own.clone().map(compute_change_us).min().unwrap_or(i64::MAX);
+        let others = (self.other_records.iter().filter_map(match_record))
+            .filter(|other| compute_change_us(*other) < own_change_us);
+        let rebase_record = |(mut record, advance_us): (StreamLateness, i64)| {
+            record.decode_time_us = decode_time_us - advance_us;
+            if record.is_punctual {
+                // A connection would have taken this much for drift too.
+                record.captured_at.0 += (advance_us / SLEW_DIVISOR).cast_unsigned();
+            }
+            record
+        };
+        (own.chain(others).map(rebase_record))
+            .min_by_key(|record| record.captured_at.0.cast_signed() - record.decode_time_us)
     }
 }

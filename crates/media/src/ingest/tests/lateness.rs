@@ -244,7 +244,7 @@ fn a_step_of_the_session_clock_moves_no_late_picture_past_a_clear() {
 }
 
 fn build_candidates(predecessor: Option<StreamLateness>) -> LatenessCandidates {
-    LatenessCandidates { predecessor, records: Vec::from_iter(predecessor) }
+    LatenessCandidates { predecessor, records: Vec::from_iter(predecessor), ..Default::default() }
 }
 
 #[test]
@@ -331,6 +331,7 @@ fn measure_last_delay_s(has_same_source: bool, connections: &[(Range<i64>, i64)]
             pipeline.inherit_lateness(now, &frame, || LatenessCandidates {
                 predecessor: records.last().copied().filter(|_| has_same_source),
                 records: records.clone(),
+                other_records: Vec::new(),
             });
             added_delay = pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay;
         }
@@ -397,4 +398,29 @@ fn known_issue_a_stall_between_connections_that_exceeds_the_run_time_is_forgotte
     assert_eq!(measure_last_delay_s(true, &[(0..20, 0), (20..25, 15)]), 15);
     let delay_s = measure_last_delay_s(true, &[(0..20, 0), (20..25, 25)]);
     assert_eq!(delay_s, 25, "the new connection forgets the lateness");
+}
+
+#[test]
+fn a_record_that_fits_better_reduces_no_lateness() {
+    // An encoder has run for 20 s, and is 1 s late.
+    let build_record = |started_at_s: u64| StreamLateness {
+        decode_time_us: 20_000_000,
+        captured_at: SessionTimestamp((started_at_s + 20) * SECOND_US),
+        arrived_at: SessionTimestamp((started_at_s + 21) * SECOND_US),
+        is_punctual: false,
+        run_time_us: 20_000_000,
+    };
+    let select_start_s = |transit_s: u64, own_s: &[u64], others_s: &[u64]| {
+        let [records, other_records] =
+            [own_s, others_s].map(|starts_s| starts_s.iter().copied().map(build_record).collect());
+        let candidates = LatenessCandidates { predecessor: None, records, other_records };
+        let now = SessionTimestamp((30 + transit_s) * SECOND_US);
+        candidates.select_record(now, 30_000_000).unwrap().captured_at.0 / SECOND_US - 20
+    };
+    // The first has lost 3 s more, and so has the transit of one that started 3 s after it.
+    for (own_s, others_s) in [(&[0][..], &[3][..]), (&[0, 3], &[]), (&[], &[0, 3])] {
+        assert_eq!(select_start_s(4, own_s, others_s), 0, "own_s={own_s:?}");
+    }
+    assert_eq!(select_start_s(4, &[3], &[0]), 3);
+    assert_eq!(select_start_s(1, &[3], &[0]), 0);
 }
