@@ -593,3 +593,20 @@ fn known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue() {
         assert!(max_ms <= 300, "the router's queue is long: seed={seed} max_ms={max_ms}");
     }
 }
+
+#[test]
+fn shallow_bottleneck_is_detected_soon_after_random_loss_has_ended() {
+    for (seed, node_count) in (0..).zip([2, 3, 8]) {
+        let mut network = create_loaded_network(node_count, seed);
+        for (loss_probability, duration_ms) in [(0.25, 4000), (0.0, 2000)] {
+            network.loss_probability = loss_probability;
+            run_load(&mut network, duration_ms, |_| {});
+        }
+        assert_eq!(get_estimate(&network), LIMIT_BPS, "node_count={node_count}");
+        let node = &mut network.nodes[0];
+        (node.capacity_bps, node.router_queue_us) = (8_000_000, 5000);
+        run_load(&mut network, 2000, |_| {});
+        let estimate_bps = get_estimate(&network);
+        assert!(estimate_bps <= 8_400_000, "node_count={node_count} estimate_bps={estimate_bps}");
+    }
+}
