@@ -19,6 +19,9 @@ track's latest late record with the same source, because it hides more.
 **Failed attempt:** the record that needs the least change won. An independent tester (a model) then aired 48 of 48 blanked pictures: an encoder that lost 3 s during a restart
 fitted the record of another that had started 3 s after it (`a_record_that_fits_better_reduces_no_lateness`).
 
+The same tester showed a spare that counted as 20 s late, from the punctual record of a main encoder's earlier run. A punctual record that is not the track's newest
+now explains at most 10 s (`a_spare_inherits_nothing_from_an_earlier_run_of_a_punctual_encoder`).
+
 **Rejected:** dropping that looser rule. No restarted encoder would then inherit lateness, also with its predecessor's UDP port, but a young, late encoder that
 stalls across a restart would air hidden media, which 0.2.1 did not allow.
 

@@ -11,6 +11,9 @@ use crate::mpegts::TIME_MODULUS_US;
 /// How much later an encoder can become between two connections. Without a bound, the wrapped time
 /// of an encoder that has run for long would match that of any new one.
 const MAX_LATENESS_GROWTH_US: i64 = 600_000_000;
+/// The same for a punctual encoder whose track another one has had since. So little false lateness
+/// takes no track off the air after a restart.
+const MAX_SUPERSEDED_GROWTH_US: i64 = 10_000_000;
 const PUNCTUAL_RETENTION_US: i64 = 3_600_000_000;
 /// Under half of `TIME_MODULUS_US`.
 const LATE_RETENTION_US: i64 = 12 * 3_600_000_000;
@@ -85,7 +88,16 @@ impl LatenessCandidates {
                 (advance_us >= (record.compute_elapsed_us(now) / 2 - MAX_BURST_US).max(0))
                     .then_some((record, advance_us))
             });
-        let own = self.records.iter().filter_map(match_record).chain(predecessor);
+        // A spare passes the time of every earlier encoder, so a punctual one that has had a
+        // successor explains only little lateness.
+        let newest_at = self.records.iter().map(|record| record.arrived_at).max();
+        let is_plausible = |(record, advance_us): &(StreamLateness, i64)| {
+            !record.is_punctual
+                || Some(record.arrived_at) == newest_at
+                || record.compute_elapsed_us(now) - advance_us <= MAX_SUPERSEDED_GROWTH_US
+        };
+        let own =
+            self.records.iter().filter_map(match_record).filter(is_plausible).chain(predecessor);
         let compute_change_us = |(record, advance_us): (StreamLateness, i64)| {
             (record.compute_elapsed_us(now) - advance_us).abs()
         };

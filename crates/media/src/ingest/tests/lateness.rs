@@ -424,3 +424,12 @@ fn a_record_that_fits_better_reduces_no_lateness() {
     assert_eq!(select_start_s(4, &[3], &[0]), 3);
     assert_eq!(select_start_s(1, &[3], &[0]), 0);
 }
+
+#[test]
+fn a_spare_inherits_nothing_from_an_earlier_run_of_a_punctual_encoder() {
+    let measure_delay_s =
+        |transit_s| measure_last_delay_s(true, &[(0..33, 0), (0..22, 33), (55..60, transit_s)]);
+    assert_eq!(measure_delay_s(20), 0);
+    // The first run itself may return a little late.
+    assert_eq!(measure_delay_s(4), 4);
+}
