@@ -486,3 +486,22 @@ fn a_restarted_subscriber_gets_no_timestamp_below_those_of_the_previous_publishe
     let first_timestamp = network.hosts[2].frames[0].metadata.timestamp_us;
     assert!((sent_through.0 + 1..sent_through.0 + 40_000).contains(&first_timestamp.0));
 }
+
+#[test]
+#[should_panic(expected = "the clear precedes its request")]
+fn known_issue_a_next_frame_clear_of_a_stalled_track_precedes_its_request() {
+    let mut network = start_chain();
+    let blank = build_edit(&network, 1, None, EditOperation::Blank);
+    network.send_update(0, SessionUpdate::EditChanged(blank));
+    network.publish_frames(3);
+    network.advance_time(1_000);
+    let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 - 300_000));
+    let clear = build_edit(&network, 2, None, EditOperation::Clear { edit_id: blank.id });
+    network.send_update(0, SessionUpdate::EditChanged(clear));
+    let metadata = PublishMetadata { keyframe: true, timestamp_us };
+    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[1]).unwrap();
+    network.advance_time(50);
+    let frame = network.hosts[1].frames.last().unwrap();
+    assert_eq!(Some(frame.metadata.timestamp_us), timestamp_us);
+    assert!(frame.payload.is_empty(), "the clear precedes its request");
+}
