@@ -75,14 +75,13 @@ The test's drag takes 31 kbps for 25 instead of 45, and 22 after its first four 
 
 **Test:** `a_moving_mask_over_a_slow_dark_source_keeps_to_the_bitrate`.
 
-## A slowly moving mask kept a strip in a reduced output
+## A slowly moving mask keeps a strip in a reduced output (open)
 
 **Found by:** An independent tester (a model). With a mask that moved by one source pixel in each picture, up to 6 columns of dark content stayed at its edge in a 320x180 rendition.
 
 **Cause:** The check counted a sample only if its input went from visible to black in one picture. Scaling fades the edge over several.
 
-**Fix:** A nearly black input sample keeps its earlier value in the check, so each sample counts once, when it reaches black.
+**Failed attempt, undone:** A nearly black input sample kept its earlier value in the check, so each sample counted once, when it reached black. The test then had at most 11 visible samples instead of 44.
+But another tester (a model) showed that the extra keyframes drove the quantizer to 51: 183 of 311 pictures lost their unmasked dark content, and 26 to 43 still had visible samples in the mask, against 66 to 68.
 
-**Cost:** More keyframes for such a move, within the same budget.
-
-**Test:** `a_slowly_moving_mask_keeps_no_dark_content_in_a_reduced_output`: at most 11 visible samples instead of 44.
+**Test:** `known_issue_a_slowly_moving_mask_keeps_dark_content_in_a_reduced_output`.

@@ -17,8 +17,7 @@ const MIN_KEPT_COUNT: usize = 16;
 pub struct MaskVerifier {
     decoder: Decoder,
     min_kept_count: usize,
-    /// The previous picture, as the encoder got it and as it was decoded. Scaling fades the edge of a
-    /// mask over several pictures, so an input sample that is nearly black keeps its earlier value.
+    /// The previous picture, as the encoder got it and as it was decoded.
     previous: Option<[[Vec<u8>; 3]; 2]>,
 }
 
@@ -61,16 +60,7 @@ impl MaskVerifier {
                 kept.count() >= self.min_kept_count
             })
         });
-        let mut planes = input.planes.clone();
-        for (index, previous_plane) in self.previous.iter().flat_map(|it| it[0].iter().enumerate())
-        {
-            let black = if index == 0 { black_luma } else { NEUTRAL_CHROMA };
-            for (sample, before) in planes[index].iter_mut().zip(previous_plane) {
-                let is_fading = (1..MIN_VISIBLE_DIFFERENCE).contains(&sample.abs_diff(black));
-                *sample = if is_fading { *before } else { *sample };
-            }
-        }
-        self.previous = Some([planes, output]);
+        self.previous = Some([input.planes.clone(), output]);
         Ok(has_kept_samples)
     }
 }
