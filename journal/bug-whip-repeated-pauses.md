@@ -8,3 +8,7 @@ The audio's origin was then wrong by a pause until the next report, and the vide
 **Fix:** Such a report confirms the earlier pauses first. It counts for the current one only if it shows at least half of that in addition.
 
 **Test:** `repeated_pauses_of_the_audio_clock_keep_lip_sync`, for every phase of the reports.
+
+**Still open:** that fixes only the lip sync. If the camera pauses too, all streams still get the pause's length as delay, for 11 s (another tester, a model, in 5 of 5 runs).
+Audio is behind by a pause for the 100 ms until it is confirmed, which the timeline probably takes for buffering. No fix was tried.
+Test: `known_issue_repeated_pauses_of_all_streams_add_delay`.

@@ -666,3 +666,28 @@ fn repeated_pauses_of_the_audio_clock_keep_lip_sync() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the pauses delay the video")]
+fn known_issue_repeated_pauses_of_all_streams_add_delay() {
+    let mut pipeline = IngestPipeline::with_independent_streams();
+    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+    for time_ms in (0..20_000_i64).step_by(20) {
+        let is_near_end = |range: std::ops::Range<i64>| {
+            [10_000, 12_500, 15_000].iter().any(|end_ms| range.contains(&(time_ms - end_ms)))
+        };
+        // Audio is behind by its pause until the synchronizer has confirmed that.
+        let audio_ms = time_ms - if is_near_end(0..100) { 2_000 } else { 0 };
+        let video_ms = Some(time_ms).filter(|_| !is_near_end(0..40));
+        let now = SessionTimestamp(60_000_000 + time_ms.cast_unsigned() * 1000);
+        for (index, frame_ms) in [Some(audio_ms), video_ms].into_iter().enumerate() {
+            let Some(frame_ms) = frame_ms.filter(|_| !is_near_end(-2_000..0)) else { continue };
+            let frame = build_frame(index, frame_ms * 1000, build_payload(Codec::Opus, 1));
+            let timestamp = pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp;
+            assert!(
+                time_ms < 17_000 || timestamp.0 < now.0 + 100_000,
+                "the pauses delay the video"
+            );
+        }
+    }
+}
