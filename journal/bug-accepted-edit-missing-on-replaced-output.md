@@ -9,7 +9,8 @@ confirmed that it had stopped. The verdict was `accepted`, although that process
 the stop became known after both the edit's submission and its target. A process that was only renewed decides the edit itself, so its own report does not count:
 that covers all of its tracks, and another one may lead. The state machine is unchanged.
 
-**Limits.** A process whose stop was known before the edit was submitted, but that reported no timestamps, is taken to have shown its own readers no frame at the target.
-Assuming its greatest lead would make each edit `indeterminate` for 12 s after every crash.
+**Still open.** A process that reported no timestamps, and whose stop was known before the target or the submission, is taken to have shown its own readers no frame at the target.
+Another independent tester (a model) showed 31 such frames with an encoder that led by 3 s. The directors cannot know that lead, and assuming the greatest one would make
+each edit `indeterminate` for 12 s after every crash. That was not built. See `known_issue_an_unreported_stop_hides_the_leading_frames_of_local_readers`.
 
 **Tests.** `an_edit_is_not_accepted_if_a_replaced_process_has_run_past_its_target`, `a_renewed_publisher_accepts_a_target_that_only_another_of_its_tracks_has_passed`.

@@ -10,6 +10,12 @@ refused its `clear`. That is possible only for a `clear` that was still pending 
 
 **Not chosen.** Comparing the target with the time of the publisher's list. A `clear` with a later target may have been refused too, and would then end a `blank`.
 
-**Limits.** If all replicas resume from memory snapshots, no start marks the loss, so a `clear` since the last start is still dropped, and its edit stays.
+**Regression.** An independent tester (a model) rolled the disks back without such a start: under release 0.2.1, or while one replica kept running. After the next start,
+a `clear` that the publisher had refused in the lost commands ended its `blank`. The session now also records when a `clear` of each publisher last became
+`indeterminate`, and that must not be later than the publisher's checkpoint.
 
-**Test.** `a_clear_that_was_settled_before_the_lost_commands_survives_a_late_rejoin`.
+**Limits.** In doubt, the `clear` is dropped and its edit stays, as before. That is so if no start has followed it, if only release 0.2.1 has settled the publisher's
+clears, or if any of them became `indeterminate` after the publisher's last update.
+
+**Tests.** `a_clear_that_was_settled_before_the_lost_commands_survives_a_late_rejoin`,
+`a_clear_that_was_settled_after_a_rollback_without_a_start_is_dropped_after_the_next_start`.

@@ -123,6 +123,12 @@ impl Session {
         let (publisher, has_track) =
             (record.publisher, self.manifest.tracks.contains_key(&edit.track));
         self.edits.upsert(self.updated_at, record);
+        if self.rules_version >= RulesVersion::V5
+            && matches!(edit.operation, EditOperation::Clear { .. })
+            && matches!(verdict, Verdict::Indeterminate { .. })
+        {
+            self.record_clear_settlement(publisher);
+        }
         if !has_track {
             self.edits.prune_removed_tracks(&self.manifest);
         }

@@ -55,6 +55,9 @@ pub(super) struct RecoveryState {
     /// The retained edits that were pending at any such start.
     #[serde(default)]
     edits_pending_at_start: OrdSet<EditId>,
+    /// By publisher, when a `clear` last became indeterminate, from `RulesVersion::V5` on.
+    #[serde(default)]
+    clear_settlement_times: OrdMap<HostId, SessionTimestamp>,
 }
 
 impl DirectorState {
@@ -104,9 +107,25 @@ impl Session {
         self.recovery.next_edit_id_at_start = self.edits.get_next_id();
     }
 
-    /// Returns false if the edit `id` had its verdict before any commands were lost.
-    pub(super) fn may_have_lost_verdict(&self, id: EditId) -> bool {
-        id >= self.recovery.next_edit_id_at_start
+    /// Call it when a `clear` of `publisher` becomes indeterminate.
+    pub(super) fn record_clear_settlement(&mut self, publisher: HostId) {
+        let times = self.recovery.clear_settlement_times.update(publisher, self.updated_at);
+        self.recovery.clear_settlement_times =
+            times.into_iter().filter(|(host, _)| self.manifest.hosts.contains_key(host)).collect();
+    }
+
+    /// Returns false if the `clear` with `id` had its verdict before any commands that its `publisher`
+    /// applied up to `checkpoint` were lost. A loss need not have a start, and a start may have a slow
+    /// clock, so both the starts and the times must show that.
+    pub(super) fn may_have_lost_verdict(
+        &self,
+        id: EditId,
+        publisher: HostId,
+        checkpoint: &Checkpoint,
+    ) -> bool {
+        let settled_at = self.recovery.clear_settlement_times.get(&publisher);
+        settled_at.is_none_or(|time| *time > checkpoint.timestamp)
+            || id >= self.recovery.next_edit_id_at_start
             || self.recovery.edits_pending_at_start.contains(&id)
     }
 

@@ -75,7 +75,7 @@ impl Session {
             let Verdict::Indeterminate { target } = record.edit.verdict else { return None };
             (self.find_publisher(record.edit.track) == Some(publisher)
                 && record.submitted_at <= retained.checkpoint.timestamp
-                && self.may_have_lost_verdict(record.edit.id)
+                && self.may_have_lost_verdict(record.edit.id, publisher, &retained.checkpoint)
                 && target <= self.updated_at)
                 .then_some((edit_id, record.edit))
         }));

@@ -674,6 +674,29 @@ fn a_clear_that_was_settled_before_the_lost_commands_survives_a_late_rejoin() {
 }
 
 #[test]
+fn a_clear_that_was_settled_after_a_rollback_without_a_start_is_dropped_after_the_next_start() {
+    for rules_version in [crate::RulesVersion::V4, crate::RulesVersion::CURRENT] {
+        let (mut replica, ..) = create_replica_with_backup();
+        let blank = accept_blank(&mut replica);
+        let operation = EditOperation::Clear { edit_id: blank.id };
+        let clear = replica.submit_edit(None, "h0/video", operation).unwrap();
+        let backup = replica.state.clone();
+        advance_counters(&mut replica);
+        let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
+        (replica.state, replica.rules_version) = (backup, rules_version);
+        replica.timestamp.0 += 5 * SECOND_US;
+        let verdict = Verdict::Indeterminate { target: clear.target.unwrap() };
+        let settlement =
+            Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict, witnesses: vec![] };
+        replica.apply_action(settlement).unwrap();
+        replica.rules_version = crate::RulesVersion::CURRENT;
+        start_group(&mut replica, 1);
+        replica.connect_host(&rejoin).unwrap();
+        assert_eq!(list_video_edits(&replica), [blank], "rules_version={rules_version:?}");
+    }
+}
+
+#[test]
 fn a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history() {
     let mut replica = Replica::new(2);
     let backup = replica.state.clone();

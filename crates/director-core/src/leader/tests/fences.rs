@@ -604,3 +604,19 @@ fn a_renewed_publisher_accepts_a_target_that_only_another_of_its_tracks_has_pass
     cluster.advance_ms(STEP_MS);
     assert_eq!(settle_blank(&mut cluster), ("accepted", vec![]));
 }
+
+#[test]
+#[should_panic(expected = "the process may have sent the target")]
+fn known_issue_an_unreported_stop_hides_the_leading_frames_of_local_readers() {
+    let mut cluster = Cluster::new(3);
+    cluster.start_instance(0, InstanceId(1));
+    (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+    let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+    cluster.replica.apply_action(action).unwrap();
+    // The target leads by 1 s, and a frame can lead by 10 s.
+    assert_eq!(
+        settle_blank(&mut cluster).0,
+        "indeterminate",
+        "the process may have sent the target"
+    );
+}
