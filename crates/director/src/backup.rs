@@ -31,11 +31,24 @@ impl<S> Backup<S> {
     }
 }
 
-/// Atomically creates or replaces `path`, with mode 0600.
+/// Atomically creates `path` with mode 0600, or replaces an earlier backup or an empty file there.
 pub fn write_backup_file(path: &Path, backup: &Backup<impl ReplicatedState>) -> anyhow::Result<()> {
+    trackmesh_support::check_replaceable_file(
+        "backup_file",
+        path,
+        "a director backup",
+        has_header,
+    )?;
     let encoded_backup = encode_stored(backup);
     let checksum = crc32fast::hash(&encoded_backup).to_be_bytes();
     trackmesh_support::write_secret_file(path, &[HEADER, &checksum, &encoded_backup].concat())
+}
+
+/// Also accepts a header that is truncated, or that has one corrupt byte or another version.
+fn has_header(contents: &[u8]) -> bool {
+    let mismatch_count =
+        contents.iter().zip(HEADER).filter(|(byte, expected)| byte != expected).count();
+    mismatch_count <= usize::from(contents.len() >= HEADER.len())
 }
 
 pub fn read_backup_file<S: ReplicatedState>(path: &Path) -> anyhow::Result<Backup<S>> {

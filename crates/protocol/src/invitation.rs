@@ -10,7 +10,7 @@ use crate::codec::{decode, encode_wire};
 use crate::keys::Secret;
 
 /// Contains the format version. Base64url of the MessagePack fields and their CRC-32 follows.
-const PREFIX: &str = "trackmesh1_";
+pub const PREFIX: &str = "trackmesh1_";
 
 /// `Display` includes the secret; `Debug` redacts it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

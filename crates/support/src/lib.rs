@@ -4,6 +4,7 @@ mod background_writer;
 mod director_urls;
 mod http_server;
 mod permit_pool;
+mod replaceable_file;
 mod secret_file;
 mod service;
 pub mod stun;
@@ -20,6 +21,7 @@ pub use background_writer::{BackgroundWriter, get_dropped_line_total};
 pub use director_urls::DirectorUrls;
 pub use http_server::{HttpServer, LocalIp, derive_source, move_to_current_runtime};
 pub use permit_pool::{Permit, PermitPool};
+pub use replaceable_file::check_replaceable_file;
 pub use secret_file::{
     create_secret_file, generate_secret, load_or_create_secret, read_secret_file, write_secret_file,
 };

@@ -48,6 +48,7 @@ pub struct ConnectionArguments {
 pub struct Connection {
     pub client: DirectorClient,
     pub output: Output,
+    pub token: Secret,
     session: Option<String>,
 }
 
@@ -69,7 +70,7 @@ impl ConnectionArguments {
         );
         let token =
             token.context("no token is specified; pass --token-file or set TRACKMESH_TOKEN")?;
-        let mut client = DirectorClient::new(urls, token)?.with_timeout(self.timeout.0);
+        let mut client = DirectorClient::new(urls, token.clone())?.with_timeout(self.timeout.0);
         if let Some(key) = self.idempotency_key {
             ensure!(
                 !key.contains(|symbol: char| symbol.is_ascii_control() && symbol != '\t'),
@@ -77,7 +78,7 @@ impl ConnectionArguments {
             );
             client = client.with_idempotency_key(key);
         }
-        Ok(Connection { client, output: self.output, session })
+        Ok(Connection { client, output: self.output, token, session })
     }
 }
 

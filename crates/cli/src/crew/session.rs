@@ -9,12 +9,16 @@ use serde::Serialize;
 use trackmesh_protocol::api::{
     InvitationRequest, SessionList, TokenDescription, TokenList, TokenRole,
 };
+use trackmesh_protocol::invitation::PREFIX as INVITATION_PREFIX;
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::units::HumanDuration;
-use trackmesh_support::write_secret_file;
+use trackmesh_support::{check_replaceable_file, write_secret_file};
 
 use super::connection::Connection;
 use super::output::{Output, format_scalar, format_table};
+
+/// The number of hexadecimal digits in a token that a director issues.
+const TOKEN_LENGTH: usize = 64;
 
 #[derive(Args)]
 pub struct SessionArguments {
@@ -84,6 +88,20 @@ struct SecretDestination {
 }
 
 impl SecretDestination {
+    /// Call it before the secret is issued, because an invitation revokes the earlier one.
+    fn check_output_file(
+        &self,
+        expected_contents: &str,
+        is_expected: impl FnOnce(&[u8]) -> bool,
+    ) -> anyhow::Result<()> {
+        let Some(path) = &self.output_file else { return Ok(()) };
+        check_replaceable_file("output_file", path, expected_contents, |contents| {
+            is_expected(
+                contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(contents).trim_ascii(),
+            )
+        })
+    }
+
     fn emit_secret(
         self,
         output: Output,
@@ -119,6 +137,9 @@ pub async fn run_session_command(
             output.print_result(&result, |_| format!("Ended session {name:?}."))
         }
         SessionCommand::Invite { host, expires_in, destination } => {
+            destination.check_output_file("an invitation", |contents| {
+                contents.starts_with(INVITATION_PREFIX.as_bytes())
+            })?;
             let expires_in_seconds = expires_in.map(|duration| duration.0.as_secs());
             let request = InvitationRequest { host, expires_in_seconds };
             let response =
@@ -144,6 +165,14 @@ async fn run_token_command(
     match command {
         TokenCommand::List => output.print_result(&client.list_tokens().await?, format_tokens),
         TokenCommand::Create { name, role, destination } => {
+            destination.check_output_file(
+                "a token other than that of this command",
+                |contents| {
+                    contents.iter().all(u8::is_ascii_hexdigit)
+                        && contents.len() == TOKEN_LENGTH
+                        && contents != connection.token.0.as_bytes()
+                },
+            )?;
             let (role, session) = match role {
                 RoleArgument::Viewer => {
                     (TokenRole::Viewer, Some(connection.resolve_session().await?))

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Args;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use serde::Serialize;
 use trackmesh_checker::{Criteria, Recording, Report};
 use trackmesh_lab::process::HarnessReport;
@@ -30,8 +31,15 @@ pub(super) struct ReportArguments {
     #[arg(long)]
     json: bool,
     /// Also write a page with plots of delay and of each uplink
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = PathBufValueParser::new().try_map(check_html_path))]
     html: Option<PathBuf>,
+}
+
+/// Runs while the arguments are parsed, so that a refusal does not waste a run.
+fn check_html_path(path: PathBuf) -> anyhow::Result<PathBuf> {
+    let is_html = |contents: &[u8]| contents.to_ascii_lowercase().starts_with(b"<!doctype html");
+    trackmesh_support::check_replaceable_file("html", &path, "an HTML page", is_html)?;
+    Ok(path)
 }
 
 impl ReportArguments {

@@ -15,6 +15,9 @@ mod load;
 mod logging;
 mod media;
 mod memory;
+mod output_files;
+#[cfg(unix)]
+mod release_documents;
 mod replica_moves;
 mod replicas;
 mod request_limits;
