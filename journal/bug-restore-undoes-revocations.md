@@ -68,3 +68,30 @@ That also covers a kill between the start of the group and the commit. Searching
 The message of `restore` and the manual now say that the replicas use only directories of the backup's own group.
 
 **Test.** `a_new_replica_that_restarts_before_its_group_forms_still_repeats_the_revocations`.
+
+## Data directories of release 0.1.3
+
+**Found by** an independent tester (a model). `restore` reported that no later data directory was found beside one of 0.1.3, and a revoked token worked again.
+
+**Cause.** The search recognized a group by the signer in its state, which releases before 0.2.0 did not store.
+
+**Fix.** A state without a signer belongs to the group if it shares a token's hash, or a session's ID and creation time. `restore` uses it if the backup has no signer either,
+and if its clock floor is later and no session's revision is lower.
+
+**Limits.** A directory whose sessions have all ended and whose tokens are all revoked is not recognized; the command then prints its warning. A restore by a release
+without epochs leaves no trace, so a drill of that release that ran last passes for the live group. The command prints which directory it has used.
+
+**Test.** `a_restore_keeps_the_revocations_of_a_data_directory_of_release_0_1_3`, on an archive that 0.1.3 wrote.
+
+## Revocations that a replica skipped silently
+
+**Found by** an independent tester (a model). The revocation was saved by an earlier restore of the same backup, and lay only on other machines. The replicas skipped it without
+a log line, and the manual said that nothing needed repeating. The same held for directories of 0.2.0 and earlier, which have no record of revocations.
+
+**Not done.** Repeating them is unsafe. A later restore has the same files as a drill, whose revocations once ended a show (above). Before 0.2.1 a restore left no lineage, and a drill
+of an older backup lacks every newer credential, so a comparison would end those hosts.
+
+**Fix.** After it has repeated what it can, the replica logs the valid credentials that each later directory lacks. The message of `restore` and the manual say so.
+They stay valid until the operator revokes them; `--latest-backup-file` avoids that. The list also names a credential that was created before the replica wrote it.
+
+**Tests.** `a_new_replica_logs_the_revocations_of_an_earlier_restore_of_the_same_backup`, `a_new_replica_logs_the_revocations_of_a_release_that_recorded_none`.

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::oneshot;
-use trackmesh_director_core::{
-    Action, CheckpointSigner, DirectorState, RevocationGap, RevocationSource,
-};
+use trackmesh_director_core::{Action, CheckpointSigner, DirectorState, RevocationGap};
 
 use crate::backup::Backup;
 use crate::consensus::Consensus;
@@ -26,7 +24,8 @@ const PENDING_SEARCH_FILE_NAME: &str = "revocation-search.pending";
 
 /// A search that [`start_revocation_search`] has started.
 pub(crate) struct RevocationSearch {
-    sources: oneshot::Receiver<Vec<RevocationSource>>,
+    sources: oneshot::Receiver<Vec<(PathBuf, DirectorState)>>,
+    signer: CheckpointSigner,
     pending_file: PathBuf,
 }
 
@@ -75,6 +74,9 @@ fn find_later_states(backup: &Backup<DirectorState>, new_group: &NewGroup) -> La
     let signer = CheckpointSigner::new(backup.tls.get_private_key());
     let directories = list_data_directories(&[&new_group.data_directory, &new_group.group_file]);
     let mut states = Vec::from_iter(read_states(directories, signer, None));
+    states.retain(|(_, state)| {
+        state.has_signer(signer) || state.is_unsigned_successor_of(&backup.state)
+    });
     // A restore replaces the group before it only if it took all of that group's credentials.
     // Otherwise it may be a drill.
     states.sort_by_key(|(_, state)| (state.count_restores(), state.get_clock_floor()));
@@ -116,9 +118,9 @@ pub(crate) fn start_revocation_search(
             Some(directory) != std::path::absolute(&data_directory).ok().as_ref()
         });
         let states = read_states(directories, signer, Some(&group_id));
-        sender.send(states.map(|(_, state)| state.export_revocations()).collect()).ok();
+        sender.send(states.collect()).ok();
     });
-    Ok(Some(RevocationSearch { sources: receiver, pending_file }))
+    Ok(Some(RevocationSearch { sources: receiver, signer, pending_file }))
 }
 
 /// Commits the revocations that the `search` has found and the restore has undone. No operator sees
@@ -128,10 +130,10 @@ pub(crate) async fn repeat_revocations(
     consensus: Consensus<DirectorState>,
     driver: Driver,
 ) {
-    let RevocationSearch { sources, pending_file } = search;
+    let RevocationSearch { sources, signer, pending_file } = search;
     let Ok(sources) = sources.await else { return };
     if !sources.is_empty() {
-        commit_revocations(&sources, &consensus, &driver).await;
+        commit_revocations(&sources, signer, &consensus, &driver).await;
     }
     if let Err(error) = std::fs::remove_file(&pending_file) {
         tracing::warn!("cannot remove file={pending_file:?}: {error}");
@@ -139,7 +141,8 @@ pub(crate) async fn repeat_revocations(
 }
 
 async fn commit_revocations(
-    sources: &[RevocationSource],
+    sources: &[(PathBuf, DirectorState)],
+    signer: CheckpointSigner,
     consensus: &Consensus<DirectorState>,
     driver: &Driver,
 ) {
@@ -150,9 +153,17 @@ async fn commit_revocations(
             if consensus.get_committed_membership().log_id().is_some_and(|id| id.index > 0) {
                 return;
             }
-            let missed = sources.iter().flat_map(|source| state.list_ancestor_revocations(source));
+            let sources = sources.iter().filter(|(_, source)| {
+                source.has_signer(signer) || source.is_unsigned_state_of(&state)
+            });
+            let missed = (sources.clone()).flat_map(|(_, source)| {
+                state.list_ancestor_revocations(&source.export_revocations())
+            });
             let actions = state.list_revoking_actions(&Vec::from_iter(missed));
             if actions.is_empty() {
+                for (directory, source) in sources {
+                    log_unconfirmed_revocations(&state, directory, source);
+                }
                 return;
             }
             for action in actions {
@@ -169,6 +180,18 @@ async fn commit_revocations(
     }
 }
 
+/// `source` may be a drill, or of a release that recorded no revocations, so the operator decides.
+fn log_unconfirmed_revocations(state: &DirectorState, directory: &Path, source: &DirectorState) {
+    let actions = state.list_unconfirmed_revocations(source);
+    if !actions.is_empty() {
+        let credentials = Vec::from_iter(actions.iter().map(describe_credential)).join(", ");
+        tracing::warn!(
+            "data_directory={directory:?} ran after the backup and lacks credentials that are \
+             valid now; unless it was a drill, revoke {credentials}"
+        );
+    }
+}
+
 /// Names what an action of [`DirectorState::list_revoking_actions`] revokes.
 fn describe_credential(action: &Action) -> String {
     match action {
@@ -180,7 +203,8 @@ fn describe_credential(action: &Action) -> String {
     }
 }
 
-/// Reads the states with `signer`, except those of the group `excluded_group_id`.
+/// Reads the states with `signer` or, from releases before 0.2.0, with none, except
+/// those of the group `excluded_group_id`.
 fn read_states(
     directories: Vec<PathBuf>,
     signer: CheckpointSigner,
@@ -192,10 +216,9 @@ fn read_states(
             result.inspect_err(|error| tracing::warn!("cannot read {directory:?}: {error:#}"));
         Some((directory.clone(), state.ok()??))
     };
-    directories
-        .into_iter()
-        .filter_map(read_state)
-        .filter(move |(_, state)| state.has_signer(signer))
+    directories.into_iter().filter_map(read_state).filter(move |(_, state)| {
+        state.has_signer(signer) || state.has_signer(CheckpointSigner::default())
+    })
 }
 
 fn list_data_directories(paths: &[&Path]) -> Vec<PathBuf> {

@@ -227,8 +227,9 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
                 None => println!(
                     "No later data directory was found that continues the backup. Without \
                      --latest-backup-file, the tokens and invitations that were revoked after the \
-                     backup are valid again, unless the backup's own group left their revocation on a \
-                     replica's machine."
+                     backup are valid again, unless the backup's own group recorded their revocation on a \
+                     replica's machine, with release 0.2.1 or later. Read each replica's log once the \
+                     group has formed: it names what it has revoked, and what you may have to revoke."
                 ),
             }
         }

@@ -124,6 +124,93 @@ async fn check_repeated_revocations(has_early_restart: bool) {
     wait_until(async || !pending_file.exists()).await;
 }
 
+/// Release 0.1.3 wrote `backup`, and then revoked one of its two tokens.
+#[tokio::test]
+async fn a_restore_keeps_the_revocations_of_a_data_directory_of_release_0_1_3() {
+    let archive = Archive::extract("director-0.1.3-revocation").await;
+    // It has other tokens and a session of the same name.
+    let other_group = Archive::extract("director-0.1").await;
+    std::fs::rename(other_group.0.path().join("data"), archive.0.path().join("other")).unwrap();
+    for (directory, token_count) in [("data", 1), ("other", 2)] {
+        let director = archive.start_restored_director("backup", "new").await;
+        assert_eq!(director.count_tokens().await, token_count, "directory={directory}");
+        director.stop().await;
+        for name in [directory, "new"] {
+            std::fs::remove_dir_all(archive.0.path().join(name)).unwrap();
+        }
+        std::fs::remove_file(archive.0.path().join("new.toml")).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_new_replica_logs_the_revocations_of_an_earlier_restore_of_the_same_backup() {
+    let archive = Archive::extract("director-0.2.0").await;
+    std::fs::remove_dir_all(archive.0.path().join("data")).unwrap();
+    let director = archive.start_restored_director("backup", "data").await;
+    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
+    assert_eq!(send_request(revocation).await.0, 204);
+    director.stop().await;
+    check_logged_revocation(&archive, "show-crew").await;
+}
+
+#[tokio::test]
+async fn a_new_replica_logs_the_revocations_of_a_release_that_recorded_none() {
+    check_logged_revocation(&Archive::extract("director-0.1.3-revocation").await, "revoked").await;
+}
+
+/// Restores `backup` while only the second replica's machine has `data`, which lacks `token_name`.
+async fn check_logged_revocation(archive: &Archive, token_name: &str) {
+    let other_machine = tempfile::tempdir().unwrap();
+    std::fs::rename(archive.0.path().join("data"), other_machine.path().join("old")).unwrap();
+    let ports = [(); 2].map(|()| reserve_port().unwrap());
+    let [first, second] = ports.each_ref().map(|port| port.address);
+    archive
+        .run_command(&format!(
+            "restore --backup-file=backup --group-file=new.toml --token-file=admin.token \
+             --data-directory=data --replica={first},{second}"
+        ))
+        .await;
+    let machines = [(first, archive.0.path()), (second, other_machine.path())];
+    let [director, _other_director] = machines.map(|(address, machine)| {
+        let mut command =
+            archive.build_command(&format!("--group-file=new.toml --listen={address}"));
+        command.stderr(std::fs::File::create(machine.join("log")).unwrap());
+        let process = command.arg("--data-directory").arg(machine.join("data")).spawn().unwrap();
+        Director { process, address, token: archive.read_file("admin.token").trim().to_owned() }
+    });
+    let expected = format!("unless it was a drill, revoke token={token_name:?}\n");
+    let log_file = other_machine.path().join("log");
+    wait_until(async || std::fs::read_to_string(&log_file).unwrap().contains(&expected)).await;
+    assert_eq!(director.count_tokens().await, 2, "a possible drill has revoked a token");
+}
+
+#[tokio::test]
+async fn a_backup_replaces_only_a_backup_or_an_empty_file() {
+    let archive = Archive::extract("director-0.2.0").await;
+    let read_bytes = |name| std::fs::read(archive.0.path().join(name)).unwrap();
+    let (backup, path) = (read_bytes("backup"), archive.0.path().join("output"));
+    let arguments = "backup --group-file=group.toml --data-directory=data --backup-file=output";
+    for contents in [
+        read_bytes("group.toml"),
+        read_bytes("admin.token"),
+        read_bytes("data/log.redb"),
+        b"trackmesh director backup --backup-file=output\n".to_vec(),
+        [&[0; 4096][..], b"disk image"].concat(),
+    ] {
+        std::fs::write(&path, &contents).unwrap();
+        let output = archive.build_command(arguments).output().await.unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert!(errors.contains("is not a director backup"), "errors={errors}");
+        assert!(!output.status.success() && read_bytes("output") == contents);
+    }
+    let corrupt_header = [b"T", &backup[1..]].concat();
+    for contents in [&backup[..], &backup[..100], &backup[..9], &corrupt_header, &[0; 4096], &[]] {
+        std::fs::write(&path, contents).unwrap();
+        archive.run_command(arguments).await;
+        assert!(archive.read_backup("output") == archive.read_backup("backup"));
+    }
+}
+
 #[tokio::test]
 async fn a_restore_takes_no_credentials_from_the_restore_of_an_older_backup() {
     let archive = Archive::extract("director-0.2.0").await;

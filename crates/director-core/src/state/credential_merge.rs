@@ -49,6 +49,31 @@ impl DirectorState {
         self.signer == signer
     }
 
+    /// Returns whether a release before 0.2.0, which stored no signer, wrote this state in the
+    /// group of `other`. The evidence is a common token or session.
+    pub fn is_unsigned_state_of(&self, other: &Self) -> bool {
+        let is_common_session = |session: &Arc<Session>| {
+            (other.get_session(session.id))
+                .is_some_and(|other| other.created_at == session.created_at)
+        };
+        self.has_signer(CheckpointSigner::default())
+            && self.count_restores() == 0
+            && (self.tokens.keys().any(|hash| other.tokens.contains_key(hash))
+                || self.sessions.values().any(is_common_session))
+    }
+
+    /// Returns whether this state is [unsigned](Self::is_unsigned_state_of) and ran after `backup`.
+    /// A restore by the first releases left no epoch, so only a lower revision shows an older backup.
+    pub fn is_unsigned_successor_of(&self, backup: &Self) -> bool {
+        let has_later_revision = |session: &Arc<Session>| {
+            backup.get_session(session.id).is_none_or(|other| other.revision <= session.revision)
+        };
+        self.is_unsigned_state_of(backup)
+            && backup.has_signer(CheckpointSigner::default())
+            && self.clock_floor > backup.clock_floor
+            && self.sessions.values().all(has_later_revision)
+    }
+
     /// Call it after `mark_restored`, with a value that no other restore of the backup has.
     pub fn set_restore_id(&mut self, id: i64) {
         self.lineage.restores.back_mut().into_iter().for_each(|restore| restore.id = id);

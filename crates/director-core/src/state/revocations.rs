@@ -125,13 +125,29 @@ impl DirectorState {
     /// Lists the actions that revoke those credentials of `revocations` that are valid.
     pub fn list_revoking_actions(&self, revocations: &[Revocation]) -> Vec<Action> {
         let hashes = BTreeSet::from_iter(revocations.iter().map(|revocation| revocation.hash));
-        let tokens = self.tokens.iter().filter(|(hash, _)| hashes.contains(hash));
+        self.select_revoking_actions(|hash| hashes.contains(hash))
+    }
+
+    /// Lists the actions that revoke the valid credentials that `later` lacks, if it ran after the
+    /// state that gave the credentials to the latest restore. It has revoked them or never had them.
+    pub fn list_unconfirmed_revocations(&self, later: &Self) -> Vec<Action> {
+        if self.revocations.gap.is_none_or(|gap| later.clock_floor <= gap.credential_floor) {
+            return Vec::new();
+        }
+        let invitations = later.list_sessions().flat_map(|session| session.invitations.values());
+        let mut hashes = BTreeSet::from_iter(invitations.map(|invitation| invitation.hash));
+        hashes.extend(later.tokens.keys());
+        self.select_revoking_actions(|hash| !hashes.contains(hash))
+    }
+
+    fn select_revoking_actions(&self, is_revoked: impl Fn(&SecretHash) -> bool) -> Vec<Action> {
+        let tokens = self.tokens.iter().filter(|(hash, _)| is_revoked(hash));
         let mut actions = Vec::from_iter(
             tokens.map(|(_, token)| Action::RevokeToken { name: token.name.clone() }),
         );
         for session in self.list_sessions() {
             let invitations = session.invitations.iter();
-            let revoked = invitations.filter(|(_, invitation)| hashes.contains(&invitation.hash));
+            let revoked = invitations.filter(|(_, invitation)| is_revoked(&invitation.hash));
             actions.extend(revoked.map(|(host, _)| Action::RevokeInvitation {
                 session: session.name.to_string(),
                 host: session.manifest.hosts[host].name.clone(),
