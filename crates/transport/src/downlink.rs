@@ -55,6 +55,8 @@ const SUFFICIENT_DEMAND_FACTOR: f64 = 1.5;
 const MIN_HOLD_TIME: Duration = Duration::from_secs(1);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(64);
 const FAILED_INCREASE_TIME: Duration = Duration::from_secs(5);
+/// A policer passes the same rate in each overload, within this share.
+const POLICED_RATE_TOLERANCE: f64 = 0.03;
 
 struct Estimate {
     capacity_bps: f64,
@@ -88,6 +90,7 @@ pub struct DownlinkEstimator {
     loss_probing: LossProbing,
     hold_time: Duration,
     increased_at: MonotonicTime,
+    last_decrease_bps: f64,
 }
 
 impl DownlinkEstimator {
@@ -105,6 +108,7 @@ impl DownlinkEstimator {
             loss_probing: LossProbing::new(),
             hold_time: MIN_HOLD_TIME,
             increased_at: MonotonicTime::MIN,
+            last_decrease_bps: 0.0,
         }
     }
 
@@ -173,7 +177,8 @@ impl DownlinkEstimator {
         let demand_bps = self.demand_bps as f64;
         let is_valid = |period: &Sample| !period.is_distorted_by_stalls(now, stalls);
         let saturated_period = (self.history.find_standing_queue())
-            .or_else(|| self.demand_probing.find_saturated_period(now, &self.history, demand_bps));
+            .or_else(|| self.demand_probing.find_saturated_period(now, &self.history, demand_bps))
+            .or_else(|| self.find_policed_period(now));
         if let Some(period) = saturated_period.filter(is_valid) {
             self.handle_overload(now, period.compute_rate_bps());
         } else if self.probe.is_none()
@@ -196,6 +201,18 @@ impl DownlinkEstimator {
             self.unrequested_padding =
                 Some(Padding { rate_bps: padding_bps as u64, duration: DEMAND_PROBE_DURATION });
         }
+    }
+
+    /// Returns a period of heavy loss at `last_decrease_bps` after a recent increase, whose probes a
+    /// token bucket has carried. Retransmissions then hide the effect of a probe for loss.
+    fn find_policed_period(&self, now: MonotonicTime) -> Option<Sample> {
+        if now - self.increased_at >= FAILED_INCREASE_TIME {
+            return None;
+        }
+        self.history.find_heavy_loss_at_constant_rate().filter(|period| {
+            (period.compute_rate_bps() / self.last_decrease_bps - 1.0).abs()
+                <= POLICED_RATE_TOLERANCE
+        })
     }
 
     fn handle_loss(&mut self, now: MonotonicTime, period: Sample) {
@@ -261,6 +278,7 @@ impl DownlinkEstimator {
         self.hold_time =
             if has_failed_increase { MAX_HOLD_TIME.min(self.hold_time * 2) } else { MIN_HOLD_TIME };
         self.decrease_count += 1;
+        self.last_decrease_bps = capacity_bps;
         self.estimate = Some(Estimate {
             capacity_bps,
             created_at: now,

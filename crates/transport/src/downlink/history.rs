@@ -33,6 +33,8 @@ const MIN_QUEUED_LOSS_RATIO: f64 = 0.01;
 const MAX_UNCONGESTED_LOSS_RATIO: f64 = 0.03;
 /// From this loss on, the padding of a probe may not arrive.
 const HEAVY_LOSS_RATIO: f64 = 0.5;
+/// Random loss rarely leaves the rate of this many samples constant.
+const POLICED_SAMPLE_COUNT: usize = 8;
 /// Loss is sustained once this many samples have some.
 const LOSSY_SAMPLE_COUNT: usize = 4;
 /// A link counts as lossy for this many samples after a loss.
@@ -159,6 +161,15 @@ impl SampleHistory {
         };
         (period.has_shared_queue() && self.has_constant_rate(sample_count, max_deviation))
             .then_some(period)
+    }
+
+    /// Returns the newest samples, if their rate is constant and `HEAVY_LOSS_RATIO` of the packets is lost.
+    pub fn find_heavy_loss_at_constant_rate(&self) -> Option<Sample> {
+        self.find_period(POLICED_SAMPLE_COUNT).filter(|period| {
+            period.has_downlink_loss()
+                && period.compute_loss_ratio() >= HEAVY_LOSS_RATIO
+                && self.has_constant_rate(POLICED_SAMPLE_COUNT, MAX_STANDING_QUEUE_DEVIATION)
+        })
     }
 
     /// Returns a period of continuing loss, with a queue or on the links that carry most of the

@@ -144,8 +144,12 @@ impl Sample {
     /// Returns whether several links or the only one, and most of those with padding, lost packets.
     pub fn has_shared_loss(&self) -> bool {
         let lossy_count = (self.lossy_peers & self.padding_peers).count_ones();
+        self.has_downlink_loss() && 2 * lossy_count > self.padding_peers.count_ones()
+    }
+
+    /// Returns whether several links or the only one lost packets.
+    pub fn has_downlink_loss(&self) -> bool {
         self.represents_downlink(self.lossy_peers)
-            && 2 * lossy_count > self.padding_peers.count_ones()
     }
 
     fn represents_downlink(&self, peers: PeerSet) -> bool {

@@ -302,3 +302,23 @@ fn known_issue_jitter_on_a_downlink_delays_the_return_of_its_tracks() {
         );
     }
 }
+
+#[test]
+fn increase_that_a_token_bucket_caused_is_reverted_without_a_probe() {
+    for seed in 0..8 {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut downlink = Downlink { rng, bucket_us: 1_000_000, ..Downlink::new(3_000_000, 2000) };
+        let has_increased = (0..10_000).any(|_| {
+            downlink.advance_ms(1);
+            downlink.estimator.decrease_count == 1 && downlink.count_served_tracks() >= 5
+        });
+        assert!(has_increased, "seed={seed}");
+        downlink.sends_padding = false;
+        downlink.advance_ms(1500);
+        let estimate_bps = downlink.estimator.get_capacity_bps();
+        assert!(
+            estimate_bps.is_some_and(|bps| (2_900_000..=3_100_000).contains(&bps)),
+            "seed={seed} estimate_bps={estimate_bps:?}"
+        );
+    }
+}
