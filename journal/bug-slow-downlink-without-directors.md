@@ -1,10 +1,10 @@
-# A slow downlink silenced its host while no director ran
+# A slow downlink silences its host while no director runs (open)
 
 **Found by:** A review of the transport (by a model), reproduced in the simulator. Behind a queue of 600 ms, the host got no frame until the fault ended.
 
-**Cause:** Only the planner shed for a downlink.
+**Cause:** Only the planner sheds for a downlink.
 
-**Fix:** A host without a responsive director connection compares its routes with its downlink estimate. If they exceed it, the host keeps all
+**Failed attempt (`e6cf42a`):** A host without a responsive director connection compares its routes with its downlink estimate. If they exceed it, the host keeps all
 audio and the video that fits, and sends a pause request for the rest. It declines the children of those streams, and requests no repair for them.
 The signal is new, and an older parent ignores it.
 
@@ -14,7 +14,12 @@ The signal is new, and an older parent ignores it.
 | The same with 15 Mbps and a queue of 25 ms | 560 to 759; 5.9 s | 746 to 834; 8.6 s |
 | 4 hosts, all uplinks at a fifth, which can read as slow downlinks | 3,298 to 4,908; 7.8 s | 3,298 to 4,908; 8.1 s |
 
-**Cost:** As with a plan, video returns only once probes have measured the restored capacity, up to 3 s later. In a slight overload, a few tracks
-stop entirely, where many lost some frames. No status names the paused tracks.
+**Why it was undone:** An independent tester (a model) showed on real processes that it stops video that fits, after only a director's failure.
 
-**Test:** `a_slow_downlink_without_directors_keeps_its_audio`, `paused_video_resumes_without_directors`.
+- A relay node's downlink is never planned, so its routes may exceed the estimate while their real bitrates fit. Two videos fell from 100% to 5% of their frames.
+- After repeated dips, video stayed paused for up to 32 s, where it had returned in 0.3 s.
+- A paused stream has no segments, so the pause lapsed every 3 s. The one video that fitted delivered 8 to 20%.
+
+A next attempt needs measured bitrates, and a faster return of the estimate.
+
+**Test:** `known_issue_a_slow_downlink_without_directors_silences_its_host`.

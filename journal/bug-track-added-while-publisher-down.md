@@ -10,12 +10,12 @@ would have applied a version that a restore could reuse.
 
 **Cost:** Each peer of such a publisher gets a snapshot whenever that publisher's routes change.
 
-**Second fix:** Each connection noticed additions itself, so one that opened later sent no snapshot. An independent tester (a model) showed that with a
-director restart. A new connection now reads the additions from the history. The state lacks the time of a failure, so any track that was
-added since the join of a publisher that is already down counts.
+**Still open:** Each connection notices additions itself, so one that opens later sends no snapshot. An independent tester (a model) showed that with a
+director restart. An envelope also holds only 63 KiB, and omits the snapshot first.
 
-**Still open:** An envelope holds 63 KiB, and omits the snapshot first. A new connection misses an addition that has left the history.
+**Failed attempt (`3a208ea`):** A new connection read the additions from the history. The state lacks the time of a failure, so any track that was
+added since the publisher's join counted. Another independent tester (a model) showed that this needless snapshot replaces the publisher's routes with ones that lack a
+subscriber that has restarted, which then got 0 of 140 frames instead of all. It was undone.
 
-**Test:** `a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track`, `a_new_connection_sends_the_snapshot_for_an_added_track`,
-`a_new_connection_sends_a_snapshot_only_if_the_publisher_may_lack_a_track`, and the stored schedules `track-added-while-down-7004061`
-and `track-added-in-cut-7008235`.
+**Test:** `a_renewal_has_a_signed_snapshot_only_if_the_publisher_may_lack_a_track`, `known_issue_a_new_connection_omits_the_snapshot_for_an_added_track`,
+and the stored schedules `track-added-while-down-7004061` and `track-added-in-cut-7008235`.

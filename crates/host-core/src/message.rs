@@ -160,10 +160,6 @@ pub enum Signal {
     /// To the publisher: the sender needs a keyframe and gets no frames. Only an idle encoder is
     /// asked, because otherwise the path is at fault, and the next frame repeats the request.
     IdleKeyframeRequest,
-    /// To the parent: the sender's downlink has no room for the copy. Repeated while that holds.
-    PauseRequest {
-        route: RouteId,
-    },
 }
 
 /// What the sender has observed of a host, regardless of any stream.

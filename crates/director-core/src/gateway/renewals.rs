@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use trackmesh_protocol::control::{Checkpoint, DirectorMessage, HostSnapshot};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, TrackId};
-use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::proxy::{Envelope, MAX_RENEWAL_BYTES, Renewal};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -20,15 +19,13 @@ use crate::{MemberStatus, Session};
 /// A host that is declared down within this time of the addition of a track may lack that track.
 const MAX_DETECTION_DELAY_US: u64 = 5_000_000;
 
-/// A peer's ended incarnation, whether all its edits have a verdict, its newest route, and its newest
-/// track if it needs a snapshot.
-type RenewalVersion = (Incarnation, bool, Option<RouteId>, Option<TrackId>);
-
 #[derive(Debug, Default)]
 pub(super) struct RenewalSender {
     /// The latest revision for which no renewal is due.
     checked_revision: u64,
-    sent: BTreeMap<HostId, RenewalVersion>,
+    /// For each peer, the ended incarnation that was sent, whether all its edits had a verdict, and
+    /// its newest route.
+    sent: BTreeMap<HostId, (Incarnation, bool, Option<RouteId>)>,
     /// `Manifest::next_track_id` at the previous poll.
     next_track_id: Option<TrackId>,
     /// The publishers that may lack one of their tracks, each with the time of its addition.
@@ -59,9 +56,7 @@ impl RenewalSender {
                 continue;
             }
             let is_settled = session.edits.list_pending().all(|record| record.publisher != peer);
-            let newest_track = needs_snapshot.then(|| list_tracks(session, peer).max()).flatten();
-            let state =
-                (ended, is_settled, routes.iter().map(|route| route.id).max(), newest_track);
+            let state = (ended, is_settled, routes.iter().map(|route| route.id).max());
             if self.sent.insert(peer, state) != Some(state)
                 && let Some(envelope) = seal_renewal(session, peer, ended, routes, needs_snapshot)
             {
@@ -81,38 +76,8 @@ impl RenewalSender {
         if let Some(first_id) = self.next_track_id.replace(manifest.next_track_id) {
             let tracks = manifest.tracks.range(first_id..);
             self.track_additions.extend(tracks.map(|(_, track)| (track.publisher, now)));
-        } else {
-            self.track_additions = list_earlier_track_additions(session);
         }
     }
-}
-
-/// Returns `RenewalSender::track_additions` for a new connection, from the history. The state does not
-/// have the time of a failure, so a publisher that is down may lack any track added since its join.
-fn list_earlier_track_additions(session: &Session) -> BTreeMap<HostId, SessionTimestamp> {
-    let now = session.updated_at;
-    let recent_since = SessionTimestamp(now.0.saturating_sub(MAX_DETECTION_DELAY_US));
-    let down_members = session.members.values().filter(|it| it.status == MemberStatus::Down);
-    let since = down_members.map(|member| member.joined_at).fold(recent_since, Ord::min);
-    let mut additions = BTreeMap::new();
-    // Each `AddTrack` takes the next ID.
-    let mut first_id = session.manifest.next_track_id;
-    for record in session.history.list_after(0).rev().take_while(|it| it.timestamp >= since) {
-        let operations = Vec::from(record.operations.clone());
-        let added = operations.iter().filter(|it| matches!(it, Operation::AddTrack { .. }));
-        let end_id = first_id;
-        first_id.0 = end_id.0.saturating_sub(added.count() as u32);
-        for (_, track) in session.manifest.tracks.range(first_id..end_id) {
-            let member = session.members.get(&track.publisher);
-            if let Some(member) = member.filter(|member| member.joined_at < record.timestamp) {
-                let is_down = member.status == MemberStatus::Down;
-                let added_at = if is_down { now } else { record.timestamp };
-                additions.entry(track.publisher).or_insert(added_at);
-            }
-        }
-    }
-    additions.retain(|_, added_at| *added_at >= recent_since);
-    additions
 }
 
 /// Lists the current routes of `publisher`, which is down, if it may lack a track, or if one route has

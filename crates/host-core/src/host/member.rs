@@ -317,10 +317,8 @@ impl Member {
             self.request_session_time(outputs, now);
         }
         let (manifest, session_time) = (self.manifest.clone(), self.clock.get_timestamp(now));
-        let has_director = outputs.director.direct.is_responsive(now)
-            || outputs.director.get_responsive_proxy(now).is_some();
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
-        relay.handle_timeout(&mut links, has_director);
+        relay.handle_timeout(&mut links);
         publisher.update_edits(&mut links, relay, &manifest, session_time);
         self.update_proxied_connection(outputs, now);
         self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());

@@ -117,7 +117,7 @@ pub(super) fn admit_outputs(
             let is_relayed = position.upstream.is_some();
             let lacks_supplier = position.upstream.as_ref().is_some_and(Upstream::lacks_supplier);
             let needs_handover = position.needs_handover(links);
-            let leaving = leaving || needs_handover || position.is_paused;
+            let leaving = leaving || needs_handover;
             let revoked_hosts = position.list_revoked_hosts(links.now);
             position.outputs.retain_mut(|output| {
                 let restriction = restrictions.get(&(stream.id, output.host)).copied();
@@ -151,7 +151,6 @@ pub(super) fn admit_outputs(
                 output.declined = declined;
                 output.sending = !is_shed
                     && restriction != Some(Restriction::Suspended)
-                    && links.now >= output.paused_until
                     && !links.is_absent(output.host);
                 output.one_way_delay = links.get_round_trip(output.host) / 2;
                 if output.sending && is_active {
@@ -192,9 +191,7 @@ fn find_copies_over_budget(
             !(MAX_BYPASS_DURATION..BYPASS_PERIOD).contains(&(links.now - stream.bypass_started_at));
         let revoked_hosts = position.list_revoked_hosts(links.now);
         let outputs = (position.outputs.iter()).filter(|output| {
-            !links.is_absent(output.host)
-                && !revoked_hosts.contains(&output.host)
-                && links.now >= output.paused_until
+            !links.is_absent(output.host) && !revoked_hosts.contains(&output.host)
         });
         candidates.extend(outputs.enumerate().map(|(output_index, output)| {
             // Just after a decrease, this uplink's own queue is why an orphan lags.

@@ -2,7 +2,6 @@
 
 mod admission;
 mod backlog;
-mod downlink;
 mod edit_pages;
 pub(crate) mod former_children;
 mod forwarder;
@@ -180,11 +179,6 @@ impl Relay {
                     stream.handle_offload_request(links, peer, route);
                 }
             }
-            Signal::PauseRequest { route } => {
-                if let Some(stream) = stream {
-                    stream.handle_pause_request(links, peer, route);
-                }
-            }
             Signal::Decline { route } => {
                 let Some(stream) = stream else { return };
                 if let Some(upstream) =
@@ -276,7 +270,7 @@ impl Relay {
         if self.streams.is_empty() { MonotonicTime::MAX } else { self.next_maintenance_at }
     }
 
-    pub fn handle_timeout(&mut self, links: &mut Links, has_director: bool) {
+    pub fn handle_timeout(&mut self, links: &mut Links) {
         let now = links.now;
         if now < self.poll_timeout() {
             return;
@@ -296,7 +290,6 @@ impl Relay {
         }
         if now >= self.next_advertisement_at {
             self.next_advertisement_at = now + ADVERTISEMENT_INTERVAL;
-            self.review_downlink(links, has_director);
             for stream in self.streams.values() {
                 stream.send_advertisements(links);
                 stream.release_unused_copy(links);

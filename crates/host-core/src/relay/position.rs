@@ -29,8 +29,6 @@ pub(crate) struct RoutePosition {
     /// This host's index in `route.nodes`.
     pub index: u8,
     is_subscriber: bool,
-    /// Whether this host's downlink has no room for the stream. See `downlink.rs`.
-    pub is_paused: bool,
     /// Children with more descendants come first, then lease holders.
     pub outputs: Vec<Output>,
     /// `None` at the publisher.
@@ -52,8 +50,6 @@ pub(crate) struct Output {
     pub is_deferred: bool,
     /// Until this time, the child has another supplier and does not need the copy.
     pub released_until: MonotonicTime,
-    /// Until this time, the receiver's downlink has no room for the copy.
-    pub paused_until: MonotonicTime,
     /// Of the link to `host`, as of the last admission.
     pub one_way_delay: Duration,
     pub subtree: Subtree,
@@ -70,7 +66,6 @@ impl Output {
             declined: false,
             is_deferred: false,
             released_until: MonotonicTime::MIN,
-            paused_until: MonotonicTime::MIN,
             one_way_delay,
             subtree: Subtree::default(),
             previous_frame: SentFrame::default(),
@@ -120,7 +115,6 @@ impl RoutePosition {
             route: route.clone(),
             index,
             is_subscriber,
-            is_paused: false,
             outputs,
             upstream: Upstream::new(route, index),
             unsubscribed_hosts: Vec::new(),

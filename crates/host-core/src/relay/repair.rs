@@ -85,11 +85,10 @@ impl Stream {
             let missing = missing.take();
             // Such a position requests nothing, as if the stream were idle. A supplier that lacks
             // the unsubscription would serve a revoked host.
-            let is_idle =
-                position.is_unused(links) || position.is_revoked(links) || position.is_paused;
+            let is_idle = position.is_unused(links) || position.is_revoked(links);
             let newest_capture_time =
                 if is_idle { MonotonicTime::MIN } else { newest_capture_time };
-            let is_orphan = position.is_orphan(links) && !position.is_paused;
+            let is_orphan = position.is_orphan(links);
             let Some(upstream) = &mut position.upstream else { continue };
             let may_form_cycle = |supplier| {
                 position.route.find_index(supplier) > Some(position.index)
@@ -210,7 +209,7 @@ impl Stream {
         };
         // Only members of the route may receive its frames.
         let is_revoked = position.list_revoked_hosts(now).contains(&peer);
-        let may_supply = !is_revoked && !position.needs_handover(links) && !position.is_paused;
+        let may_supply = !is_revoked && !position.needs_handover(links);
         let Some(&node) = position.find_node(peer).filter(|_| may_supply) else {
             return RequestOutcome::Refused;
         };
