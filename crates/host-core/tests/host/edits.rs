@@ -488,8 +488,7 @@ fn a_restarted_subscriber_gets_no_timestamp_below_those_of_the_previous_publishe
 }
 
 #[test]
-#[should_panic(expected = "the clear precedes its request")]
-fn known_issue_a_next_frame_clear_of_a_stalled_track_precedes_its_request() {
+fn a_next_frame_clear_of_a_stalled_track_does_not_precede_its_request() {
     let mut network = start_chain();
     let blank = build_edit(&network, 1, None, EditOperation::Blank);
     network.send_update(0, SessionUpdate::EditChanged(blank));
