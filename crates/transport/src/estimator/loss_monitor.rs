@@ -16,7 +16,7 @@ const MIN_INTERVAL_BYTES: i64 = 600;
 const MIN_LOSSY_REPORTS: u32 = 3;
 /// Loss that affects no packet sent in this last part of the window has ended.
 const MAX_LOSS_AGE: Duration = Duration::from_millis(200);
-/// After a decrease that did not reduce the loss, that much loss counts as random for this long.
+/// After a decrease that did not reduce the loss, loss is ignored for this long.
 const SUSPENSION: Duration = Duration::from_secs(30);
 /// A decrease this soon after one whose trial gave no verdict is reverted together with it.
 const MAX_RETRIAL_DELAY: Duration = Duration::from_secs(2);
@@ -58,8 +58,6 @@ struct Trial {
 pub struct LossMonitor {
     links: BTreeMap<HostId, LinkLoss>,
     ignore_until: MonotonicTime,
-    /// The loss ratio that last proved random, and when that verdict expires.
-    random_loss: Option<(f64, MonotonicTime)>,
     trial: Option<Trial>,
     /// Unlike `trial`, it outlasts windows that give no verdict.
     latest_trial: Option<Trial>,
@@ -72,7 +70,6 @@ impl LossMonitor {
         Self {
             links: BTreeMap::new(),
             ignore_until: MonotonicTime::MIN,
-            random_loss: None,
             trial: None,
             latest_trial: None,
             evaluate_at: MonotonicTime::MAX,
@@ -81,8 +78,7 @@ impl LossMonitor {
 
     /// Discards the window and ignores the packets sent before `time`.
     pub fn ignore_packets_until(&mut self, time: MonotonicTime) {
-        let (ignore_until, random_loss) = (self.ignore_until.max(time), self.random_loss);
-        *self = Self { ignore_until, random_loss, ..Self::new() };
+        *self = Self { ignore_until: self.ignore_until.max(time), ..Self::new() };
     }
 
     /// Returns whether loss has continued after a decrease, and is being compared with that before.
@@ -130,15 +126,10 @@ impl LossMonitor {
         self.evaluate_at = MonotonicTime::MAX;
         let loss_ratio = loss_ratio?;
         if let Some(trial) = trial.filter(|trial| loss_ratio > trial.loss_ratio * 0.6) {
-            self.ignore_until = now;
-            self.random_loss = Some((loss_ratio.max(trial.loss_ratio), now + SUSPENSION));
+            self.ignore_until = now + SUSPENSION;
             return Some(LossVerdict::Random {
                 previous_estimate_bps: trial.previous_estimate_bps,
             });
-        }
-        self.random_loss.take_if(|(_, expires_at)| now >= *expires_at);
-        if self.random_loss.is_some_and(|(ratio, _)| loss_ratio <= ratio + LOSS_THRESHOLD) {
-            return None;
         }
         self.ignore_until = now;
         let previous_estimate_bps = (self.latest_trial)

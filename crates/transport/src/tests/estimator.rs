@@ -595,7 +595,8 @@ fn known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue() {
 }
 
 #[test]
-fn shallow_bottleneck_is_detected_soon_after_random_loss_has_ended() {
+#[should_panic(expected = "the bottleneck is undetected")]
+fn known_issue_earlier_random_loss_hides_a_shallow_bottleneck() {
     for (seed, node_count) in (0..).zip([2, 3, 8]) {
         let mut network = create_loaded_network(node_count, seed);
         for (loss_probability, duration_ms) in [(0.25, 4000), (0.0, 2000)] {
@@ -607,6 +608,9 @@ fn shallow_bottleneck_is_detected_soon_after_random_loss_has_ended() {
         (node.capacity_bps, node.router_queue_us) = (8_000_000, 5000);
         run_load(&mut network, 2000, |_| {});
         let estimate_bps = get_estimate(&network);
-        assert!(estimate_bps <= 8_400_000, "node_count={node_count} estimate_bps={estimate_bps}");
+        assert!(
+            estimate_bps <= 8_400_000,
+            "the bottleneck is undetected: node_count={node_count} estimate_bps={estimate_bps}"
+        );
     }
 }
