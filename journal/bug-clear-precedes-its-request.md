@@ -7,6 +7,9 @@ The verdict states that target, and the frames agree with it.
 
 **Fix:** Such a `clear` starts no earlier than the publisher's clock. One that ends a `gain` hides nothing, and keeps its target.
 
+Another independent tester (a model) then showed that the directors still subtracted the 400 ms for an `indeterminate` `clear`, which aired 16 pictures. They now use the same rule.
+Their allowance of 200 ms for the publisher's clock remains: a later target would be wrong if the publisher had already applied the `clear`.
+
 **Cost:** If a client states capture times, its frames that are under way at the `clear` stay hidden, for at most 400 ms.
 
-**Test:** `a_next_frame_clear_of_a_stalled_track_does_not_precede_its_request`.
+**Test:** `a_next_frame_clear_of_a_stalled_track_does_not_precede_its_request`, `indeterminate_next_frame_clear_starts_a_deadline_after_a_simultaneous_blank`.

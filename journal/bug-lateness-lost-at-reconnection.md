@@ -38,3 +38,6 @@ connects within an hour of that one's end. A punctual record allows 0.2% of the 
 **Test:** `a_restart_keeps_lateness_that_has_just_begun`, `a_restart_keeps_lateness_after_the_time_has_wrapped`, `a_new_connection_states_lateness_that_arose_after_the_previous_one`,
 `encoders_that_alternate_on_a_track_keep_their_own_lateness`, `a_restarted_encoder_inherits_no_lateness_of_a_punctual_one_or_from_another_address`,
 `lateness_outlasts_other_encoders_and_a_change_of_the_address_or_track`. The tester's script airs 0 of 48 pictures for each of its four triggers.
+
+**Kept cost:** An independent tester (a model) showed that a punctual spare that is on air can take the dead main encoder's record at its next reconnection. If it had started 15 s later and the main encoder
+had once stalled, each `clear` was then 15 s late; in 0.2.1 it was punctual. Preferring the newest record would air hidden media whenever a late encoder's time happens to fit it, so the greatest lateness still wins.

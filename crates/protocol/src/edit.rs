@@ -39,6 +39,12 @@ fn deserialize_no_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(
 }
 
 impl EditOperation {
+    /// Returns whether this is a `clear` of anything but a `gain`. `get_operation` looks up the edit that it ends.
+    pub fn is_revealing(&self, get_operation: impl FnOnce(EditId) -> Option<Self>) -> bool {
+        let Self::Clear { edit_id } = *self else { return false };
+        !matches!(get_operation(edit_id), Some(Self::Gain { .. }))
+    }
+
     /// Returns whether the publisher sends the affected frames without their payload.
     pub fn removes_payload(&self) -> bool {
         matches!(self, Self::Blank | Self::Mute)

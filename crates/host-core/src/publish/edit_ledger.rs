@@ -131,7 +131,12 @@ impl EditLedger {
         let bound = self.newest_timestamp.max(self.inherited_timestamp);
         let after_bound = bound.map(|bound| SessionTimestamp(bound.0.saturating_add(1)));
         // A frame that is still to be sent may have been captured under the edit that a `clear` ends.
-        let min_target = if self.is_revealing(edit) { session_time } else { oldest_timestamp };
+        let get_operation = |id| self.in_force.get(&id).map(|cleared| cleared.operation);
+        let min_target = if edit.operation.is_revealing(get_operation) {
+            session_time
+        } else {
+            oldest_timestamp
+        };
         let target = edit.target.unwrap_or(after_bound.unwrap_or_default().max(min_target));
         let new_verdict = match refuse_if_late(target, self.newest_timestamp) {
             Some(refusal) => refusal,
@@ -141,13 +146,6 @@ impl EditLedger {
         let verdict = *self.decisions.entry(edit.id).or_insert(new_verdict);
         self.enforce_verdict(edit, verdict, session_time);
         Some(verdict)
-    }
-
-    /// Returns whether `edit` is a `clear` of anything but a `gain`.
-    fn is_revealing(&self, edit: &Edit) -> bool {
-        let EditOperation::Clear { edit_id } = edit.operation else { return false };
-        let operation = self.in_force.get(&edit_id).map(|cleared| cleared.operation);
-        !matches!(operation, Some(EditOperation::Gain { .. }))
     }
 
     fn enforce_verdict(&mut self, edit: &Edit, verdict: Verdict, session_time: SessionTimestamp) {
