@@ -9,6 +9,7 @@ The verdict states that target, and the frames agree with it.
 
 Another independent tester (a model) then showed that the directors still subtracted the 400 ms for an `indeterminate` `clear`, which aired 16 pictures. They now use the same rule.
 Their allowance of 200 ms for the publisher's clock remains: a later target would be wrong if the publisher had already applied the `clear`.
+A director that has no report of that clock allows 5 s more, which aired 165 pictures of an encoder that was 22 s late. A [paused host](bug-paused-host-uses-stopped-clock.md) also chooses too early a target.
 
 **Cost:** If a client states capture times, its frames that are under way at the `clear` stay hidden, for at most 400 ms.
 

@@ -342,9 +342,6 @@ pub struct HostSnapshot {
     pub edits: Vec<Edit>,
     /// Whether another process of this host may still run.
     pub has_running_predecessor: bool,
-    /// For each of this host's tracks, a time after which no edit that `edits` omits has ended.
-    /// It lacks the tracks for which that is unknown.
-    pub unlisted_edit_bounds: BTreeMap<TrackId, SessionTimestamp>,
 }
 
 /// How to reach and authenticate a joined host.

@@ -3,7 +3,6 @@
 //! The hosts in between see only an [`Envelope`]. They can drop or delay it, but cannot read,
 //! alter or replay it. See `journal/control-proxy.md`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aes_gcm_siv::aead::Aead;
@@ -78,8 +77,6 @@ pub struct Renewal {
     pub tracks: Vec<TrackId>,
     /// As in [`crate::control::HostSnapshot`].
     pub edits: Vec<Edit>,
-    /// As in [`crate::control::HostSnapshot`].
-    pub unlisted_edit_bounds: BTreeMap<TrackId, SessionTimestamp>,
     /// The host's current routes, or none unless they have such a subscriber.
     pub routes: Vec<Arc<Route>>,
     /// The first revision after each recent start of the group, with that start's ID, in order.

@@ -132,17 +132,8 @@ fn seal_renewal(
     let is_renewed = session.members[&host].is_publisher_unavailable;
     let start_ids = session.list_start_ids();
     let snapshot = needs_snapshot.then(|| build_signed_snapshot(session, host)).flatten();
-    let unlisted_edit_bounds = session.compute_unlisted_edit_bounds(host).unwrap_or_default();
-    let mut renewal = Renewal {
-        is_renewed,
-        ended_incarnation,
-        tracks,
-        edits,
-        unlisted_edit_bounds,
-        routes,
-        start_ids,
-        snapshot,
-    };
+    let mut renewal =
+        Renewal { is_renewed, ended_incarnation, tracks, edits, routes, start_ids, snapshot };
     seal_envelope(&renewal)
         .or_else(|| renewal.snapshot.take().and_then(|_| seal_envelope(&renewal)))
         .or_else(|| seal_envelope(&Renewal { routes: Vec::new(), ..renewal }))

@@ -49,7 +49,6 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
             .collect(),
         routes: routes.filter(|route| route.publisher() == host).cloned().collect(),
         edits: list_edits(session, host),
-        unlisted_edit_bounds: session.compute_unlisted_edit_bounds(host).unwrap_or_default(),
     }
 }
 

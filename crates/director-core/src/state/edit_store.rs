@@ -155,13 +155,6 @@ impl EditStore {
         entries.map(|((_, id), edit_id)| (*id, *edit_id))
     }
 
-    /// Lists the records that are no longer active, or returns `None` if one may have been evicted.
-    pub(super) fn list_finished(&self) -> Option<impl Iterator<Item = &EditRecord>> {
-        // `discard_edits` can shorten a list that was full.
-        (self.finished.len() < MAX_FINISHED_EDITS / 2)
-            .then(|| self.finished.iter().filter_map(|id| self.records.get(id).map(Arc::as_ref)))
-    }
-
     pub(super) fn get_next_id(&self) -> EditId {
         EditId(self.last_id.0 + 1)
     }

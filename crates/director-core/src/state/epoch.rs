@@ -4,14 +4,13 @@
 //! the disks shows a rollback, so each start of the group skips every value that a counter can have
 //! had. Once a loss is known, a new epoch also makes the hosts join again. See `journal/epochs.md`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{Checkpoint, RetainedEdits, RetainedState};
 use trackmesh_protocol::edit::{Refusal, Verdict};
-use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
+use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -132,30 +131,6 @@ impl Session {
     /// Returns whether a host at `checkpoint` belongs to an earlier epoch.
     pub(crate) fn is_of_earlier_epoch(&self, checkpoint: &Checkpoint) -> bool {
         checkpoint.revision < self.epoch_revision
-    }
-
-    /// Returns, for each track of `publisher`, a time after which none of its inactive edits has ended.
-    /// Returns `None` if an edit may be lost or evicted, or has ended with its track at an unknown time.
-    pub(crate) fn compute_unlisted_edit_bounds(
-        &self,
-        publisher: HostId,
-    ) -> Option<BTreeMap<TrackId, SessionTimestamp>> {
-        let finished = self.edits.list_finished().filter(|_| self.epoch_revision == 0)?;
-        // Each start of the group may follow a rollback, and the session may succeed a deleted one.
-        let known_from = self.recovery.skipped_at.max(self.created_at);
-        let tracks = self.manifest.tracks.iter().filter(|(_, track)| track.publisher == publisher);
-        let mut bounds = BTreeMap::from_iter(tracks.map(|(id, _)| (*id, known_from)));
-        for record in finished {
-            let Some(target) = record.edit.verdict.effective_target() else { continue };
-            if let Some(bound) = bounds.get_mut(&record.edit.track) {
-                *bound = target.max(*bound);
-            } else if record.publisher == publisher
-                || !self.manifest.hosts.contains_key(&record.publisher)
-            {
-                return None;
-            }
-        }
-        Some(bounds)
     }
 
     /// Returns the ID of the last start of the group before `revision`, if it is retained.

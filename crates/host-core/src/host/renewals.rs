@@ -101,7 +101,6 @@ impl Member {
             !self.publisher.has_track(edit.track) && renewal.tracks.contains(&edit.track)
         });
         self.replace_edits(outputs, now, renewal.ended_incarnation, &edits);
-        self.publisher.limit_unlisted_clears(&renewal.unlisted_edit_bounds);
         self.renewals.deferred_edits = deferred_edits;
         self.publisher.apply_routes(now, &routes, |_| false);
         self.publisher.apply_routes(now, &renewal.routes, |_| false);

@@ -192,7 +192,6 @@ impl Member {
         if self.lacks_edits(snapshot.revision) {
             let ended = snapshot.ended_incarnations.get(&self.host).copied().unwrap_or_default();
             self.replace_edits(outputs, now, ended, &snapshot.edits);
-            self.publisher.limit_unlisted_clears(&snapshot.unlisted_edit_bounds);
         }
         self.publisher.apply_routes(now, &snapshot.routes, |stream| {
             snapshot.routes.iter().all(|route| route.stream != stream)

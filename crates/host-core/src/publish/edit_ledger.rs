@@ -54,10 +54,8 @@ pub(super) struct EditLedger {
     newest_removed_clear: Option<SessionTimestamp>,
     /// The operations that those clears ended recently, by the clear's target and the edit's ID.
     ended: BTreeMap<(SessionTimestamp, EditId), EditOperation>,
-    /// The greatest target that has left `ended`.
+    /// The greatest target that has left `ended`, or that only an earlier incarnation may have known.
     newest_expired_clear: Option<SessionTimestamp>,
-    /// Bounds the targets of the clears that only an earlier incarnation may have known.
-    newest_unlisted_clear: Option<SessionTimestamp>,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
     /// Decisions whose verdict is not committed yet.
@@ -85,18 +83,12 @@ impl EditLedger {
             clears: BTreeMap::new(),
             newest_removed_clear: None,
             ended: BTreeMap::new(),
-            newest_expired_clear: None,
-            newest_unlisted_clear: (incarnation.0 > 1).then_some(unlisted_through),
+            newest_expired_clear: (incarnation.0 > 1).then_some(unlisted_through),
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
             delayed_targets: BTreeMap::new(),
         }
-    }
-
-    /// Records that no edit that the directors omit has ended after `bound`.
-    pub fn limit_unlisted_clears(&mut self, bound: SessionTimestamp) {
-        self.newest_unlisted_clear = self.newest_unlisted_clear.min(Some(bound));
     }
 
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
@@ -209,7 +201,6 @@ impl EditLedger {
         let newest_gain = (self.in_force.values())
             .rfind(|edit| is_gain(edit.operation) && edit.target_timestamp_us <= last)
             .map(|edit| edit.id);
-        let newest_unknown_clear = self.newest_expired_clear.max(self.newest_unlisted_clear);
         let range = (first, EditId(u64::MAX))..=(last, EditId(u64::MAX));
         (self.clears.range(range.clone()))
             .filter(|((target, _), id)| self.starts_before(**id, *target))
@@ -217,7 +208,7 @@ impl EditLedger {
             .chain(self.ended.range(range).map(|((_, id), operation)| (*id, *operation)))
             .filter(|(id, operation)| !is_gain(*operation) || newest_gain <= Some(*id))
             .map(|(_, operation)| operation)
-            .chain((newest_unknown_clear >= Some(first)).then_some(EditOperation::Blank))
+            .chain((self.newest_expired_clear >= Some(first)).then_some(EditOperation::Blank))
             .collect()
     }
 

@@ -396,13 +396,6 @@ impl Publisher {
         self.removed_decisions.retain(|id, _| is_listed(*id));
     }
 
-    /// Takes the `unlisted_edit_bounds` of a snapshot whose edits this host has applied.
-    pub fn limit_unlisted_clears(&mut self, bounds: &BTreeMap<TrackId, SessionTimestamp>) {
-        for (id, track) in &mut self.tracks {
-            bounds.get(id).into_iter().for_each(|bound| track.edits.limit_unlisted_clears(*bound));
-        }
-    }
-
     /// Lists the edits that still apply at `session_time` or later, each with the name of its track.
     pub fn list_uncleared_edits(
         &self,

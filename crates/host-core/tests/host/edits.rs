@@ -504,3 +504,29 @@ fn a_next_frame_clear_of_a_stalled_track_does_not_precede_its_request() {
     assert_eq!(Some(frame.metadata.timestamp_us), timestamp_us);
     assert!(frame.payload.is_empty(), "the clear precedes its request");
 }
+
+#[test]
+#[should_panic(expected = "the clear precedes its request: pause_ms=1800")]
+fn known_issue_a_next_frame_clear_starts_at_the_beginning_of_a_pause() {
+    for pause_ms in [0, 1_800] {
+        let mut network = start_chain();
+        let blank = build_edit(&network, 1, None, EditOperation::Blank);
+        network.send_update(0, SessionUpdate::EditChanged(blank));
+        network.advance_time(2_000);
+        network.hosts[0].is_paused = true;
+        network.advance_time(pause_ms);
+        network.hosts[0].is_paused = false;
+        let clear = build_edit(&network, 2, None, EditOperation::Clear { edit_id: blank.id });
+        network.send_update(0, SessionUpdate::EditChanged(clear));
+        network.advance_time(1_500);
+        // The frame was captured 500 ms before the request.
+        let added_delay = std::time::Duration::from_secs(2);
+        let annotations =
+            trackmesh_host_core::FrameAnnotations { added_delay, ..Default::default() };
+        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+        let (now, core) = (network.now, &mut network.hosts[0].core);
+        let result =
+            core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
+        assert!(result.is_err(), "the clear precedes its request: pause_ms={pause_ms}");
+    }
+}

@@ -1,4 +1,3 @@
-use trackmesh_host_core::FrameAnnotations;
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -6,7 +5,6 @@ use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::proxy::Renewal;
-use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edits::build_edit;
 use crate::network::Network;
@@ -23,7 +21,6 @@ fn create_renewal(network: &Network) -> Renewal {
         ended_incarnation: Incarnation(1),
         tracks: vec![network.get_track_id()],
         edits: Vec::new(),
-        unlisted_edit_bounds: Default::default(),
         routes: Vec::new(),
         start_ids: Vec::new(),
         snapshot: None,
@@ -100,37 +97,40 @@ fn a_publisher_ignores_a_renewal_from_a_history_that_lacks_its_checkpoint() {
     }
 }
 
+/// Renews a host without edits after `pause_ms`. Returns whether it then publishes a frame that is 15 s late.
+fn is_late_frame_published(pause_ms: u64) -> bool {
+    let mut network = Network::new(2);
+    network.advance_time(2_000);
+    network.hosts[0].is_paused = true;
+    network.advance_time(pause_ms);
+    network.hosts[0].is_paused = false;
+    let snapshot = HostSnapshot {
+        revision: 10,
+        manifest: network.manifest.clone(),
+        peers: network.list_peers(),
+        ended_incarnations: [(network.get_host_id(0), Incarnation(1))].into(),
+        ..HostSnapshot::default()
+    };
+    let message = DirectorMessage::Snapshot(snapshot.into());
+    network.hosts[0].core.handle_director_message(network.now, message);
+    network.advance_time(1_500);
+    // A snapshot omits a `clear` that is as old as this frame.
+    let added_delay = std::time::Duration::from_secs(15);
+    let annotations = trackmesh_host_core::FrameAnnotations { added_delay, ..Default::default() };
+    let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+    let (now, core) = (network.now, &mut network.hosts[0].core);
+    core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations).is_ok()
+}
+
 #[test]
-fn a_new_incarnation_withholds_only_late_frames_that_an_unlisted_edit_may_have_covered() {
-    for is_snapshot in [false, true] {
-        for (bound_age_s, is_published) in [(None, false), (Some(15), false), (Some(30), true)] {
-            let mut network = Network::new(2);
-            let (track, now) = (network.get_track_id(), network.get_timestamp());
-            let bound =
-                bound_age_s.map(|age_s| (track, SessionTimestamp(now.0 - age_s * 1_000_000)));
-            let unlisted_edit_bounds = bound.into_iter().collect();
-            if is_snapshot {
-                let snapshot = HostSnapshot {
-                    revision: 10,
-                    manifest: network.manifest.clone(),
-                    peers: network.list_peers(),
-                    ended_incarnations: [(network.get_host_id(0), Incarnation(1))].into(),
-                    unlisted_edit_bounds,
-                    ..HostSnapshot::default()
-                };
-                let message = DirectorMessage::Snapshot(snapshot.into());
-                network.hosts[0].core.handle_director_message(network.now, message);
-            } else {
-                let renewal = Renewal { unlisted_edit_bounds, ..create_renewal(&network) };
-                pass_renewal(&mut network, 10, &renewal);
-            }
-            let added_delay = std::time::Duration::from_secs(20);
-            let annotations = FrameAnnotations { added_delay, ..Default::default() };
-            let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
-            let (now, core) = (network.now, &mut network.hosts[0].core);
-            let result =
-                core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
-            assert_eq!(result.is_ok(), is_published, "{is_snapshot} bound_age_s={bound_age_s:?}");
-        }
-    }
+#[should_panic(expected = "the pause changes which frames are withheld")]
+fn known_issue_a_renewal_after_a_pause_forgets_an_unlisted_clear() {
+    let [without_pause, with_pause] = [0, 11_000].map(is_late_frame_published);
+    assert!(without_pause || !with_pause, "the pause changes which frames are withheld");
+}
+
+#[test]
+#[should_panic(expected = "a track without edits is withheld")]
+fn known_issue_a_renewal_withholds_a_late_track_without_edits() {
+    assert!(is_late_frame_published(0), "a track without edits is withheld");
 }
