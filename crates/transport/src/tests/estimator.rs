@@ -614,3 +614,22 @@ fn known_issue_earlier_random_loss_hides_a_shallow_bottleneck() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the estimate recovers late after repeated dips")]
+fn known_issue_equal_dips_of_an_uplink_read_as_a_token_bucket() {
+    let mut network = create_loaded_network(3, 0);
+    let recoveries_ms = [2500, 2500, 2500, 2500, 2500, 20_000, 2500, 26_000].map(|dip_ms| {
+        network.nodes[0].capacity_bps = 5_000_000;
+        run_load(&mut network, dip_ms, |_| {});
+        network.nodes[0].capacity_bps = 2 * LIMIT_BPS;
+        let recovery_ms = network.wait_until(30_000, |network| get_estimate(network) == LIMIT_BPS);
+        run_load(&mut network, 1000, |_| {});
+        recovery_ms
+    });
+    assert!(recoveries_ms[0] <= 3000, "recoveries_ms={recoveries_ms:?}");
+    assert!(
+        recoveries_ms.iter().all(|&recovery_ms| recovery_ms <= 3000),
+        "the estimate recovers late after repeated dips: recoveries_ms={recoveries_ms:?}"
+    );
+}
