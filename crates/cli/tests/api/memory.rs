@@ -1,5 +1,7 @@
 //! A client that stops reading or sending holds bounded memory, and delays no other.
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use reqwest::Method;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -61,9 +63,15 @@ async fn paused_request_bodies_count_against_their_token() {
         stream.write_all(&body).await.ok();
         streams.push(stream);
     }
-    let mut status_line = [0; 12];
-    streams.last_mut().unwrap().read_exact(&mut status_line).await.unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 429");
+    // The share holds 8 bodies. The director reads them concurrently, so it may refuse any of them.
+    let mut status_lines = FuturesUnordered::from_iter(streams.iter_mut().map(async |stream| {
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await.unwrap();
+        status_line
+    }));
+    for _ in 0..CONNECTION_COUNT - 8 {
+        assert_eq!(&status_lines.next().await.unwrap(), b"HTTP/1.1 429");
+    }
     let add_host = json!({"operations": [{"op": "add_host", "host": "guest"}]});
     assert_eq!(
         cluster.post_body("changes", format!("{add_host}{}", " ".repeat(7 << 20))).await.0,
